@@ -1930,6 +1930,11 @@ func (m *GroupDeploymentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstActivation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstActivation))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Number != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
 		i--
@@ -3144,6 +3149,9 @@ func (m *GroupDeploymentStatus) SizeVT() (n int) {
 	}
 	if m.Number != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
+	}
+	if m.FirstActivation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstActivation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8164,6 +8172,25 @@ func (m *GroupDeploymentStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Number |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstActivation", wireType)
+			}
+			m.FirstActivation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstActivation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14184,6 +14211,25 @@ func (m *GroupDeploymentStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Number |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstActivation", wireType)
+			}
+			m.FirstActivation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstActivation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -51,6 +51,7 @@ type DeploymentStatus struct {
 	Deployment
 	Group                                            int
 	Number                                           uint32
+	FirstActivation                                  uint64
 	IsPaused                                         bool
 	ActivationTime                                   int64
 	OpenTransactionCount, HeldTransactionCount       uint64
@@ -106,6 +107,7 @@ func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) 
 	status := &DeploymentStatus{
 		Deployment: *identifyDeployment(deployment), Group: s.self.Group, Number: deployment.Number,
 		IsPaused: deployment.Paused, ActivationTime: deployment.ActivationTime,
+		FirstActivation:      deployment.FirstActivation,
 		OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
 	}
 	status.RoutedPrograms, status.RoutedChannels = s.machine.state.ListRoutes(deployment)

@@ -143,7 +143,7 @@ func TestDeploymentCommands(t *testing.T) {
 	h.startTransaction("refused", "order", "immediate")
 	h.requireVersion("refused", "1")
 	h.requireDeployment(second, "paused, 1 open, 0 held")
-	h.requireCommand(false, "has already replaced the later upload", "deployment", "rollback")
+	h.requireCommand(false, "has already replaced the later release "+second.id[:12]+"; 'reprise deployment rollback "+second.id[:12]+"'", "deployment", "rollback")
 	h.startTransaction("after-repetition", "order", "immediate")
 	h.requireVersion("after-repetition", "1")
 	h.requireCommand(true, "reprise deployment resume "+second.id[:12]+"'", "deployment", "rollback", second.id)

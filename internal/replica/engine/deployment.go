@@ -70,7 +70,11 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 	case change.Manifest != nil:
 		existing.StagingTime = s.root.Time
 	case change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_ACTIVATE:
-		existing.Activation, existing.ActivationTime, existing.StagingTime = s.takeSequence(), s.root.Time, 0
+		activation := s.takeSequence()
+		if existing.Activation == 0 && s.HasVersion4() {
+			existing.FirstActivation = activation
+		}
+		existing.Activation, existing.ActivationTime, existing.StagingTime = activation, s.root.Time, 0
 		s.buildRoutes()
 	case change.Action != enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE:
 		existing.Paused = change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE

@@ -100,14 +100,15 @@ func FindByPrefix(deployments []*reprisev1.DeploymentStatus, prefix string) (*re
 }
 
 // FindPrevious returns the last deployment that was activated before the newest one and shares a program with it.
-// It refuses one that was uploaded after the newest, so that a repeated rollback does not undo the first. deployments is
+// It refuses one that was released after the newest, so that a repeated rollback does not undo the first. deployments is
 // a result of MergeLists.
 func FindPrevious(deployments []*reprisev1.DeploymentStatus) (*reprisev1.DeploymentStatus, *reprisev1.Error) {
 	isInNewest := func(program string) bool { return slices.Contains(deployments[0].Programs, program) }
 	for index, status := range deployments {
 		if index > 0 && status.ActivationTimeMicros != 0 && slices.ContainsFunc(status.Programs, isInNewest) {
-			if isUploadedAfter(status, deployments[0]) {
-				return nil, reprisev1.NewError(failedPrecondition, "deployment %.12s has already replaced the later upload %.12s; name the ID to activate either",
+			if isReleasedAfter(status, deployments[0]) {
+				return nil, reprisev1.NewError(failedPrecondition, "nothing was changed, because deployment %.12s has already replaced the later release %.12s; "+
+					"'reprise deployment rollback %.12[2]s' activates that one",
 					deployments[0].Id, status.Id)
 			}
 			return status, nil
@@ -116,10 +117,12 @@ func FindPrevious(deployments []*reprisev1.DeploymentStatus) (*reprisev1.Deploym
 	return nil, reprisev1.NewError(failedPrecondition, "no stored deployment precedes the newest one and shares a program with it")
 }
 
-func isUploadedAfter(status, other *reprisev1.DeploymentStatus) bool {
+// isReleasedAfter orders by the first activation, or by the upload if both activations precede format version 4.
+func isReleasedAfter(status, other *reprisev1.DeploymentStatus) bool {
 	return slices.ContainsFunc(status.Groups, func(group *reprisev1.GroupDeploymentStatus) bool {
 		return slices.ContainsFunc(other.Groups, func(otherGroup *reprisev1.GroupDeploymentStatus) bool {
-			return group.Group == otherGroup.Group && group.Number > otherGroup.Number
+			return group.Group == otherGroup.Group &&
+				cmp.Or(cmp.Compare(group.FirstActivation, otherGroup.FirstActivation), cmp.Compare(group.Number, otherGroup.Number)) > 0
 		})
 	})
 }

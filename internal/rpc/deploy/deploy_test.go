@@ -33,3 +33,23 @@ func TestInterruptedDeploymentRollsBackToItsPredecessor(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbackOrdersDeploymentsByFirstActivation(t *testing.T) {
+	type group = reprisev1.GroupDeploymentStatus
+	for name, test := range map[string]struct {
+		newest, previous *group
+		isRefused        bool
+	}{
+		"earlier dry run":       {&group{Number: 1, FirstActivation: 9}, &group{Number: 2, FirstActivation: 8}, false},
+		"repetition":            {&group{Number: 2, FirstActivation: 8}, &group{Number: 1, FirstActivation: 9}, true},
+		"previous of version 3": {&group{Number: 1, FirstActivation: 9}, &group{Number: 2}, false},
+		"version 3":             {&group{Number: 2}, &group{Number: 1}, false},
+		"version 3, repetition": {&group{Number: 1}, &group{Number: 2}, true},
+	} {
+		newest, previous := newStatus("a", "buy", 2, StateActive), newStatus("b", "buy", 1, StateInactive)
+		newest.Groups[0], previous.Groups[0] = test.newest, test.previous
+		if _, err := FindPrevious([]*reprisev1.DeploymentStatus{newest, previous}); (err != nil) != test.isRefused {
+			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
+		}
+	}
+}

@@ -546,9 +546,11 @@ type Deployment struct {
 	// The time of the last staging. Zero if an activation has followed it.
 	StagingTime int64 `protobuf:"varint,9,opt,name=staging_time,json=stagingTime,proto3" json:"staging_time,omitempty"`
 	// Root.deployment_revision after the last change to this deployment.
-	Revision      uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The first value of activation. Zero if that precedes format version 4.
+	FirstActivation uint64 `protobuf:"varint,11,opt,name=first_activation,json=firstActivation,proto3" json:"first_activation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -647,6 +649,13 @@ func (x *Deployment) GetStagingTime() int64 {
 func (x *Deployment) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Deployment) GetFirstActivation() uint64 {
+	if x != nil {
+		return x.FirstActivation
 	}
 	return 0
 }
@@ -1916,7 +1925,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\x121\n" +
 	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\x120\n" +
 	"\x14pending_barrier_time\x18\x05 \x01(\x03R\x12pendingBarrierTime\x12.\n" +
-	"\x13passed_barrier_time\x18\x06 \x01(\x03R\x11passedBarrierTime\"\x82\x03\n" +
+	"\x13passed_barrier_time\x18\x06 \x01(\x03R\x11passedBarrierTime\"\xad\x03\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
@@ -1931,7 +1940,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0factivation_time\x18\b \x01(\x03R\x0eactivationTime\x12!\n" +
 	"\fstaging_time\x18\t \x01(\x03R\vstagingTime\x12\x1a\n" +
 	"\brevision\x18\n" +
-	" \x01(\x04R\brevision\"\xaa\a\n" +
+	" \x01(\x04R\brevision\x12)\n" +
+	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\"\xaa\a\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +

@@ -432,6 +432,11 @@ func (m *Deployment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstActivation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstActivation))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -1914,6 +1919,9 @@ func (m *Deployment) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.FirstActivation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstActivation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3653,6 +3661,25 @@ func (m *Deployment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstActivation", wireType)
+			}
+			m.FirstActivation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstActivation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7942,6 +7969,25 @@ func (m *Deployment) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstActivation", wireType)
+			}
+			m.FirstActivation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstActivation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
