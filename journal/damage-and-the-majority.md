@@ -12,3 +12,6 @@ A random schedule then showed a related hang: a leader with a damaged snapshot k
 It now hands over to any voter, at most five times: `TestDamagedLeaderHandsOverAlthoughNoPeerPrefersToLead`.
 
 **Cost.** A node that has missed a deployment is not ready during its download.
+
+An independent check of this fix, by a model, found a regression: a superseded deployment that no longer started made all five nodes unready, and
+tripled the time of a failover. Only a deployment that gets new starts now counts (`TestOnlyAnExecutableThatGetsStartsMustStart`).

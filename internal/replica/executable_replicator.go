@@ -47,11 +47,15 @@ func (e *executableReplicator) hasActiveExecutables() bool {
 	})
 }
 
-// findStartFailure returns an error if this machine cannot start the executable of an active deployment.
+// findStartFailure returns an error if this machine cannot start the executable of a deployment that gets new
+// starts. A superseded one is reported by the task queues, once a transaction needs it.
 func (e *executableReplicator) findStartFailure() error {
 	for _, deployment := range e.machine.getDeployments() {
 		err := e.store.GetStartFailure(executables.Digest(deployment.Digest))
-		if err != nil && deployment.Activation != 0 {
+		if err == nil {
+			continue
+		}
+		if programs, _ := e.machine.state.ListRoutes(deployment); len(programs) > 0 {
 			return err
 		}
 	}

@@ -74,6 +74,8 @@ type Hooks struct {
 type Cluster struct {
 	// settledTime is zero until all replicas have recovered from the last fault.
 	settledTime time.Duration
+	// unstartableVersion, unless zero, is the version of the programs whose workers give no manifest.
+	unstartableVersion int
 
 	// World controls time and the network.
 	World   *simulation.World

@@ -31,3 +31,25 @@ func TestReplicaThatLacksAnExecutableIsNotReady(t *testing.T) {
 		t.Fatal(result.Violation)
 	}
 }
+
+func TestOnlyAnExecutableThatGetsStartsMustStart(t *testing.T) {
+	for version, expectsReady := range map[int]bool{2: true, 3: false} {
+		result := Run(Options{Seed: 1}, func(c *Cluster) {
+			follower := c.GetGroup(0)[(c.WaitForLeader(0).ID.Slot+1)%platform.GroupSize]
+			for _, deployed := range []int{2, 3} {
+				c.Deploy(deployed)
+				c.World.RunFor(2 * time.Second)
+			}
+			c.unstartableVersion = version
+			follower.Crash()
+			c.World.RunFor(5 * time.Second)
+			if err := follower.GetReplica().GetReport().ReadinessError; (err == nil) != expectsReady {
+				t.Errorf("if version %d does not start, the readiness error is %v", version, err)
+			}
+			c.unstartableVersion = 0
+		})
+		if result.Violation != nil {
+			t.Fatal(result.Violation)
+		}
+	}
+}

@@ -138,7 +138,9 @@ func (e *executor) drawDelay() time.Duration {
 func (e *executor) Describe(path string, done func(*programpb.Manifest, error)) {
 	var manifest *programpb.Manifest
 	version, err := e.startWorker(path)
-	if err == nil {
+	if err == nil && version == e.node.cluster.unstartableVersion {
+		err = errWorkerKilled
+	} else if err == nil {
 		manifest = e.node.cluster.getManifest(version)
 	}
 	e.loop.After(e.drawDelay(), func() { done(manifest, err) })
