@@ -116,6 +116,7 @@ func newFixture(results replayResults) *fixture {
 				FindExecutable: func(uint32) (string, bool) { return "program", true },
 			}),
 			State:          &f.state,
+			GetNow:         machine.Now,
 			IsBehindLog:    func() bool { return result == noResult },
 			SendToLeader:   func(frame *peerpb.Frame) { f.deliverToLeader(slot, frame) },
 			ReportMismatch: func(string, string) { f.alarmedSlots |= 1 << slot },

@@ -213,7 +213,11 @@ func (c *Collector) beginWait(r *attestationRound, now time.Duration) {
 	}
 	r.isTimed, r.waitStartTime, r.timedOut = true, now, 0
 	if r.hasMajority() {
-		r.loadAllowance = c.attesters.getLoadAllowance(now - r.startTime)
+		duration := now - r.startTime
+		for _, attestation := range r.attestations {
+			duration = max(duration, time.Duration(attestation.GetReusedReplayDuration()))
+		}
+		r.loadAllowance = c.attesters.getLoadAllowance(duration)
 	}
 }
 

@@ -36,6 +36,7 @@ const (
 type FailureGate struct {
 	config    *CollectorConfig
 	attesters *attesterSet
+	exclusion *exclusionPolicy
 	peers     Peers
 	tasks     *taskqueue.Queue
 	// isMalformed reports whether Apply would abort the transaction for an encoded programpb.Step.
@@ -65,8 +66,8 @@ func NewFailureGate(
 	collector *Collector, peers Peers, tasks *taskqueue.Queue, isMalformed func(step []byte) bool,
 ) *FailureGate {
 	g := &FailureGate{
-		config: &collector.config, attesters: &collector.attesters, peers: peers, tasks: tasks, isMalformed: isMalformed,
-		checks: map[uint64]*taskCheck{},
+		config: &collector.config, attesters: &collector.attesters, exclusion: collector.exclusion, peers: peers,
+		tasks: tasks, isMalformed: isMalformed, checks: map[uint64]*taskCheck{},
 	}
 	tasks.SetReviewer(g)
 	return g
@@ -113,11 +114,11 @@ func (g *FailureGate) selectInitialSlot() int {
 
 func (g *FailureGate) askNextFollower(check *taskCheck) {
 	check.dueTime, check.delay = g.config.Loop.Now()+check.delay, min(2*check.delay, maxTaskCheckDelay)
-	unsupportedCount := 0
+	unsupportedCount, excluded := 0, g.exclusion.getExcluded(check.task.Deployment)
 	for offset := range platform.GroupSize {
 		slot := (check.lastSlot + 1 + offset) % platform.GroupSize
 		switch member := g.config.DescribeMember(slot); {
-		case slot == g.config.Self.Slot || !member.isHealthy():
+		case slot == g.config.Self.Slot || !member.isHealthy() || excluded.containsSlot(slot):
 		case member.IgnoresTaskChecks:
 			unsupportedCount++
 		default:

@@ -53,8 +53,9 @@ type State interface {
 // ReplayerConfig holds the dependencies of a Replayer.
 type ReplayerConfig struct {
 	// Tasks runs the replays. The caller flushes it.
-	Tasks *taskqueue.Queue
-	State State
+	Tasks  *taskqueue.Queue
+	State  State
+	GetNow func() time.Duration
 	// IsBehindLog reports whether more than MaxEntryLag committed entries are not yet applied.
 	IsBehindLog func() bool
 	// SendToLeader sends a frame to the leader of this group, which may be this node.
@@ -87,6 +88,7 @@ type Replayer struct {
 type entryReplay struct {
 	attestation     peerpb.Attestation
 	unfinishedCount int
+	startTime       time.Duration
 }
 
 // replayedTransaction holds what the result of a replay is compared with, since the state has moved on by then.
@@ -98,6 +100,8 @@ type replayedTransaction struct {
 	// hash and mismatch are the result. mismatch is empty if the replay has the logged completion.
 	hash     engine.Digest
 	mismatch string
+	// duration includes the wait for a worker.
+	duration time.Duration
 	// waiters holds the requests that have arrived during the replay.
 	waiters []replayWaiter
 }
@@ -137,7 +141,7 @@ func (p *Replayer) ReplayTransactions(
 	if p.config.IsBehindLog() || (p.isBehind() && p.needsTasks(transactions)) {
 		return
 	}
-	replay := &entryReplay{unfinishedCount: count}
+	replay := &entryReplay{unfinishedCount: count, startTime: p.config.GetNow()}
 	replay.attestation.Index, replay.attestation.StateHash = index, stateHash
 	replay.attestation.Hashes = make([]byte, count*sha256.Size)
 	for position, t := range transactions {
@@ -201,7 +205,7 @@ func (p *Replayer) replayTransaction(t *stateview.Transaction, waiter replayWait
 		return
 	case known.executionHash != executionHash:
 	case known.state == replayFinished:
-		p.answerWaiter(waiter, known.hash, known.mismatch)
+		p.reuseResult(waiter, known)
 		return
 	default:
 		known.waiters = append(known.waiters[max(0, len(known.waiters)+1-maxReplayWaiters):], waiter)
@@ -213,12 +217,13 @@ func (p *Replayer) replayTransaction(t *stateview.Transaction, waiter replayWait
 	isNeeded := func(age time.Duration) bool { return age < maxUnneededAge || p.config.State.IsUndecided(number) }
 	p.config.Tasks.AddWithOptions(t.Deployment, t.NewTask(), taskqueue.Options{IsNeeded: isNeeded}, func(result *programpb.TaskResult) {
 		p.recordResult(added, result)
+		added.duration = p.config.GetNow() - waiter.replay.startTime
 		if added.mismatch != "" && (waiter.replay.attestation.Index > p.config.InitialCommitIndex || p.config.State.IsUndecided(number)) {
 			p.config.ReportMismatch(string(added.id), added.mismatch)
 		}
 		p.answerWaiter(waiter, added.hash, added.mismatch)
 		for _, later := range added.waiters {
-			p.answerWaiter(later, added.hash, added.mismatch)
+			p.reuseResult(later, added)
 		}
 		added.waiters = nil
 	})
@@ -237,6 +242,13 @@ func (p *Replayer) recordResult(t *replayedTransaction, result *programpb.TaskRe
 	if xxh3.Hash(step.Completion) != t.completionHash {
 		t.mismatch = describeMismatch(result, &step)
 	}
+}
+
+// reuseResult reports the duration of t, since a new leader would take an immediate answer for an idle group.
+func (p *Replayer) reuseResult(waiter replayWaiter, t *replayedTransaction) {
+	attestation := &waiter.replay.attestation
+	attestation.ReusedReplayDuration = max(attestation.ReusedReplayDuration, int64(t.duration))
+	p.answerWaiter(waiter, t.hash, t.mismatch)
 }
 
 // answerWaiter sends the attestation of the waiter's entry if it is then complete. A zero hash is an abstention.

@@ -578,10 +578,12 @@ type Attestation struct {
 	Index     uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	StateHash uint64                 `protobuf:"fixed64,2,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// One 32-byte transaction hash per transaction, in order. All zeros if it could not be replayed.
-	Hashes        []byte      `protobuf:"bytes,3,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	Mismatches    []*Mismatch `protobuf:"bytes,4,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hashes     []byte      `protobuf:"bytes,3,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Mismatches []*Mismatch `protobuf:"bytes,4,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
+	// The longest time, in nanoseconds, from an earlier entry's request to a result that is reused here.
+	ReusedReplayDuration int64 `protobuf:"varint,5,opt,name=reused_replay_duration,json=reusedReplayDuration,proto3" json:"reused_replay_duration,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Attestation) Reset() {
@@ -640,6 +642,13 @@ func (x *Attestation) GetMismatches() []*Mismatch {
 		return x.Mismatches
 	}
 	return nil
+}
+
+func (x *Attestation) GetReusedReplayDuration() int64 {
+	if x != nil {
+		return x.ReusedReplayDuration
+	}
+	return 0
 }
 
 type FetchReference struct {
@@ -1161,7 +1170,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\aR\x04hash\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x95\x01\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xcb\x01\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -1169,7 +1178,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x06hashes\x18\x03 \x01(\fR\x06hashes\x129\n" +
 	"\n" +
 	"mismatches\x18\x04 \x03(\v2\x19.reprise.peer.v1.MismatchR\n" +
-	"mismatches\"P\n" +
+	"mismatches\x124\n" +
+	"\x16reused_replay_duration\x18\x05 \x01(\x03R\x14reusedReplayDuration\"P\n" +
 	"\x0eFetchReference\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\"\x93\x01\n" +

@@ -616,6 +616,11 @@ func (m *Attestation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReusedReplayDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReusedReplayDuration))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Mismatches) > 0 {
 		for iNdEx := len(m.Mismatches) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Mismatches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1320,6 +1325,9 @@ func (m *Attestation) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReusedReplayDuration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReusedReplayDuration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2958,6 +2966,25 @@ func (m *Attestation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReusedReplayDuration", wireType)
+			}
+			m.ReusedReplayDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReusedReplayDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5452,6 +5479,25 @@ func (m *Attestation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReusedReplayDuration", wireType)
+			}
+			m.ReusedReplayDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReusedReplayDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

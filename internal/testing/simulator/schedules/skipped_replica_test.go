@@ -82,3 +82,37 @@ func TestTaskCheckAvoidsASkippedFollower(t *testing.T) {
 		s.cancelBurst(ids)
 	})
 }
+
+func TestNewLeaderAwaitsAnEquallyLoadedReplica(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		id, leader := s.startSuspended(0, newReceive("key")), s.FindLeader(0)
+		for i, follower := range s.listPeers(leader) {
+			follower.TaskDuration = time.Duration(4+6*(i/3)) * time.Second
+		}
+		s.WaitForResult(s.Send(newMessage(script.JobsChannel, "key", "proof")))
+		s.World.RunFor(4500 * time.Millisecond)
+		stopNodes(leader)
+		attesters := s.requireOutcome(id, committed).Audit.Attesters
+		s.require(len(attesters) == 4, "the attesters are %v, expected the four running replicas", attesters)
+		s.setTaskDuration(0)
+		restartNodes(leader)
+	})
+}
+
+func TestExcludedFollowerConfirmsNoFailure(t *testing.T) {
+	runSchedule(t, "", longAttestationWait, func(s *scenario) {
+		account, follower := s.createAccount(0, 1000), s.listPeers(s.WaitForLeader(0))[0]
+		for range 3 {
+			s.payWithMismatch(account, abortcode.ReplayMismatch, follower)
+		}
+		ids, isAsked := s.startBurst(8, burstSubscription), false
+		s.WorkerFaults.KillsWorker = func(node *simulator.Node, task *programpb.Task) bool {
+			isAsked = isAsked || node == follower && isBurstTask(node, task)
+			return isBurstTask(node, task)
+		}
+		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
+		s.World.RunFor(2 * time.Second)
+		s.require(!isAsked, "the excluded follower has executed a failed task")
+		s.cancelBurst(ids)
+	})
+}
