@@ -1,0 +1,13 @@
+# The release of a lock with very many waiters delays other commits
+
+**Found by** an independent check of the bounds of one entry, by a model.
+
+**Symptom.** With 240,000 shared waiters, that check saw no unrelated commit for 17 to 18 s, on three busy cores. Memory stayed bounded.
+
+**Cause.** Only partly known, and not profiled. Each entry grants up to its work budget, however far the workers or the state stage are behind.
+
+**Failed attempt.** Eight grants per timer, so that the leader's adaptive timer budget paces them. On four busy cores, one run each, the
+longest time without a commit was 8.0 s before and 14.5 s after, with a large map value. With a value of 10 bytes it was 7.2 s after,
+and the group refused starts because over 35,000 transactions waited for a step or a verdict. The change was dropped.
+
+**Still open.** `TestKnownIssueLockGrantsIgnoreTheBacklog` shows the missing pacing, not the duration.
