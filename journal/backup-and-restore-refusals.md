@@ -4,9 +4,12 @@
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| All five attempts of a backup chose followers with full disks. | Such a follower still sends statuses as a voter. | Choose among those that have applied the most. | `TestBackupAvoidsFollowersThatApplyNothing` |
+| All five attempts of a backup chose followers with full disks. | Such a follower still sends statuses as a voter. | Choose among those that have what the leader had applied at their previous status. | `TestBackupAvoidsFollowersThatApplyNothing` |
 | A follower whose clock was two minutes fast refused every cut as old. | It compared the cut with its own clock. | Compare with the group's clocks. | `TestFollowersWithFastClocksServeBackups` |
 | `restore node` refused a node that had been started empty, although `cluster status` advises that. | The start creates an identity and a manifest. | Remove those if the replica has no other file. | `TestOnlyAReplicaWithoutDataIsRemoved`, written with the fix |
 | Such a node could not return to the first release. | A new log had the latest version. | It has version 1 until its first compressed entry. | `TestNewLogIsReadableByTheFirstRelease` |
 
 The readiness limit on a follower's lag would not do for the first row, since a quiet group never reaches it. All four changes run once per backup or start.
+
+The first version chose the follower that had applied the most. Under load that is mostly the same one, and an independent check, by a model, saw 11 of 120
+backups fail on one follower that could write no checkpoint.

@@ -26,6 +26,9 @@ An independent check of the fix, by a model, found two regressions:
 - The client repeated a refused request within the same timeout, and reported anything but the same status as lost. A slow 402, or a 429 for the
   repetition, became `ErrOutcomeUnknown`. The leader now confirms the status with an ordinary retry.
 
+A second such check found that this retry released the claim, so that a timeout reported a processed request as failed. The claim now stays. A timeout or a change
+of leader before the confirmation therefore gives `ErrOutcomeUnknown`, also for a genuine refusal.
+
 ## Rejected
 
 - Reporting a doubtful refusal as lost needs no repetition in the client. But the leader's retry would turn every ordinary 404 into `ErrOutcomeUnknown`.

@@ -19,8 +19,9 @@ func (l stoppedLoop) Random() *rand.Rand { return l.random }
 
 func TestBackupAvoidsFollowersThatApplyNothing(t *testing.T) {
 	statuses := newPeerStatuses(environment{loop: stoppedLoop{random: rand.New(rand.NewPCG(1, 1))}})
-	for slot, appliedIndex := range map[int]uint64{1: 99, 2: 99, 3: 100, 4: 100} {
-		statuses.recordStatus(slot, &peerpb.Status{Voter: true, HistoryComplete: true, AppliedIndex: &appliedIndex}, 100)
+	for slot, appliedIndex := range map[int]uint64{1: 99, 2: 99, 3: 100, 4: 110} {
+		statuses.recordStatus(slot, &peerpb.Status{}, 100)
+		statuses.recordStatus(slot, &peerpb.Status{Voter: true, HistoryComplete: true, AppliedIndex: &appliedIndex}, 110)
 	}
 	var selectedSlots [platform.GroupSize]bool
 	for range 50 {

@@ -32,6 +32,10 @@ type peerStatus struct {
 	roundTrip   roundTripEstimate
 	// isBehind is set if status was more than maxReadyLag entries behind this replica when it arrived.
 	isBehind bool
+	// isDelayed is set if status lacks an entry that this replica had applied at the previous status, as after a failure
+	// of the peer's disk. ownAppliedIndex is that of this replica when status arrived.
+	isDelayed       bool
+	ownAppliedIndex uint64
 }
 
 func newPeerStatuses(env environment) *peerStatuses { return &peerStatuses{environment: env} }
@@ -43,6 +47,8 @@ func (s *peerStatuses) recordStatus(slot int, status *peerpb.Status, appliedInde
 	if echoedTime := time.Duration(status.EchoedMonotonicTime); echoedTime != 0 {
 		peer.roundTrip.addSample(echoedTime, peer.receiveTime-time.Duration(status.EchoDelay))
 	}
+	peer.isDelayed = status.AppliedIndex != nil && *status.AppliedIndex < peer.ownAppliedIndex
+	peer.ownAppliedIndex = appliedIndex
 	peer.isBehind = status.AppliedIndex != nil && *status.AppliedIndex+maxReadyLag < appliedIndex
 }
 
@@ -111,18 +117,16 @@ func (s *peerStatuses) describeMember(slot int) attestation.Member {
 	return member
 }
 
-// selectBackupSlot returns a follower that has storedDeployments and can serve a backup, or else this replica. It takes
-// a random one of those that have applied the most, because a follower whose disk has failed still sends statuses.
+// selectBackupSlot returns a random follower that has storedDeployments and can serve a backup, or else this replica.
 func (s *peerStatuses) selectBackupSlot(storedDeployments []uint32) int {
-	selectedSlot, appliedIndex := s.self.Slot, uint64(0)
 	for _, slot := range s.loop.Random().Perm(platform.GroupSize) {
 		status := s.peers[slot].status
 		if status.GetVoter() && hasCompleteHistory(status) && s.getStatusAge(slot) <= maxBackupStatusAge &&
-			slices.Equal(status.StoredDeployments, storedDeployments) && status.GetAppliedIndex() >= appliedIndex {
-			selectedSlot, appliedIndex = slot, status.GetAppliedIndex()
+			slices.Equal(status.StoredDeployments, storedDeployments) && !s.peers[slot].isDelayed {
+			return slot
 		}
 	}
-	return selectedSlot
+	return s.self.Slot
 }
 
 // getMajorityRoundTrip returns the time within which a majority answers this replica, or zero if it is not known.

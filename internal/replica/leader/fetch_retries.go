@@ -149,7 +149,7 @@ func (f *fetchScheduler) retryFetch(job *fetchJob, result platform.FetchResult) 
 func (f *fetchScheduler) shouldReleaseClaim(job *fetchJob, retryAfter time.Duration) bool {
 	claimTime := job.FirstSendTime
 	switch {
-	case job.firstSendTime != 0:
+	case job.firstSendTime != 0, job.unconfirmedStatus != 0:
 		return false
 	case job.ownsClaim:
 		return true
