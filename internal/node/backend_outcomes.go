@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
+	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 
@@ -86,7 +87,7 @@ func (b backend) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*rep
 	lookup := &reprisev1.LookupRequest{Ids: []string{request.Id}, IncludeAudit: request.IncludeAudit}
 	for {
 		watch := b.watchOutcome(request.Id)
-		response, err := b.Lookup(ctx, lookup)
+		response, err := server.RunLongPollQuery(ctx, func() (*reprisev1.LookupResponse, error) { return b.Lookup(ctx, lookup) })
 		if err != nil {
 			watch.cancelWatch()
 			return nil, err
@@ -155,7 +156,9 @@ func (b backend) waitForBlocks(
 	readBlocks := func(r *replica.Replica, done replicaapi.Callback[[]*historypb.Block]) {
 		r.Outcomes.ReadOutcomes(sequence, includeAudit, replicaapi.ConvertError(done))
 	}
-	blocks, err := callReplica(ctx, b.node, notLeader, readBlocks)
+	blocks, err := server.RunLongPollQuery(ctx, func() ([]*historypb.Block, error) {
+		return callReplica(ctx, b.node, notLeader, readBlocks)
+	})
 	if err != nil || len(blocks) > 0 {
 		return blocks, err
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"time"
 
@@ -67,6 +68,8 @@ func (s *TransactionService) pollTransactions(
 	runAfterReadIndex(s.leadership, answer, func() {
 		s.readStatuses(ids, includeAudit, func(statuses []TransactionStatus, reservedIndexes []int, err error) {
 			switch {
+			case errors.Is(err, history.ErrTooLarge):
+				answer(nil, request.NewError(request.InvalidArgument, "ids: %v; look up fewer IDs", err))
 			case err != nil:
 				answer(nil, s.leadership.newUnavailableError(err))
 			case len(reservedIndexes) == 0:

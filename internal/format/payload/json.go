@@ -21,10 +21,10 @@ import (
 const maxIntegerDigits = 1000
 
 // DecodeJSON calls read with a decoder for text, and checks that read consumed all of it. The decoder
-// refuses duplicate keys and invalid UTF-8, and skips a leading byte order mark.
-func DecodeJSON(text []byte, read func(*jsontext.Decoder) error) error {
+// refuses duplicate keys and invalid UTF-8 unless options allow them, and skips a leading byte order mark.
+func DecodeJSON(text []byte, read func(*jsontext.Decoder) error, options ...jsontext.Options) error {
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text), options...)
 	err := read(decoder)
 	if err == nil && len(bytes.Trim(text[decoder.InputOffset():], " \t\r\n")) > 0 {
 		return fmt.Errorf("malformed JSON at byte %d: unexpected data after the value", decoder.InputOffset())
@@ -58,7 +58,7 @@ func FromJSON(text []byte) ([]byte, error) {
 
 func splitJSON(text []byte) (parts Parts, err error) {
 	err = DecodeJSON(text, func(decoder *jsontext.Decoder) error {
-		parts, err = ReadJSON(decoder)
+		parts, err = new(jsonConverter).readParts(decoder)
 		return err
 	})
 	return parts, err
@@ -66,13 +66,17 @@ func splitJSON(text []byte) (parts Parts, err error) {
 
 func convertToCBOR(text []byte) ([]byte, error) { return new(jsonConverter).convertText(text) }
 
-// ReadJSON converts the next value of a decoder from DecodeJSON.
+// ReadJSON converts the next value of a request's decoder from DecodeJSON. For a value above limits.MaxPayloadBytes it
+// fails or omits the JSON part, so the caller must check the size of the CBOR part.
 func ReadJSON(decoder *jsontext.Decoder) (Parts, error) {
+	return (&jsonConverter{isLimited: true}).readParts(decoder)
+}
+
+func (c *jsonConverter) readParts(decoder *jsontext.Decoder) (Parts, error) {
 	decoder.PeekKind() // From its first read on, the decoder's buffer is the whole text.
 	unread, startOffset := decoder.UnreadBuffer(), decoder.InputOffset()
-	var converter jsonConverter
-	data, err := converter.appendValue(nil, decoder, limits.MaxPayloadDepth)
-	if err != nil || !converter.hasChangedNumber {
+	data, err := c.appendValue(nil, decoder, limits.MaxPayloadDepth)
+	if err != nil || !c.hasChangedNumber || c.isLimited && len(data) > limits.MaxPayloadBytes {
 		return Parts{Encoding: EncodingJSON, CBOR: data}, err
 	}
 	root, err := parseJSON(bytes.TrimLeft(unread[:decoder.InputOffset()-startOffset], " \t\r\n:,"))
@@ -108,6 +112,9 @@ type jsonConverter struct {
 	keepsLiterals bool
 	// hasChangedNumber reports that a converted number, such as 19.90, does not convert back to its text.
 	hasChangedNumber bool
+	// isLimited ends the conversion once valueCount, a lower bound of the CBOR's size, exceeds limits.MaxPayloadBytes.
+	isLimited  bool
+	valueCount int
 }
 
 func (c *jsonConverter) convertText(text []byte) (data []byte, err error) {
@@ -122,6 +129,10 @@ func (c *jsonConverter) appendValue(output []byte, decoder *jsontext.Decoder, re
 	token, err := decoder.ReadToken()
 	if err != nil {
 		return nil, err
+	}
+	c.valueCount++
+	if c.isLimited && c.valueCount > limits.MaxPayloadBytes {
+		return nil, fmt.Errorf("the value exceeds the limit of %d bytes as CBOR", limits.MaxPayloadBytes)
 	}
 	switch token.Kind() {
 	case 'n':

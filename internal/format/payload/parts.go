@@ -99,7 +99,7 @@ func (p Parts) Validate() error {
 	if err := p.checkJSONSize(); err != nil {
 		return err
 	}
-	if _, err := parseJSON(p.JSON); err != nil {
+	if _, err := (&jsonConverter{keepsLiterals: true}).convertText(p.JSON); err != nil {
 		return err
 	}
 	return validateCBOR(p.CBOR)

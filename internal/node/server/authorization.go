@@ -5,6 +5,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/token"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -36,8 +37,12 @@ func (c *caller) checkWrite(write *request.Write) *reprisev1.Error {
 	if isAllowed(c.scopes, write.Sender, write.Name, write.Key) {
 		return nil
 	}
+	var key []string
+	for _, part := range write.Key[:min(len(write.Key), limits.MaxKeyParts+1)] {
+		key = append(key, payload.Abbreviate(part))
+	}
 	return c.newDenial("a message from sender %q to %s %q with key %s", payload.Abbreviate(write.Sender),
-		kind, payload.Abbreviate(write.Name), payload.Abbreviate(fmt.Sprintf("%q", write.Key)))
+		kind, payload.Abbreviate(write.Name), payload.Abbreviate(fmt.Sprintf("%q", key)))
 }
 
 // checkLookup reserves audits for unlimited readers, because a record holds other keys' values and other senders' messages.

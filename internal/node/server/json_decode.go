@@ -25,6 +25,12 @@ func readMessage(decoder *jsontext.Decoder, message protoreflect.Message) (err e
 		apipayload.SetParts(value, parts)
 		return err
 	}
+	return readFields(decoder, message, readField)
+}
+
+// readFields calls readValue for each member of an object, which must be a field of message.
+func readFields(decoder *jsontext.Decoder, message protoreflect.Message,
+	readValue func(*jsontext.Decoder, protoreflect.Message, protoreflect.FieldDescriptor) error) (err error) {
 	fields := message.Descriptor().Fields()
 	isSeen := make([]bool, fields.Len())
 	missingField := findRequiredField(message)
@@ -43,7 +49,7 @@ func readMessage(decoder *jsontext.Decoder, message protoreflect.Message) (err e
 		if field == missingField && decoder.PeekKind() != 'n' {
 			missingField = nil
 		}
-		return readField(decoder, message, field)
+		return readValue(decoder, message, field)
 	})
 	if err == nil && missingField != nil {
 		return payload.WithField(errors.New("is required"), string(missingField.Name()))
@@ -94,6 +100,9 @@ func readField(decoder *jsontext.Decoder, message protoreflect.Message, field pr
 	case field.IsMap():
 		entries := message.Mutable(field).Map()
 		return readObject(decoder, func(name string) error {
+			if entries.Len() == maxDecodedItems {
+				return errTooManyItems
+			}
 			value, err := readScalar(decoder, field.MapValue())
 			if err == nil {
 				entries.Set(protoreflect.ValueOfString(name).MapKey(), value)
@@ -115,6 +124,10 @@ func readList(decoder *jsontext.Decoder, list protoreflect.List, field protorefl
 	if field.Kind() == protoreflect.StringKind && decoder.PeekKind() == '"' {
 		return readElement(decoder, list, field)
 	}
+	return readArray(decoder, func() error { return readElement(decoder, list, field) })
+}
+
+func readArray(decoder *jsontext.Decoder, readNext func() error) error {
 	if _, err := readToken(decoder, "an array", "["); err != nil {
 		return err
 	}
@@ -122,7 +135,7 @@ func readList(decoder *jsontext.Decoder, list protoreflect.List, field protorefl
 		if index == maxDecodedItems {
 			return errTooManyItems
 		}
-		if err := readElement(decoder, list, field); err != nil {
+		if err := readNext(); err != nil {
 			return payload.WithIndex(err, index)
 		}
 	}

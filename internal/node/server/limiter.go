@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"slices"
@@ -25,6 +26,8 @@ type requestLimiter struct {
 	routes                  *Routes
 	defaultPool, publicPool *requestPool
 	poolsByProcedure        map[string]*requestPool
+	// queryResponses and longPollResponses count the responses that their callers have not yet received.
+	queryResponses, longPollResponses *requestPool
 }
 
 func newRequestLimiter(routes *Routes) *requestLimiter {
@@ -34,6 +37,9 @@ func newRequestLimiter(routes *Routes) *requestLimiter {
 	exchanges := newRequestPool("exchanges of the registry", 1024, 64<<20, limits.MaxRequestBytes)
 	healthChecks := newRequestPool("health checks", 4096, 16<<20, maxSmallRequestBytes)
 	return &requestLimiter{
+		queryResponses:    newRequestPool("responses to look-ups and reads", 0, 512<<20, 0),
+		longPollResponses: newRequestPool("responses to waits and streams", 0, 256<<20, 0),
+
 		routes:      routes,
 		publicPool:  newRequestPool("pages of the console", 4096, 16<<20, maxSmallRequestBytes),
 		defaultPool: newRequestPool("writes and reads", 8192, 128<<20, limits.MaxRequestBytes),
@@ -78,9 +84,15 @@ func (l *requestLimiter) ServeHTTP(response http.ResponseWriter, request *http.R
 		refuseRequest(response, request, err, pool.maxBodyBytes)
 		return
 	}
-	admitted, body := *request, &meteredBody{source: request.Body, share: share, controller: controller}
+	shares := &requestShares{request: share, response: &poolShare{pool: l.queryResponses}}
+	if accessByProcedure[request.URL.Path] == accessLongPoll {
+		shares.response.pool = l.longPollResponses
+	}
+	defer shares.response.releaseCharges()
+	admitted := request.WithContext(context.WithValue(request.Context(), sharesKey{}, shares))
+	body := &meteredBody{source: request.Body, share: share, controller: controller}
 	admitted.Body = body
-	l.routes.mux.ServeHTTP(deadlineWriter{response, share, controller}, &admitted)
+	l.routes.mux.ServeHTTP(deadlineWriter{response, shares, controller}, admitted)
 	if body.isOverloaded {
 		share.releaseCharges()
 		discardBody(request, pool.maxBodyBytes)
@@ -145,14 +157,14 @@ func (*meteredBody) Close() error { return nil }
 // deadlineWriter applies writeTimeout to each write. http.Server.WriteTimeout would end long polls.
 type deadlineWriter struct {
 	http.ResponseWriter
-	share      *poolShare
+	shares     *requestShares
 	controller *http.ResponseController
 }
 
 func (w deadlineWriter) Write(data []byte) (writtenBytes int, err error) {
 	_ = w.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 	for part := range slices.Chunk(data, progressBytes) {
-		w.share.runTransfer(w.controller.SetWriteDeadline, func() (count int) {
+		w.shares.runTransfer(w.controller.SetWriteDeadline, func() (count int) {
 			count, err = w.ResponseWriter.Write(part)
 			writtenBytes += count
 			return count
@@ -165,7 +177,7 @@ func (w deadlineWriter) Write(data []byte) (writtenBytes int, err error) {
 }
 
 func (w deadlineWriter) Flush() {
-	w.share.runTransfer(w.controller.SetWriteDeadline, func() int {
+	w.shares.runTransfer(w.controller.SetWriteDeadline, func() int {
 		_ = w.controller.Flush()
 		return 0
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -101,6 +102,9 @@ func (s *service) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*re
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, limits.DefaultWaitTimeout)
 	transaction, err := s.selectRouter(ctx).Wait(ctx, request.Id, timeout, request.IncludeAudit)
 	getCaller(ctx).filterTransactions(transaction)
+	if err == nil {
+		err = getShares(ctx).chargeResponse(transaction, itemBytes)
+	}
 	return EncodeResult(transaction, preferTokenError(ctx, err))
 }
 
@@ -111,7 +115,16 @@ func (s *service) Lookup(ctx context.Context, request *reprisev1.LookupRequest) 
 	if err := getCaller(ctx).checkLookup(request.IncludeAudit, request.Ids...); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	response, err := s.selectRouter(ctx).Lookup(ctx, request)
+	if err := getShares(ctx).chargeKeys(len(request.Ids)); err != nil {
+		return nil, err
+	}
+	var responseBytes atomic.Int64
+	response, err := s.selectRouter(ctx).LookupWithLimit(ctx, request, func(chunk *reprisev1.LookupResponse) error {
+		if responseBytes.Add(int64(chunk.SizeVT())) > limits.MaxLookupBytes && len(request.Ids) > 1 {
+			return validation.NewError("ids", "the transactions exceed the limit of %d bytes; look up fewer IDs", limits.MaxLookupBytes)
+		}
+		return getShares(ctx).chargeResponse(chunk, len(chunk.Transactions)*itemBytes)
+	})
 	getCaller(ctx).filterTransactions(response.GetTransactions()...)
 	return EncodeResult(response, err)
 }
@@ -122,6 +135,13 @@ func (s *service) StreamOutcomes(ctx context.Context, request *reprisev1.StreamO
 	}
 	err := s.selectRouter(ctx).StreamOutcomes(ctx, request, func(batch *reprisev1.OutcomeBatch) error {
 		getCaller(ctx).filterTransactions(batch.Transactions...)
+		shares := getShares(ctx)
+		if len(batch.Transactions) > 0 { // A full pool must not end the streams that only send heartbeats.
+			if err := shares.chargeResponse(batch, len(batch.Transactions)*itemBytes); err != nil {
+				return err
+			}
+			defer shares.response.releaseCharges()
+		}
 		return stream.Send(batch)
 	})
 	return EncodeError(preferTokenError(ctx, err))
@@ -134,10 +154,16 @@ func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*re
 	if err := getCaller(ctx).checkRead(request.Keys); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
+	if err := getShares(ctx).chargeKeys(len(request.Keys)); err != nil {
+		return nil, err
+	}
 	response, err := s.localRouter.Read(ctx, request)
 	// Any replica coordinates a read, so NOT_LEADER means that this node runs none at present.
 	if refusal := rpc.DecodeError(err); refusal != nil && refusal.Code == rpc.NotLeader && MayForward(ctx) {
 		err = reprisev1.NewError(rpc.Unavailable, "%s", refusal.Message)
+	}
+	if err == nil {
+		err = getShares(ctx).chargeResponse(response, len(response.Values)*keyBytes)
 	}
 	if err == nil {
 		err = s.names.CheckRead(ctx, request.Keys, response.Values)

@@ -10,19 +10,33 @@ import (
 )
 
 // submitBatch is the handler of Submit. It replaces the generated one, whose request has several allocations per write.
-func (s *service) submitBatch(ctx context.Context, batch *rpc.WriteBatch) (*reprisev1.SubmitResponse, error) {
+func (s *service) submitBatch(ctx context.Context, batch *submission) (*reprisev1.SubmitResponse, error) {
 	const fields = "starts, sends, publications and cancellations"
-	if err := validation.CheckBatchSize(fields, len(*batch)); err != nil {
+	if err := validation.CheckBatchSize(fields, len(batch.WriteBatch)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return rpc.ToSubmitResponse(*batch, s.performWrites(ctx, *batch)), nil
+	results, err := s.performWrites(ctx, batch)
+	if err != nil {
+		return nil, err
+	}
+	return rpc.ToSubmitResponse(batch.WriteBatch, results), nil
 }
 
 // performWrites authorizes, validates and routes writes, and returns one result per write. Each write fails alone.
-func (s *service) performWrites(ctx context.Context, writes []request.Write) []request.WriteResult {
+func (s *service) performWrites(ctx context.Context, batch *submission) ([]request.WriteResult, error) {
+	writes := batch.WriteBatch
+	if err := getShares(ctx).chargeWrites(writes); err != nil {
+		return nil, err
+	}
 	origin, results := getCaller(ctx), make([]request.WriteResult, len(writes))
+	for index, err := range batch.decodingErrors {
+		results[index].Error = err
+	}
 	for index := range writes {
-		// Authorization comes first, so that the payload of a denied write is not parsed.
+		if results[index].Error != nil {
+			continue
+		}
+		// Authorization comes first, so that the payload of a denied write is not validated.
 		err := origin.checkWrite(&writes[index])
 		if err == nil {
 			err = validation.CheckWrite(&writes[index])
@@ -31,7 +45,7 @@ func (s *service) performWrites(ctx context.Context, writes []request.Write) []r
 	}
 	s.selectRouter(ctx).Submit(ctx, writes, results)
 	origin.filterWriteResults(results)
-	return results
+	return results, nil
 }
 
 func (s *service) Start(ctx context.Context, start *reprisev1.StartRequest) (*reprisev1.WriteResult, error) {
@@ -52,7 +66,11 @@ func (s *service) Cancel(ctx context.Context, cancellation *reprisev1.CancelRequ
 
 // performWrite is performWrites for a single write, whose error becomes that of the call.
 func (s *service) performWrite(ctx context.Context, write request.Write) (*reprisev1.WriteResult, error) {
-	result := s.performWrites(ctx, []request.Write{write})[0]
+	results, err := s.performWrites(ctx, &submission{WriteBatch: rpc.WriteBatch{write}})
+	if err != nil {
+		return nil, err
+	}
+	result := results[0]
 	if result.Error != nil {
 		return nil, EncodeError(result.Error)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -18,6 +19,9 @@ const (
 
 // ErrOverloaded is matched by the error of a call beyond MaxPendingQueryCount.
 var ErrOverloaded = errors.New("history has too many pending queries")
+
+// ErrTooLarge is the error of FindOutcomes for several IDs whose entries exceed limits.MaxLookupBytes.
+var ErrTooLarge = fmt.Errorf("the transactions exceed the limit of %d bytes", limits.MaxLookupBytes)
 
 // Entry is the result of FindOutcomes for one ID.
 type Entry struct {
@@ -71,16 +75,24 @@ func (s *Store) Lookup(transactionIDs []string, messageDigests [][16]byte, now i
 // FindOutcomes returns one Entry per ID. It sees every block that was appended before the call.
 // ids must not be modified until done is called.
 func (s *Store) FindOutcomes(ids []string, includeAudit bool, done func([]Entry, error)) {
-	entries := make([]Entry, len(ids))
+	s.FindOutcomesUpTo(ids, includeAudit, limits.MaxLookupBytes, done)
+}
+
+// FindOutcomesUpTo is FindOutcomes with maxBytes as the limit for ErrTooLarge.
+func (s *Store) FindOutcomesUpTo(ids []string, includeAudit bool, maxBytes int, done func([]Entry, error)) {
+	entries, remainingBytes := make([]Entry, len(ids)), maxBytes
 	start := 0
 	s.startQuery(s.checkComplete(), query{
 		runStep: func(blocks blockView) (bool, error) {
 			end := min(start+maxIDsPerStep, len(ids))
-			err := blocks.searcher.findOutcomes(blocks, ids[start:end], includeAudit, entries[start:end])
+			err := blocks.searcher.findOutcomes(blocks, ids[start:end], includeAudit, entries[start:end], &remainingBytes)
 			start = end
-			return end == len(ids), err
+			return end == len(ids) || remainingBytes < 0, err
 		},
 		done: func(err error) {
+			if err == nil && remainingBytes < 0 && len(ids) > 1 {
+				err = ErrTooLarge
+			}
 			if err != nil {
 				entries = nil
 			}

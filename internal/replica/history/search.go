@@ -99,7 +99,10 @@ func (r *searcher) checkExistence(
 }
 
 // findOutcomes fills results with copies, so that they do not keep whole blocks in memory.
-func (r *searcher) findOutcomes(blocks blockView, ids []string, includeAudit bool, results []Entry) error {
+// It subtracts the size of each result from remainingBytes, and stops once that is negative.
+func (r *searcher) findOutcomes(
+	blocks blockView, ids []string, includeAudit bool, results []Entry, remainingBytes *int,
+) error {
 	type location struct{ queryIndex, outcomeIndex int }
 	var locations []location
 	var outcomeIndexes []int
@@ -114,9 +117,13 @@ func (r *searcher) findOutcomes(blocks blockView, ids []string, includeAudit boo
 			return err
 		}
 		remaining := locations
+		if *remainingBytes < 0 {
+			return nil
+		}
 		return block.readEntries(slices.Compact(outcomeIndexes), includeAudit, func(outcomeIndex int, entry Entry) {
 			for ; len(remaining) > 0 && remaining[0].outcomeIndex == outcomeIndex; remaining = remaining[1:] {
 				results[remaining[0].queryIndex] = entry
+				*remainingBytes -= entry.Outcome.SizeVT() + entry.Audit.SizeVT()
 			}
 		})
 	})

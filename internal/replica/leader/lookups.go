@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -177,14 +178,25 @@ func (a *admission) completeTransactionLookups(batch *lookupBatch, exists []bool
 }
 
 // lookUpOutcomes reads the outcomes of finished IDs in a second query, which new IDs do not wait for.
-func (a *admission) lookUpOutcomes(finished []*write) {
+func (a *admission) lookUpOutcomes(finished []*write) { a.lookUpOutcomeChunks(finished, len(finished)) }
+
+// lookUpOutcomeChunks reads chunkSize outcomes at a time, and fewer if they are too large for one query.
+func (a *admission) lookUpOutcomeChunks(remaining []*write, chunkSize int) {
+	finished := remaining[:min(chunkSize, len(remaining))]
 	handleAnswer := func(entries []history.Entry, err error) {
+		if errors.Is(err, history.ErrTooLarge) {
+			a.lookUpOutcomeChunks(remaining, len(finished)/2)
+			return
+		}
 		if err != nil {
-			a.failLookups(finished, err)
+			a.failLookups(remaining, err)
 			return
 		}
 		for i, w := range finished {
 			a.compareWithOutcome(w, entries[i])
+		}
+		if len(finished) < len(remaining) {
+			a.lookUpOutcomeChunks(remaining[len(finished):], chunkSize)
 		}
 	}
 	ids, link, store := listTransactionIDs(finished), a.link, a.history

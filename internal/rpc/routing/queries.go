@@ -2,7 +2,6 @@ package routing
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +21,13 @@ const (
 
 // Lookup returns the state of any number of transactions, in the order of request.Ids.
 func (r *Router) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
+	return r.LookupWithLimit(ctx, request, nil)
+}
+
+// LookupWithLimit is Lookup, but fails with the error of checkChunk, which it calls concurrently with each response of a
+// node. If checkChunk is nil, it splits a chunk whose response is too large for a node.
+func (r *Router) LookupWithLimit(ctx context.Context, request *reprisev1.LookupRequest,
+	checkChunk func(*reprisev1.LookupResponse) error) (*reprisev1.LookupResponse, error) {
 	indexesByGroup := make([][]int, len(r.groups))
 	for index, id := range request.Ids {
 		group := keyspace.GetHome(id, len(r.groups))
@@ -39,11 +45,18 @@ func (r *Router) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (
 			continue
 		}
 		tasks.Go(func() error {
-			for chunk := range slices.Chunk(indexes, chunkSize) {
-				failures[group] = r.lookupChunk(ctx, group, request, chunk, transactions)
-				if failures[group] != nil {
-					break
+			for size := chunkSize; len(indexes) > 0 && failures[group] == nil; {
+				size = min(size, len(indexes))
+				response, err := r.lookupChunk(ctx, group, request, indexes[:size], transactions)
+				// The IDs have passed validation, so only the size of the response can be invalid.
+				if checkChunk == nil && size > 1 && rpc.DecodeError(err).GetCode() == rpc.InvalidArgument {
+					size /= 2
+					continue
 				}
+				if err == nil && checkChunk != nil {
+					err = checkChunk(response)
+				}
+				indexes, failures[group] = indexes[size:], err
 			}
 			return failures[group]
 		})
@@ -55,13 +68,13 @@ func (r *Router) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (
 }
 
 // lookupChunk sets transactions[index] for each of indexes.
-func (r *Router) lookupChunk(ctx context.Context, group int, request *reprisev1.LookupRequest, indexes []int, transactions []*reprisev1.Transaction) error {
+func (r *Router) lookupChunk(ctx context.Context, group int, request *reprisev1.LookupRequest, indexes []int, transactions []*reprisev1.Transaction) (response *reprisev1.LookupResponse, err error) {
 	chunk := &reprisev1.LookupRequest{Ids: make([]string, len(indexes)), IncludeAudit: request.IncludeAudit}
 	for chunkIndex, index := range indexes {
 		chunk.Ids[chunkIndex] = request.Ids[index]
 	}
-	return r.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) error {
-		response, err := node.Lookup(ctx, chunk)
+	err = r.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+		response, err = node.Lookup(ctx, chunk)
 		if err != nil {
 			return err
 		}
@@ -73,6 +86,7 @@ func (r *Router) lookupChunk(ctx context.Context, group int, request *reprisev1.
 		}
 		return nil
 	}})
+	return response, err
 }
 
 // Wait returns a transaction once it has finished, or its open state after timeout. An unknown ID is a

@@ -3,6 +3,7 @@ package simulator
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -81,7 +82,7 @@ func (c *Cluster) checkHistory(node *Node, ids []string) {
 			reply(false, errNoReply)
 			return
 		}
-		node.history.FindOutcomes(ids, true, func(entries []history.Entry, err error) {
+		node.history.FindOutcomesUpTo(ids, true, math.MaxInt, func(entries []history.Entry, err error) {
 			if err != nil {
 				reply(false, errNoReply)
 				return
