@@ -37,7 +37,7 @@ func newRequestLimiter(routes *Routes) *requestLimiter {
 	exchanges := newRequestPool("exchanges of the registry", 1024, 64<<20, limits.MaxRequestBytes)
 	healthChecks := newRequestPool("health checks", 4096, 16<<20, maxSmallRequestBytes)
 	return &requestLimiter{
-		queryResponses:    newRequestPool("responses to look-ups and reads", 0, 512<<20, 0),
+		queryResponses:    newRequestPool("responses to look-ups and reads", 0, 256<<20, 0),
 		longPollResponses: newRequestPool("responses to waits and streams", 0, 256<<20, 0),
 
 		routes:      routes,

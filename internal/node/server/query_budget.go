@@ -65,7 +65,7 @@ func newBudgetedBackend(backend routing.Node, groupCount int) *budgetedBackend {
 		Node:            backend,
 		lookups:         newQueryBudget("pending look-ups", 512<<20),
 		waits:           newQueryBudget("pending look-ups of waits", 512<<20),
-		streams:         newQueryBudget("pending batches of streams", 256<<20),
+		streams:         newQueryBudget("pending batches of streams", 128<<20),
 		crossGroupReads: newQueryBudget("pending reads across groups", 512<<20),
 	}
 	for range groupCount {

@@ -33,7 +33,8 @@ func (s *submission) decodeJSON(text []byte) error {
 			if err != nil {
 				return err
 			}
-			if writeCount++; writeCount > maxDecodedItems {
+			writeCount++
+			if writeCount > maxDecodedItems {
 				return errTooManyItems
 			}
 			errorsByKind[kind] = append(errorsByKind[kind], decodeJSONWrite(writeText, writes.AppendMutable().Message()))
