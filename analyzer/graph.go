@@ -67,6 +67,8 @@ type violation struct {
 	IfOrdered string
 	// IfAppended, if set, is a parameter location that the callee must append to for this to be a violation.
 	IfAppended string
+	// IfWritten, if set, is a location that must also be written for this to be a violation.
+	IfWritten string
 }
 
 // write is a change to a location.

@@ -60,11 +60,13 @@ func (w *walker) isSortedAfter(slice ast.Expr, statement ast.Node) (isSorted boo
 // mapLoop checks that every statement of a loop over a map commutes with the other iterations.
 type mapLoop struct {
 	*walker
-	loop *ast.RangeStmt
+	// loop is a range statement, or a call that is given a callback. format describes its violations.
+	loop   ast.Node
+	format string
 	// bodies holds the loop and the local functions that it calls.
 	bodies []ast.Node
-	// key is the loop's key variable, or nil.
-	key types.Object
+	// key and value are the loop's variables, or nil.
+	key, value types.Object
 	// accumulators holds the text of each expression outside the loop that is updated commutatively, and
 	// updates holds the syntax that does so.
 	accumulators []string
@@ -80,7 +82,7 @@ func (w *walker) checkMapLoop(loop *ast.RangeStmt) {
 	if w.isIgnored(loop) {
 		return
 	}
-	m := &mapLoop{walker: w, loop: loop, bodies: []ast.Node{loop}}
+	m := &mapLoop{walker: w, loop: loop, format: mapLoopFormat, bodies: []ast.Node{loop}}
 	key, hasKey := loop.Key.(*ast.Ident)
 	if (loop.Key == nil || (hasKey && key.Name == "_")) && loop.Value == nil {
 		return // All iterations are equal.
@@ -88,11 +90,18 @@ func (w *walker) checkMapLoop(loop *ast.RangeStmt) {
 	if hasKey && w.findCalleeID(loop.X) != "maps.Values" {
 		m.key = w.info.ObjectOf(key)
 	}
-	m.checkBody(loop.Body)
+	if value, hasValue := loop.Value.(*ast.Ident); hasValue {
+		m.value = w.info.ObjectOf(value)
+	}
+	m.checkIterations(loop.Body)
+}
+
+func (m *mapLoop) checkIterations(body ast.Node) {
+	m.checkBody(body)
 	if m.earlyExit != nil && (m.hasEffects || len(m.accumulators) > 0) {
 		m.addOrderViolation(m.earlyExit, "ends it after some of the iterations")
 	}
-	ast.Inspect(loop.Body, func(syntax ast.Node) bool {
+	ast.Inspect(body, func(syntax ast.Node) bool {
 		if expression, isExpression := syntax.(ast.Expr); isExpression && slices.Contains(m.accumulators, types.ExprString(expression)) && !slices.Contains(m.updates, syntax) {
 			m.addOrderViolation(syntax, "reads the intermediate value of "+types.ExprString(expression))
 		}
@@ -108,7 +117,7 @@ func (m *mapLoop) checkBody(body ast.Node) {
 }
 
 func (m *mapLoop) newViolation(cause ast.Node, description string) violation {
-	return violation{Position: m.getPosition(m.loop), Message: fmt.Sprintf(mapLoopFormat, m.getPosition(cause).Line, description)}
+	return violation{Position: m.getPosition(m.loop), Message: fmt.Sprintf(m.format, m.getPosition(cause).Line, description)}
 }
 
 func (m *mapLoop) addOrderViolation(cause ast.Node, description string) {
@@ -255,6 +264,7 @@ func comparesOperands(condition ast.Expr, first, second string) bool {
 }
 
 func (m *mapLoop) checkCall(call *ast.CallExpr) {
+	m.markCallbacks(call)
 	function := m.findFunction(call)
 	if function == nil {
 		root, _ := m.findRoot(call.Fun)
@@ -272,6 +282,10 @@ func (m *mapLoop) checkCall(call *ast.CallExpr) {
 	switch packagePath := function.Pkg().Path(); {
 	case m.rules.isOrdered(function):
 		m.addOrderViolation(call, description+", whose order is recorded")
+	case getID(function) == sdkPath+".Reservation.GetRemaining" && !m.isPrivate(operand) && m.debitsReservation(operand):
+		m.addOrderViolation(call, description+", whose result depends on the earlier entries")
+	case packagePath == sdkPath && (function.Name() == "Send" || function.Name() == "Publish") && m.isKeyedByValue(operand):
+		m.addOrderViolation(call, description+" on a key that several entries can have as their value")
 	case packagePath == sdkPath:
 		m.hasEffects = true
 		if (function.Name() == "Send" || function.Name() == "Publish") && !m.isVarying(operand) {
@@ -296,4 +310,32 @@ func (m *mapLoop) checkCall(call *ast.CallExpr) {
 			}
 		})
 	}
+}
+
+// debitsReservation reports whether the loop uses reservation in a call other than GetRemaining.
+func (m *mapLoop) debitsReservation(reservation ast.Expr) bool {
+	isReservation := func(operand ast.Expr) bool {
+		return operand != nil && types.ExprString(operand) == types.ExprString(reservation)
+	}
+	for _, body := range m.bodies {
+		for syntax := range ast.Preorder(body) {
+			call, isCall := syntax.(*ast.CallExpr)
+			if isCall && m.findCalleeID(call) != sdkPath+".Reservation.GetRemaining" &&
+				(isReservation(m.findReceiver(call.Fun)) || slices.ContainsFunc(call.Args, isReservation)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isKeyedByValue reports whether operand is a call such as Key(value), in which only the entry's value varies.
+func (m *mapLoop) isKeyedByValue(operand ast.Expr) bool {
+	call, isCall := operand.(*ast.CallExpr)
+	return isCall && m.value != nil && slices.ContainsFunc(call.Args, func(argument ast.Expr) bool {
+		identifier, isIdentifier := argument.(*ast.Ident)
+		return isIdentifier && m.info.Uses[identifier] == m.value
+	}) && !m.referencesObject(operand, func(object types.Object) bool {
+		return object == m.key || m.isInner(object) && object != m.value
+	})
 }

@@ -189,6 +189,9 @@ func findViolations(summaries []*summary) (findings []Finding) {
 	const advice = "keep state in a Counter or a Map"
 	for _, v := range visits {
 		for _, violation := range v.node.Violations {
+			if violation.IfWritten != "" && !g.writtenLocations[violation.IfWritten] {
+				continue
+			}
 			if (violation.IfOrdered == "" && violation.IfAppended == "") || g.reachesOrderedCall(violation.IfOrdered) || g.appendedLocations[violation.IfAppended] {
 				addFinding(v, violation.Position, violation.Message)
 			}

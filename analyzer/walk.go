@@ -36,6 +36,8 @@ func (w *walker) walkSyntax(root ast.Node) {
 			w.visitStructLiteral(syntax)
 		case *ast.RangeStmt:
 			w.visitRange(syntax)
+		case *ast.ReturnStmt:
+			w.visitReturn(syntax)
 		case *ast.GoStmt:
 			w.addViolation(syntax, "the go statement %s", isConcurrency)
 		case *ast.SelectStmt:
@@ -188,7 +190,10 @@ func (w *walker) visitCall(call *ast.CallExpr) {
 	if operand := w.findFirstOperand(call); operand != nil && w.rules.isMutator(function) {
 		w.addWrite(operand, true, write{IsAppend: w.rules.isAppender(function)})
 	}
-	w.visitOperands(call, function, func(operand ast.Expr, location string) { w.addWrite(operand, true, write{IfWritten: location}) })
+	w.visitOperands(call, function, func(operand ast.Expr, location string) {
+		w.addWrite(operand, true, write{IfWritten: location})
+		w.checkCallback(call, operand, location)
+	})
 }
 
 // visitOperands visits the receiver and the arguments of a call, each with the location of its parameter.
@@ -239,6 +244,8 @@ func (w *walker) visitRange(loop *ast.RangeStmt) {
 	}
 	if w.iteratesMap(loop.X) {
 		w.checkMapLoop(loop)
+	} else if isFunctionType(w.info.TypeOf(loop.X)) {
+		w.checkIteratorLoop(loop)
 	}
 	if value, isIdentifier := loop.Value.(*ast.Ident); isIdentifier {
 		w.updateAlias(value, loop.X)

@@ -188,3 +188,47 @@ func main() {
 		}),
 	)
 }
+
+func visitEntries[V any](m map[string]V, visit func(string)) {
+	for key := range m {
+		visit(key)
+	}
+}
+
+func forwardCallback(m map[string]int64, visit func(string)) { visitEntries(m, visit) }
+
+func iterateKeys(m map[string]int64) func(func(string) bool) {
+	return func(yield func(string) bool) {
+		for key := range m {
+			if !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+type balanceReader struct{ tx *reprise.Tx }
+
+func (r balanceReader) readBalance(key string) { accounts.Get(r.tx, key) }
+
+func iterateThroughCallbacks(tx *reprise.Tx, m map[string]int64) (keys []string) {
+	visitEntries(m, func(key string) { accounts.Get(tx, key) })    // expect: calls reprise.Counter.Get
+	forwardCallback(m, func(key string) { accounts.Get(tx, key) }) // expect: calls reprise.Counter.Get
+	read := func(key string) { accounts.Get(tx, key) }
+	visitEntries(m, read)                          // expect: calls reprise.Counter.Get
+	visitEntries(m, balanceReader{tx}.readBalance) // expect: calls main.balanceReader.readBalance
+	for key := range iterateKeys(m) {              // expect: calls reprise.Counter.Get
+		accounts.Get(tx, key)
+	}
+	visitEntries(m, func(key string) { keys = append(keys, key) }) // expect: appends to keys
+	return keys
+}
+
+func payInMapOrder(tx *reprise.Tx, reservation *reprise.Reservation, shares map[string]int64, receivers map[string]string) {
+	for payee, amount := range shares { // expect: calls reprise.Reservation.GetRemaining
+		_ = reservation.Transfer(payee, min(amount, reservation.GetRemaining()))
+	}
+	for key, receiver := range receivers { // expect: several entries can have
+		events.Key(receiver).Send(tx, event{}, reprise.WithConsumers(len(key)))
+	}
+}
