@@ -80,12 +80,16 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 		addresses = credentials.GetEnvironmentAddresses()
 	}
 	client := &Client{transport: rpc.NewTransport(loaded)}
-	client.topology, err = discoverTopology(ctx, client.transport, addresses)
+	var seedAddress string
+	client.topology, seedAddress, err = discoverTopology(ctx, client.transport, addresses)
 	if err != nil {
 		client.transport.CloseIdleConnections()
 		return nil, convertError(ctx, err)
 	}
 	client.router = routing.New(routing.Config{Topology: client.topology, Transport: client.transport})
+	if !client.reachesTopology(ctx, seedAddress) {
+		client.router.SetGateway(seedAddress)
+	}
 	client.lifetime, client.endLifetime = context.WithCancelCause(context.Background())
 	for group := range client.topology.Groups {
 		client.batchers = append(client.batchers, startBatcher(client, group, settings))

@@ -48,7 +48,8 @@ func (c *Client) refreshTopology(seedAddresses []string) bool {
 	for _, group := range c.GetTopology().Groups {
 		addresses = append(addresses, group.Addresses...)
 	}
-	address, err := parseAddress(addresses[rand.N(len(addresses))])
+	index := rand.N(len(addresses))
+	address, err := parseAddress(addresses[index])
 	if err != nil {
 		return false
 	}
@@ -57,47 +58,79 @@ func (c *Client) refreshTopology(seedAddresses []string) bool {
 	topology, err := c.transport.NewNode(address, c.topology.ClusterId, 0).GetTopology(ctx, &reprisev1.GetTopologyRequest{})
 	if err == nil {
 		c.router.MergeTopology(topology)
+		if index >= len(seedAddresses) {
+			c.router.SetGateway("")
+		}
 	}
 	return err == nil
 }
 
-// discoverTopology asks all addresses concurrently, so that a silent node costs no time.
-func discoverTopology(ctx context.Context, transport *rpc.Transport, addresses []string) (*reprisev1.Topology, error) {
+// discoverTopology asks all addresses concurrently, so that a silent node costs no time. It also returns the
+// address that has answered.
+func discoverTopology(ctx context.Context, transport *rpc.Transport, addresses []string) (*reprisev1.Topology, string, error) {
 	if len(addresses) == 0 {
-		return nil, validation.NewError("addresses", "must not be empty")
+		return nil, "", validation.NewError("addresses", "must not be empty")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		topology *reprisev1.Topology
+		address  string
 		err      error
 	}
 	answers := make(chan answer, len(addresses))
 	for _, address := range addresses {
 		address, err := parseAddress(address)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		go func() {
 			topology, err := fetchTopology(ctx, transport.NewNode(address, "", 0))
 			if err != nil {
 				err = fmt.Errorf("%s: %w", address, err)
 			}
-			answers <- answer{topology, err}
+			answers <- answer{topology, address, err}
 		}()
 	}
 	var failures []error
 	for range addresses {
 		next := <-answers
 		if next.err == nil {
-			return next.topology, nil
+			return next.topology, next.address, nil
 		}
 		failures = append(failures, next.err)
 	}
 	if !slices.ContainsFunc(failures, func(err error) bool { return rpc.DecodeError(err).Code != rpc.Unauthenticated }) {
-		return nil, reprisev1.NewError(rpc.Unauthenticated, "%v", failures[0])
+		return nil, "", reprisev1.NewError(rpc.Unauthenticated, "%v", failures[0])
 	}
-	return nil, reprisev1.NewError(rpc.Unavailable, "no node returned the topology: %v", errors.Join(failures...))
+	return nil, "", reprisev1.NewError(rpc.Unavailable, "no node returned the topology: %v", errors.Join(failures...))
+}
+
+// reachesTopology reports whether seedAddress, which has answered, or another address that answers is in the topology.
+// Otherwise seedAddress is a tunnel or a load balancer, and the only route to the cluster.
+func (c *Client) reachesTopology(ctx context.Context, seedAddress string) bool {
+	var addresses []string
+	for _, group := range c.topology.Groups {
+		addresses = append(addresses, group.Addresses...)
+	}
+	if slices.Contains(addresses, seedAddress) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	failures := make(chan error, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			_, err := c.transport.NewNode(address, c.topology.ClusterId, 0).GetTopology(ctx, &reprisev1.GetTopologyRequest{})
+			failures <- err
+		}()
+	}
+	for range addresses {
+		if err := <-failures; err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func fetchTopology(ctx context.Context, node *rpc.Node) (*reprisev1.Topology, error) {

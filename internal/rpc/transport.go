@@ -90,6 +90,8 @@ type httpClient struct {
 	clusterID string
 	// group is the value of GroupHeader, or empty.
 	group string
+	// allowsForwarding omits NoForwardHeader.
+	allowsForwarding bool
 }
 
 func (c httpClient) Do(request *http.Request) (*http.Response, error) {
@@ -101,7 +103,9 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 }
 
 func (c httpClient) sendRequest(request *http.Request) (*http.Response, error) {
-	request.Header.Set(NoForwardHeader, "1")
+	if !c.allowsForwarding {
+		request.Header.Set(NoForwardHeader, "1")
+	}
 	if c.clusterID != "" {
 		request.Header.Set(ClusterIDHeader, url.QueryEscape(c.clusterID))
 	}

@@ -53,6 +53,8 @@ type call struct {
 	isLongPoll bool
 	// acceptsFollower marks a request that any replica serves. Its failures say nothing about the leader.
 	acceptsFollower bool
+	// bypassesGateway marks a request that no node forwards to the group.
+	bypassesGateway bool
 	// invoke makes one attempt. rpc.DecodeError classifies its error.
 	invoke func(ctx context.Context, node Node, progress *attempt) error
 }
@@ -64,6 +66,9 @@ func (r *Router) runAttempt(ctx context.Context, current call, slotOffset int) *
 			return reprisev1.NewError(rpc.NotLeader, "node %s is not in group %d", r.config.LocalID, current.group)
 		}
 		return rpc.DecodeError(current.invoke(ctx, r.config.Local, new(attempt)))
+	}
+	if gateways := r.gateways.Load(); gateways != nil && !current.bypassesGateway {
+		return rpc.DecodeError((*gateways)[current.group].runAttempt(ctx, current))
 	}
 	members := r.groups[current.group]
 	slot := (members.getLeaderSlot() + slotOffset) % len(members.watchdogs)

@@ -41,6 +41,8 @@ type Router struct {
 	topology      atomic.Pointer[reprisev1.Topology]
 	topologyMutex sync.Mutex
 	failures      chan struct{}
+	// gateways is nil, or has a watchdog for each group. See SetGateway.
+	gateways atomic.Pointer[[]*watchdog]
 }
 
 // New returns a Router. It opens no connection.

@@ -23,7 +23,7 @@ func CallLeader[Client, Response any](ctx context.Context, r *Router, group int,
 // newServiceCall returns a call whose attempts store the result of invoke in response.
 func newServiceCall[Client, Response any](group int, timeout time.Duration,
 	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error), response *Response) call {
-	return call{group: group, timeout: timeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+	return call{group: group, timeout: timeout, bypassesGateway: true, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
 		*response, err = invoke(ctx, rpc.NewServiceClient(node.(*rpc.Node), newClient))
 		return err
 	}}
@@ -42,7 +42,9 @@ func CallAnyNode[Client, Response any](ctx context.Context, r *Router, timeout t
 	var lastErr *reprisev1.Error
 	for attemptCount := 0; ; attemptCount++ {
 		group := attemptCount / platform.GroupSize % len(r.groups)
-		attemptErr := r.runAttempt(ctx, newServiceCall(group, timeout, newClient, invoke, &response), 0)
+		current := newServiceCall(group, timeout, newClient, invoke, &response)
+		current.bypassesGateway = false
+		attemptErr := r.runAttempt(ctx, current, 0)
 		if attemptErr == nil {
 			return response, nil
 		}

@@ -1,0 +1,65 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/node/server/servertest"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// startTunnel returns the address of a proxy for one node. No address of its topology accepts connections.
+func startTunnel(t *testing.T, cluster *servertest.Cluster) string {
+	topology := &reprisev1.Topology{ClusterId: cluster.Topology.ClusterID}
+	for _, group := range cluster.Groups {
+		members := &reprisev1.GroupAddresses{}
+		for range group.Nodes {
+			members.Addresses = append(members.Addresses, servertest.ReserveClosedAddress(t))
+		}
+		topology.Groups = append(topology.Groups, members)
+	}
+	const topologyPath = reprisev1connect.RepriseServiceGetTopologyProcedure
+	mux := http.NewServeMux()
+	mux.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.Groups[0].Nodes[2].Address}))
+	mux.Handle(topologyPath, connect.NewUnaryHandlerSimple(topologyPath,
+		func(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
+			return topology, nil
+		}))
+	tunnel := httptest.NewUnstartedServer(mux)
+	tunnel.Config.Protocols = new(http.Protocols)
+	tunnel.Config.Protocols.SetHTTP1(true)
+	tunnel.Config.Protocols.SetUnencryptedHTTP2(true)
+	tunnel.Start()
+	t.Cleanup(tunnel.Close)
+	return tunnel.Listener.Addr().String()
+}
+
+func TestClientWorksThroughTunnelToOneNode(t *testing.T) {
+	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 2})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	c, err := client.New(ctx, []string{startTunnel(t, cluster)})
+	testkit.RequireNoError(t, err)
+	defer c.Close()
+	for index, group := range cluster.Groups {
+		id := cluster.NewID("c", index)
+		_, err := c.Start(ctx, client.StartRequest{ID: id, Program: servertest.Program})
+		testkit.RequireNoError(t, err)
+		group.Commit(id)
+		transaction, err := c.Wait(ctx, id)
+		testkit.RequireNoError(t, err)
+		if transaction.Status != client.StatusCommitted {
+			t.Errorf("transaction %q has the status %v", id, transaction.Status)
+		}
+	}
+}

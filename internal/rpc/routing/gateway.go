@@ -1,0 +1,16 @@
+package routing
+
+// SetGateway sends calls through the node at address, which forwards them. It is for a caller that reaches no address
+// of the topology. "" ends that. Calls that must reach a particular node still use the topology.
+func (r *Router) SetGateway(address string) {
+	if address == "" {
+		r.gateways.Store(nil)
+		return
+	}
+	gateways := make([]*watchdog, len(r.groups))
+	for index := range gateways {
+		gateways[index] = &watchdog{group: &group{index: index, watchdogs: gateways[index : index+1]}}
+		gateways[index].setNode(r.config.Transport.NewGateway(address, r.config.Topology.ClusterId, index))
+	}
+	r.gateways.Store(&gateways)
+}
