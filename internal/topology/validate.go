@@ -9,14 +9,17 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 const (
-	// MaxClusterIDBytes limits Topology.ClusterID.
+	// MaxClusterIDBytes limits Topology.ClusterID, without the suffix that a restore adds.
 	MaxClusterIDBytes = 128
+	// maxRestoredIDBytes includes that suffix. The handshake of peers has one byte for the length.
+	maxRestoredIDBytes = 255
 
 	minDuration = 10 * time.Microsecond
 )
@@ -37,7 +40,10 @@ func newFieldError(field, format string, arguments ...any) error {
 
 // Validate returns an error that names the first invalid field. It quotes no URL or header value.
 func (t *Topology) Validate() error {
-	if size := len(t.ClusterID); size == 0 || size > MaxClusterIDBytes {
+	if size := len(t.ClusterID); size > maxRestoredIDBytes {
+		return newFieldError("cluster_id", "has %d bytes; the limit is %d, or %d after a restore", size, MaxClusterIDBytes, maxRestoredIDBytes)
+	}
+	if size := len(clusterid.GetOrigin(t.ClusterID)); t.ClusterID == "" || size > MaxClusterIDBytes {
 		return newFieldError("cluster_id", "has %d bytes, expected 1 to %d", size, MaxClusterIDBytes)
 	}
 	if err := validateGroups(t.Groups); err != nil {

@@ -16,12 +16,10 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
-	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
-	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 const (
@@ -51,9 +49,6 @@ func (e nodeError) Unwrap() error { return e.error }
 
 // Create writes a backup of a running cluster. After an error it leaves the directory empty.
 func Create(ctx context.Context, options Options) (*Manifest, error) {
-	if size := len(clusterid.NewRestored(options.ClusterID, formatHash(0))); size > topology.MaxClusterIDBytes {
-		return nil, fmt.Errorf("the cluster ID after a restore would have %d bytes; the limit is %d", size, topology.MaxClusterIDBytes)
-	}
 	if err := disk.MakeDirectoriesDurably(disk.OS{}, options.Directory); err != nil {
 		return nil, err
 	}
