@@ -158,6 +158,7 @@ interface TimelineEvent {
 /** The methods that the console calls, with their responses. None of them changes anything. */
 interface Responses {
   "MonitoringService/GetClusterStatus": ClusterStatus;
+  "RepriseService/GetTopology": { groups: object[] };
   "AdminService/ListDeployments": { deployments: DeploymentStatus[] };
   "InspectionService/ListTransactions": TransactionPage;
   "InspectionService/DescribeTransaction": TransactionDescription;

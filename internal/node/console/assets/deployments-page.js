@@ -1,7 +1,7 @@
 // The list of deployments.
 
-import { callMethod } from "./api.js";
-import { renderBadge, renderCard, renderEmpty, renderHash, renderLink, renderTable } from "./components.js";
+import { CallError, callMethod } from "./api.js";
+import { renderBadge, renderCard, renderEmpty, renderHash, renderLink, renderNotice, renderTable } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatInteger, formatTime } from "./format.js";
 
@@ -12,11 +12,26 @@ function describeGroupStates({ groups }) {
     .join(", ");
 }
 
+/** Lists the deployments of all groups or, while one is unavailable, of one that answers. @param {AbortSignal} signal */
+async function listDeployments(signal) {
+  try {
+    return { ...(await callMethod("AdminService/ListDeployments", {}, signal)), warning: "" };
+  } catch (error) {
+    if (!(error instanceof CallError && error.code === "unavailable")) throw error;
+    const { groups } = await callMethod("RepriseService/GetTopology", {}, signal);
+    const lists = groups.map(async (_, group) => ({
+      ...(await callMethod("AdminService/ListDeployments", { group }, signal)),
+      warning: `The states and counts are those of group ${group} only: ${error.message}`,
+    }));
+    return Promise.any(lists).catch(() => Promise.reject(error));
+  }
+}
+
 /** @param {import("./main.js").PageContext} context */
 export function showDeployments({ container, signal, loadContent }) {
   container.append(createElement("h1", {}, "Deployments"));
   loadContent(async () => {
-    const { deployments } = await callMethod("AdminService/ListDeployments", {}, signal);
+    const { deployments, warning } = await listDeployments(signal);
     const content =
       deployments.length === 0
         ? renderEmpty("There is no deployment. Create one with: reprise deploy DIRECTORY")
@@ -43,6 +58,6 @@ export function showDeployments({ container, signal, loadContent }) {
             ],
             ["Activated", (deployment) => formatTime(deployment.activation_time_micros)],
           ]);
-    return { content: renderCard("", content), isFinal: false };
+    return { content: [warning !== "" && renderNotice("bad", warning), renderCard("", content)], isFinal: false };
   });
 }

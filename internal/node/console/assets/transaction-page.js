@@ -198,15 +198,22 @@ function renderDescription(description) {
 
 /** @param {import("./main.js").PageContext} context */
 export function showTransaction({ container, parameters: { id = "" }, signal, loadContent }) {
-  container.append(createElement("h1", {}, "Transaction ", renderName(id)));
+  const heading = createElement("h1", {}, "Transaction ", renderName(id));
+  container.append(heading);
+  // An ID may have spaces at its ends, but more often they come from copying it.
+  let candidateIds = new Set([id, id.trim() || id]);
   loadContent(async () => {
-    try {
-      const description = await callMethod("InspectionService/DescribeTransaction", { id }, signal);
-      return { content: renderDescription(description), isFinal: ["committed", "aborted"].includes(description.summary.status) };
-    } catch (error) {
-      if (!(error instanceof CallError && error.code === "not_found")) throw error;
-      const searchLink = renderLink("transactions", { id_prefix: id }, "Search for IDs with this prefix");
-      return { content: renderCard("", createElement("p", { class: "empty" }, "No transaction has this ID. ", searchLink)), isFinal: true };
+    for (const candidateId of candidateIds) {
+      try {
+        const description = await callMethod("InspectionService/DescribeTransaction", { id: candidateId }, signal);
+        if (candidateIds.size > 1) heading.replaceChildren("Transaction ", renderName(candidateId));
+        candidateIds = new Set([candidateId]);
+        return { content: renderDescription(description), isFinal: ["committed", "aborted"].includes(description.summary.status) };
+      } catch (error) {
+        if (!(error instanceof CallError && error.code === "not_found")) throw error;
+      }
     }
+    const searchLink = renderLink("transactions", { id_prefix: id }, "Search for IDs with this prefix");
+    return { content: renderCard("", createElement("p", { class: "empty" }, "No transaction has this ID. ", searchLink)), isFinal: false };
   });
 }
