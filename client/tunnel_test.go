@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,4 +64,16 @@ func TestClientWorksThroughTunnelToOneNode(t *testing.T) {
 			t.Errorf("transaction %q has the status %v", id, transaction.Status)
 		}
 	}
+}
+
+func TestKnownIssueCallsToParticularNodesBypassTunnel(t *testing.T) {
+	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 1})
+	c, err := client.New(t.Context(), []string{startTunnel(t, cluster)})
+	testkit.RequireNoError(t, err)
+	defer c.Close()
+	var violation error
+	if failure := c.ListNodeVersions(t.Context())[0].Failure; strings.Contains(failure, "dial tcp") {
+		violation = errors.New(failure)
+	}
+	testkit.ExpectFailure(t, violation)
 }

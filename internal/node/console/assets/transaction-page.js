@@ -206,7 +206,7 @@ export function showTransaction({ container, parameters: { id = "" }, signal, lo
     for (const candidateId of candidateIds) {
       try {
         const description = await callMethod("InspectionService/DescribeTransaction", { id: candidateId }, signal);
-        if (candidateIds.size > 1) heading.replaceChildren("Transaction ", renderName(candidateId));
+        if (candidateIds.size > 1) heading.replaceWith(createElement("h1", {}, "Transaction ", renderName(candidateId)));
         candidateIds = new Set([candidateId]);
         return { content: renderDescription(description), isFinal: ["committed", "aborted"].includes(description.summary.status) };
       } catch (error) {

@@ -1,0 +1,15 @@
+# The Go client through a tunnel
+
+**Found by** a review of the project's records, by a model.
+
+**Symptom.** Through a tunnel to one node, the Go client connected, and then every call failed with `unavailable`.
+
+**Cause.** It used the given address only to read the topology, and disabled forwarding.
+
+**Fix.** If the address that answered is not in the topology, `New` asks every node once. If none answers, the router sends its calls through that address, with
+forwarding. It returns to direct calls once a node answers a refresh of the topology. Replacing every node's address by the tunnel would have been simpler, but one
+node would then answer for all in a status or an upgrade.
+
+**Cost.** `New` takes up to 2 s longer where packets to the nodes are dropped. Calls for particular nodes, as in backups and upgrades, still fail.
+
+**Tests.** `TestClientWorksThroughTunnelToOneNode`, `TestKnownIssueCallsToParticularNodesBypassTunnel`.
