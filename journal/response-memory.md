@@ -21,7 +21,8 @@ one budget, so many large ones that wait for an unavailable group can make other
 **Measurements** (one run each, peak resident size): the large look-up 331 MiB, oversized inputs 329 MiB. The first budgets, of 512 MiB for responses to queries and
 256 MiB for loading batches, gave 1,916 MiB with 1,000 unread reads and 1,796 MiB with 1,000 stalled streams. Both were then halved.
 
-**Open.** A stream's batch still ends only at a block's end, because a cursor names a block. Reservations are estimates, and a cancelled call releases its own before
+**Open.** A stream's batch still ends only at a block's end, because a cursor names a block. Its test did not reproduce a batch above 4 MiB in its one run.
+Reservations are estimates, and a cancelled call releases its own before
 the replica has finished.
 
 **Tests.** internal/node/server/memory_test.go, `TestFindOutcomesStopsAtItsByteLimit`, `TestOutcomesAboveTheLookupLimitAreLoadedInChunks`,
