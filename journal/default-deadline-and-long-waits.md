@@ -9,7 +9,7 @@ before that deadline, or after it, moves the deadline to 7 days behind the timeo
 Extending at every timed wait was rejected: each fetch with a timeout would have moved the deadline.
 
 **Cost.** A program that polls forever ends at the limit of 10,000 waits instead of after 7 days. A scan in order of deadline (a listing or a migration)
-can miss or repeat a transaction whose deadline moves during the scan. Transactions that started under version 3 keep their deadline, because
+can repeat a transaction whose deadline moves during the scan, and at first [missed it](scan-and-extended-deadlines.md). Transactions that started under version 3 keep their deadline, because
 their state does not tell a default from an explicit 7 days.
 
 **Test.** `TestOnlyDefaultDeadlineFollowsLongerWait`.

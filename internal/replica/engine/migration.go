@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -16,16 +17,21 @@ import (
 )
 
 // ScanCursor is the position of a scan over the undecided transactions, in order of deadline. It is valid on
-// every replica of the group. The scan omits transactions that start after it began, so it ends under any load.
+// every replica of the group. The scan omits transactions that start after it began. It repeats a transaction
+// whose default deadline is extended after its visit.
 type ScanCursor struct {
 	// Next is the first deadline that the scan has not visited.
 	Next memory.Item
-	// LastTime and LastNumber are the highest deadline and transaction number when the scan began.
+	// LastTime and LastNumber bound the deadlines and numbers of the transactions that were open when the scan began.
 	LastTime, LastNumber uint64
 }
 
 // BeginScan returns the cursor of a new scan.
 func (s *State) BeginScan() ScanCursor {
+	if s.HasVersion4() {
+		// extendDefaultDeadline can move an unvisited transaction beyond the highest present deadline.
+		return ScanCursor{LastTime: math.MaxInt64, LastNumber: s.root.Sequence}
+	}
 	return ScanCursor{LastTime: s.indexes.deadlines.GetLast().Time, LastNumber: s.root.Sequence}
 }
 
