@@ -33,6 +33,9 @@ type batcher struct {
 	group    int
 	settings config
 	wakeup   chan struct{}
+	// cancellations is a second batcher for the group, in which this field is nil. The answer to a cancellation can
+	// take seconds, so it shares no batch, backoff or in-flight limit with other kinds of writes.
+	cancellations *batcher
 
 	mutex              sync.Mutex
 	starts, others     writeQueue
@@ -43,6 +46,19 @@ type batcher struct {
 }
 
 func startBatcher(client *Client, group int, settings config) *batcher {
+	b := startScheduler(client, group, settings)
+	b.cancellations = startScheduler(client, group, settings)
+	return b
+}
+
+func (b *batcher) selectBatcher(write *pendingWrite) *batcher {
+	if write.Kind == request.Cancellation {
+		return b.cancellations
+	}
+	return b
+}
+
+func startScheduler(client *Client, group int, settings config) *batcher {
 	b := &batcher{client: client, group: group, settings: settings, wakeup: make(chan struct{}, 1)}
 	b.window.limitBytes = maxWindowBytes
 	client.goroutines.Go(b.runScheduler)

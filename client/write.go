@@ -124,7 +124,7 @@ func (c *Client) enqueueWrite(write *pendingWrite, callback Callback) error {
 	}
 	write.group = routing.GetGroup(&write.Write, len(c.batchers))
 	write.size, write.callback = rpc.GetWriteSize(&write.Write), callback
-	return c.batchers[write.group].enqueueWrite(write)
+	return c.batchers[write.group].selectBatcher(write).enqueueWrite(write)
 }
 
 func (c *Client) performWrite(write *pendingWrite, encodingErr error) (WriteResult, error) {
@@ -138,7 +138,7 @@ func (c *Client) performWrite(write *pendingWrite, encodingErr error) (WriteResu
 	select {
 	case <-finished:
 	case <-write.ctx.Done():
-		c.batchers[write.group].abandonWrite(write)
+		c.batchers[write.group].selectBatcher(write).abandonWrite(write)
 	}
 	return write.result, write.err
 }
