@@ -19,15 +19,18 @@ const (
 	outboxFactor = 8
 )
 
-const busyTransactionsGauge = "transactions waiting for a step or a verdict"
+const (
+	busyTransactionsGauge = "transactions waiting for a step or a verdict"
+	messageBufferGauge    = "bytes of buffered messages"
+)
 
 // overloadStatus holds the reason for refusing each kind of write at one moment. A nil error admits.
 type overloadStatus struct {
 	start, resumption *request.Error
-	// messageWithoutWaiter applies to a sender that has maxSenderBytes buffered, and not to a subscribed key. message
-	// applies to all. Neither applies to a message that matches a waiter.
-	messageWithoutWaiter, message *request.Error
-	maxSenderBytes                int
+	// messageWithoutWaiter applies to a sender that has maxSenderBytes buffered, and subscribedPublication replaces it
+	// for a subscribed key. message applies to all senders. None applies to a message that matches a waiter.
+	messageWithoutWaiter, subscribedPublication, message *request.Error
+	maxSenderBytes                                       int
 	// publications is nil, or holds for each group the refusal of a publication to which it subscribes.
 	publications []*request.Error
 }
@@ -55,6 +58,8 @@ func (o *overloadStatus) checkMessage(usage messageUsage) *request.Error {
 		return nil
 	case len(usage.subscribedGroups) == 0 && usage.senderBytes >= o.maxSenderBytes:
 		return o.messageWithoutWaiter
+	case o.subscribedPublication != nil && usage.senderBytes >= o.maxSenderBytes:
+		return o.subscribedPublication
 	}
 	return o.message
 }
@@ -111,6 +116,9 @@ func (m *loadMeter) measureLoad(backlog writeBacklog) overloadStatus {
 		}
 	}
 	status.messageWithoutWaiter, status.message = m.checkMessageBuffer(usage.MessageBytes)
+	// This limit lies between the other two, so that one publisher leaves capacity for the other senders.
+	status.subscribedPublication = m.checkGauges(1,
+		gauge{messageBufferGauge, usage.MessageBytes, m.memory.messageBytes * 3 / 2})
 	if status.start == nil {
 		status.start = m.checkGauges(1,
 			gauge{"queued child starts and messages of other groups", m.getPacedCount(), m.maxBacklog},
@@ -121,7 +129,7 @@ func (m *loadMeter) measureLoad(backlog writeBacklog) overloadStatus {
 }
 
 func (m *loadMeter) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter *request.Error) {
-	buffer := gauge{"bytes of buffered messages", byteCount, m.memory.messageBytes}
+	buffer := gauge{messageBufferGauge, byteCount, m.memory.messageBytes}
 	return m.checkGauges(1, buffer), m.checkGauges(resumptionFactor, buffer)
 }
 
