@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,11 @@ const (
 	maxCancellationDelay = 500 * time.Millisecond
 	// cancellationChecksPerTick is the number of delayed cancellations that one tick checks again.
 	cancellationChecksPerTick = 1024
+	// maxStepsBeforeCancellation bounds the steps that a cancellation waits for. A transaction that loops over
+	// operations with immediate answers has queued work at every check.
+	maxStepsBeforeCancellation = 16
+	// progressRetention is the minimum time for which a targetProgress is kept for a retry of its cancellation.
+	progressRetention = time.Minute
 )
 
 type cancellationGateConfig struct {
@@ -35,7 +41,13 @@ type cancellationGate struct {
 	cancellationGateConfig
 	// unchecked waits for the end of its request or a tick, and delayed for a tick.
 	unchecked, delayed []*gatedCancellation
+	// progress is keyed by transaction number. It replaces previousProgress at rotationTime.
+	progress, previousProgress map[uint64]targetProgress
+	rotationTime               time.Duration
 }
+
+// targetProgress counts the checks that found a transaction with a new operationCount, which is at most once per step.
+type targetProgress struct{ operationCount, stepCount uint32 }
 
 type gatedCancellation struct {
 	id        string
@@ -46,13 +58,14 @@ type gatedCancellation struct {
 
 // cancellationTarget describes a transaction. number is zero if it is unknown, aborted or cannot be cancelled.
 type cancellationTarget struct {
-	number       uint64
-	deployment   uint32
-	program      string
-	status       stateview.Status
-	awaitsWakeUp bool
-	fetches      []stateview.FetchKey
-	participants []uint32
+	number         uint64
+	operationCount uint32
+	deployment     uint32
+	program        string
+	status         stateview.Status
+	awaitsWakeUp   bool
+	fetches        []stateview.FetchKey
+	participants   []uint32
 	// awaitsAnswer is set if another group owes the answer to a prepare, a reservation or a read.
 	awaitsAnswer bool
 }
@@ -63,6 +76,9 @@ func (g *cancellationGate) addCancellation(id string, done func(isAdmitted bool)
 }
 
 func (g *cancellationGate) handleTick() {
+	if now := g.getNow(); now >= g.rotationTime {
+		g.progress, g.previousProgress, g.rotationTime = nil, g.progress, now+progressRetention
+	}
 	count := min(len(g.delayed), cancellationChecksPerTick)
 	g.unchecked = append(g.unchecked, g.delayed[:count]...)
 	g.delayed = slices.Delete(g.delayed, 0, count)
@@ -87,7 +103,7 @@ func (g *cancellationGate) flushQueries() {
 	}, func(targets []cancellationTarget) {
 		for i, c := range batch {
 			switch {
-			case !g.hasQueuedWork(&targets[i], c.isDelayed):
+			case !g.hasQueuedWork(&targets[i], c.isDelayed), g.recordProgress(&targets[i]) > maxStepsBeforeCancellation:
 				c.done(true)
 			case g.getNow()-c.startTime >= maxCancellationDelay:
 				c.done(false)
@@ -96,6 +112,19 @@ func (g *cancellationGate) flushQueries() {
 			}
 		}
 	})
+}
+
+// recordProgress returns the number of steps of t that all attempts to cancel it have observed.
+func (g *cancellationGate) recordProgress(t *cancellationTarget) uint32 {
+	progress := cmp.Or(g.progress[t.number], g.previousProgress[t.number])
+	if progress.operationCount != t.operationCount {
+		progress = targetProgress{operationCount: t.operationCount, stepCount: progress.stepCount + 1}
+	}
+	if g.progress == nil {
+		g.progress = map[uint64]targetProgress{}
+	}
+	g.progress[t.number] = progress
+	return progress.stepCount
 }
 
 func copyCancellationTarget(
@@ -115,7 +144,7 @@ func copyCancellationTarget(
 	target = cancellationTarget{
 		number: number, deployment: t.Deployment, program: strings.Clone(t.Program), status: view.Status,
 		awaitsWakeUp: state.AwaitsWakeUp(t, wakeUps), participants: slices.Clone(t.Participants),
-		awaitsAnswer: view.Status == stateview.Ending,
+		awaitsAnswer: view.Status == stateview.Ending, operationCount: t.OperationCount,
 	}
 	for _, operation := range t.Pending {
 		switch operation.Kind {
