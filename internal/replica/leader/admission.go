@@ -111,7 +111,7 @@ func newAdmission(config admissionConfig) *admission {
 }
 
 func (a *admission) getBacklog() writeBacklog {
-	writeCount := max(0, a.writeCount-a.congestedCount)
+	writeCount := max(0, a.writeCount-a.congestedCount-min(a.aborts.count, maxExemptAbortWaiters))
 	return writeBacklog{writeCount: writeCount, byteCount: a.byteCount, startCount: a.starts.Len()}
 }
 

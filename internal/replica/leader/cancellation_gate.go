@@ -20,6 +20,8 @@ const (
 	// maxStepsBeforeCancellation bounds the steps that a cancellation waits for. A transaction that loops over
 	// operations with immediate answers has queued work at every check.
 	maxStepsBeforeCancellation = 16
+	// maxRequestWait bounds the time for which a delayed cancellation waits for endpoints and other groups.
+	maxRequestWait = 2 * time.Second
 	// progressRetention is the minimum time for which a targetProgress is kept for a retry of its cancellation.
 	progressRetention = time.Minute
 )
@@ -46,13 +48,23 @@ type cancellationGate struct {
 	rotationTime               time.Duration
 }
 
-// targetProgress counts the checks that found a transaction with a new operationCount, which is at most once per step.
-type targetProgress struct{ operationCount, stepCount uint32 }
+// targetProgress is what all attempts to cancel one transaction have observed.
+type targetProgress struct {
+	isDelayed bool
+	// checkTime, operationCount and awaitsRequest are from the latest check. awaitsRequest is set if the transaction
+	// waited only for an endpoint or another group.
+	checkTime      time.Duration
+	operationCount uint32
+	awaitsRequest  bool
+	// stepCount counts the checks that found a new operationCount, which is at most one per step.
+	stepCount int
+	// requestWait sums the intervals between consecutive checks with awaitsRequest.
+	requestWait time.Duration
+}
 
 type gatedCancellation struct {
 	id        string
 	startTime time.Duration
-	isDelayed bool
 	done      func(isAdmitted bool)
 }
 
@@ -103,28 +115,37 @@ func (g *cancellationGate) flushQueries() {
 	}, func(targets []cancellationTarget) {
 		for i, c := range batch {
 			switch {
-			case !g.hasQueuedWork(&targets[i], c.isDelayed), g.recordProgress(&targets[i]) > maxStepsBeforeCancellation:
+			case g.checkTarget(&targets[i]):
 				c.done(true)
 			case g.getNow()-c.startTime >= maxCancellationDelay:
 				c.done(false)
 			default:
-				c.isDelayed, g.delayed = true, append(g.delayed, c)
+				g.delayed = append(g.delayed, c)
 			}
 		}
 	})
 }
 
-// recordProgress returns the number of steps of t that all attempts to cancel it have observed.
-func (g *cancellationGate) recordProgress(t *cancellationTarget) uint32 {
-	progress := cmp.Or(g.progress[t.number], g.previousProgress[t.number])
-	if progress.operationCount != t.operationCount {
-		progress = targetProgress{operationCount: t.operationCount, stepCount: progress.stepCount + 1}
+// checkTarget records the progress of t, and reports whether its cancellation may be proposed.
+func (g *cancellationGate) checkTarget(t *cancellationTarget) (isAdmitted bool) {
+	progress, now := cmp.Or(g.progress[t.number], g.previousProgress[t.number]), g.getNow()
+	if !g.hasQueuedWork(t, progress.isDelayed) {
+		return true
 	}
+	awaitsRequest := !g.hasQueuedWork(t, false)
+	if awaitsRequest && progress.awaitsRequest {
+		progress.requestWait += now - progress.checkTime
+	}
+	if progress.operationCount != t.operationCount {
+		progress.stepCount++
+	}
+	progress.isDelayed, progress.awaitsRequest = true, awaitsRequest
+	progress.checkTime, progress.operationCount = now, t.operationCount
 	if g.progress == nil {
 		g.progress = map[uint64]targetProgress{}
 	}
 	g.progress[t.number] = progress
-	return progress.stepCount
+	return progress.stepCount > maxStepsBeforeCancellation || progress.requestWait >= maxRequestWait
 }
 
 func copyCancellationTarget(

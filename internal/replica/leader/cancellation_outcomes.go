@@ -10,12 +10,26 @@ import (
 // abortReportTimeout exceeds the time after which an abort is reported with release_pending, unless timers are held.
 const abortReportTimeout = 5 * time.Second
 
+const (
+	// maxExemptAbortWaiters is the number of waiters that do not count as unfinished writes in the load check.
+	maxExemptAbortWaiters = 1 << 18
+	// A query for more than maxUnthrottledWaiters delays the next by queryIntervalPerWaiter for each. Otherwise the
+	// cost of a bulk cancellation would be quadratic.
+	maxUnthrottledWaiters  = 256
+	queryIntervalPerWaiter = 10 * time.Microsecond
+)
+
 // abortWaiters holds the cancellations whose aborted transactions stay open until their participants have released.
 // An earlier answer would let the client see the transaction as open, or its funds as reserved.
 type abortWaiters struct {
 	waiters []abortWaiter
 	// isQuerying is set while a query has taken the earlier waiters.
 	isQuerying bool
+	// count includes the waiters of that query.
+	count int
+	// isQueryDue is set if an entry was applied before nextQueryTime.
+	isQueryDue    bool
+	nextQueryTime time.Duration
 }
 
 type abortWaiter struct {
@@ -24,7 +38,14 @@ type abortWaiter struct {
 }
 
 func (a *admission) awaitAbortReport(w *write) {
+	a.aborts.count++
 	a.aborts.waiters = append(a.aborts.waiters, abortWaiter{w, a.loop.Now() + abortReportTimeout})
+}
+
+func (a *admission) handleTick() {
+	if a.aborts.isQueryDue {
+		a.queryAborts()
+	}
 }
 
 // queryAborts is called for each applied entry. An unanswered query sees that entry too.
@@ -32,8 +53,15 @@ func (a *admission) queryAborts() {
 	if a.aborts.isQuerying || len(a.aborts.waiters) == 0 {
 		return
 	}
+	now := a.loop.Now()
+	if a.aborts.isQueryDue = now < a.aborts.nextQueryTime; a.aborts.isQueryDue {
+		return
+	}
 	waiters, ids := a.aborts.waiters, make([]string, len(a.aborts.waiters))
-	a.aborts = abortWaiters{isQuerying: true}
+	a.aborts.waiters, a.aborts.isQuerying = nil, true
+	if len(waiters) > maxUnthrottledWaiters {
+		a.aborts.nextQueryTime = now + min(time.Duration(len(waiters))*queryIntervalPerWaiter, time.Second)
+	}
 	for i, waiter := range waiters {
 		ids[i] = waiter.cancellation.cancelledID
 	}
@@ -66,5 +94,6 @@ func (a *admission) continueAbortWaiter(waiter abortWaiter, isOpen bool) {
 			"the abort of transaction %q is not reported after %v; retry with the same ID",
 			w.cancelledID, abortReportTimeout)
 	}
+	a.aborts.count--
 	a.finishWrite(w)
 }

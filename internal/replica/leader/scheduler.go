@@ -313,6 +313,7 @@ func (s *scheduler) handleTick() {
 	s.streams.handleTick(now)
 	s.steps.handleTick()
 	s.cancellations.handleTick()
+	s.admission.handleTick()
 	s.resumer.handleTick(now)
 	for _, monitor := range s.monitors {
 		monitor.handleTick()

@@ -1,0 +1,82 @@
+package leader
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// newContractCopier returns a copier for a state with deployment 1 and the open transaction "contract".
+func newContractCopier() *stateview.Copier {
+	state, digest := engine.New(0, 1), []byte("digest")
+	state.AttachData(emptyData{})
+	state.Apply(&enginepb.Entry{
+		FormatVersion:     formatversion.Latest,
+		DeploymentChanges: []*enginepb.DeploymentChange{{Digest: digest, Manifest: &programpb.Manifest{}}, {Digest: digest}},
+		Starts:            []*enginepb.Start{{Id: "contract", Deployment: 1, Step: &enginepb.Step{}}},
+	})
+	return stateview.NewCopier(state, 1)
+}
+
+func newTestGate(loop *manualLoop) *cancellationGate {
+	return &cancellationGate{cancellationGateConfig: cancellationGateConfig{
+		getNow: loop.Now, state: new(newContractCopier().GetSummary()), steps: newStepScheduler(stepConfig{}),
+	}}
+}
+
+func TestRetriedCancellationWaitsForRequestInFlight(t *testing.T) {
+	loop := &manualLoop{}
+	gate := newTestGate(loop)
+	if gate.checkTarget(&cancellationTarget{number: 1, deployment: 1, status: stateview.Runnable}) {
+		t.Fatal("the cancellation of a runnable transaction is admitted")
+	}
+	for _, requestAge := range []time.Duration{0, maxRequestWait / 2, maxRequestWait} {
+		loop.now = 10*time.Second + requestAge
+		gate.handleTick()
+		isAdmitted := gate.checkTarget(&cancellationTarget{number: 1, deployment: 1, awaitsAnswer: true})
+		if expected := requestAge == maxRequestWait; isAdmitted != expected {
+			t.Errorf("at requestAge %v, isAdmitted is %t, expected %t", requestAge, isAdmitted, expected)
+		}
+	}
+}
+
+func TestKnownIssueFirstCancellationOvertakesRequestInFlight(t *testing.T) {
+	var violation error
+	if newTestGate(&manualLoop{}).checkTarget(&cancellationTarget{number: 1, deployment: 1, awaitsAnswer: true}) {
+		violation = errors.New("the cancellation is admitted without waiting for the answer of another group")
+	}
+	testkit.ExpectFailure(t, violation)
+}
+
+func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
+	loop, copier, queryCount := &manualLoop{}, newContractCopier(), 0
+	link := newDirectLink(copier)
+	link.postToState = func(query func(*stateview.Copier)) {
+		queryCount++
+		query(copier)
+	}
+	a := newAdmission(admissionConfig{loop: loop, link: link})
+	for range 100 {
+		for range maxEntryCancellations {
+			a.writeCount++
+			a.awaitAbortReport(&write{cancelledID: "contract"})
+		}
+		a.queryAborts()
+	}
+	if writeCount := a.getBacklog().writeCount; writeCount != 0 || queryCount > 10 {
+		t.Errorf("100 entries leave a backlog of %d writes after %d queries, expected 0 and at most 10", writeCount, queryCount)
+	}
+	loop.now, queryCount = time.Second, 0
+	a.handleTick()
+	a.handleTick()
+	if queryCount != 1 {
+		t.Errorf("two ticks run %d queries, expected the deferred one", queryCount)
+	}
+}

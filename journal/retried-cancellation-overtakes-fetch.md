@@ -1,0 +1,16 @@
+# A retried cancellation overtook an acknowledged message
+
+Found by an independent check of recent fixes, by a model.
+
+**Symptom.** Behind a backlog, 11 to 18% of the cancellations aborted a contract that fetched after its acknowledged message.
+
+**Cause.** The [cancellation gate](cancellation-behind-backlog.md) waited for requests in flight only within an attempt that it had delayed. Each retry began anew.
+
+**Fix.** The gate remembers the delay per transaction. It waits for endpoints and other groups for 2 s in total, so a hung endpoint cannot prevent a cancellation.
+
+**Cost.** Such a cancellation takes those 2 s instead of 0.5 s, plus the client's backoff.
+
+**Test.** `TestRetriedCancellationWaitsForRequestInFlight`, written after the fix.
+
+**Still open.** A cancellation wins if the transaction waits only for an endpoint or another group when its first attempt arrives
+(`TestKnownIssueFirstCancellationOvertakesRequestInFlight`), or for more than 2 s afterwards.
