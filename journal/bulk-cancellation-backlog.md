@@ -10,4 +10,4 @@ Found by an independent check of recent fixes, by a model, which attributed it t
 
 **Cost.** The answers to a bulk cancellation are later by up to that interval.
 
-**Test.** `TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries`, written after the fix.
+**Test.** `TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries`, written after the fix. In one run of the original load, the longest local contract took 1.2 s.

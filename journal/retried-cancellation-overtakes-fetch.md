@@ -10,7 +10,7 @@ Found by an independent check of recent fixes, by a model.
 
 **Cost.** Such a cancellation takes those 2 s instead of 0.5 s, plus the client's backoff.
 
-**Test.** `TestRetriedCancellationWaitsForRequestInFlight`, written after the fix.
+**Test.** `TestRetriedCancellationWaitsForRequestInFlight`, written after the fix. In one run of the original load, 3 of 1,000 cancellations still won, against 109 to 184.
 
 **Still open.** A cancellation wins if the transaction waits only for an endpoint or another group when its first attempt arrives
 (`TestKnownIssueFirstCancellationOvertakesRequestInFlight`), or for more than 2 s afterwards.

@@ -54,7 +54,8 @@ func (a *admission) queryAborts() {
 		return
 	}
 	now := a.loop.Now()
-	if a.aborts.isQueryDue = now < a.aborts.nextQueryTime; a.aborts.isQueryDue {
+	a.aborts.isQueryDue = now < a.aborts.nextQueryTime
+	if a.aborts.isQueryDue {
 		return
 	}
 	waiters, ids := a.aborts.waiters, make([]string, len(a.aborts.waiters))
