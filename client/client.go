@@ -39,7 +39,7 @@ type config struct {
 type Option func(*config)
 
 // WithQueueLimits bounds the unfinished writes of each queue by count and by encoded size. Each group
-// has one queue for starts and one for all other writes. The defaults are 262,144 writes and 64 MiB.
+// has one queue each for starts, cancellations and messages. The defaults are 262,144 writes and 64 MiB.
 func WithQueueLimits(writeCount, byteCount int) Option {
 	return func(c *config) { c.maxPendingWrites, c.maxPendingBytes = writeCount, byteCount }
 }
