@@ -27,3 +27,8 @@ before. See `TestKnownIssueExchangedObjectsKeepTheFieldsOfTheirKeys`.
 
 **Tests.** `TestUnknownFieldsAreKeptOrTheUpdateIsRefused`, `TestFormerNamesInMapEntriesTakeLinearTime`, and
 `TestRandomMovesAgreeWithTheCompleteType`, whose model makes the same update with a type that declares every field.
+
+## An entry that becomes equal to a deleted one
+
+`Set` cannot tell that coincidence from a move over another entry. It was refused at first, and then accepted because a check met the coincidence. A second
+independent check, by a model, then committed a carrier with another's IBAN. It is refused again: an abort is the smaller harm.

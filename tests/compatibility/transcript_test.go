@@ -202,7 +202,7 @@ func verifyWorkerSide(w *workspace, recorded *transcript) {
 		}
 	}
 	if !slices.ContainsFunc(expected.results, func(result *programpb.TaskResult) bool { return decodeStep(w, result).HasFetchIds }) {
-		removeFetchIDs(w, actual.results)
+		removeNewerFields(w, actual.results)
 	}
 	requireEqualResults(w, actual.results, expected.results)
 }
@@ -213,13 +213,16 @@ func decodeStep(w *workspace, result *programpb.TaskResult) *programpb.Step {
 	return step
 }
 
-// removeFetchIDs reduces results to those of an SDK that predates Step.HasFetchIds.
-func removeFetchIDs(w *workspace, results []*programpb.TaskResult) {
+// removeNewerFields reduces results to those of an SDK that predates Step.HasFetchIds.
+func removeNewerFields(w *workspace, results []*programpb.TaskResult) {
 	for _, result := range results {
 		step := decodeStep(w, result)
 		step.HasFetchIds = false
 		for _, operation := range step.Operations {
 			operation.FetchId = 0
+		}
+		for _, reading := range step.Readings {
+			reading.ListsDiscardedPaths = false
 		}
 		result.Step = wire.Encode(step)
 	}

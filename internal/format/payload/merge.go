@@ -212,9 +212,8 @@ func completeStoredItem(stored, known item) item {
 }
 
 func (m *merger) mergeObjects(at location, stored, known, updated item) (item, error) {
-	if !bytes.Equal(known.encoded, updated.encoded) && slices.ContainsFunc(m.moves.listCandidates(at, updated),
-		func(removed *removedObject) bool { return removed.isElement && removed.hasUnknownFields }) {
-		return item{}, errAmbiguousElement // The object was changed, or a removed element has replaced it.
+	if !bytes.Equal(known.encoded, updated.encoded) && haveUnknownFields(m.moves.listCandidates(at, updated)) {
+		return item{}, errAmbiguousElement // The object was changed, or a removed one has replaced it.
 	}
 	var members [][]item
 	storedValues, knownValues := matchMembers(known, stored), maps.Collect(known.visitMembers)

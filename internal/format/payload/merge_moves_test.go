@@ -77,7 +77,7 @@ func TestUnknownFieldsAreKeptOrTheUpdateIsRefused(t *testing.T) {
 			`{"offers":[{"discount":1,"limit":{}}]}`,
 		},
 		"below an omitted member":    {`{"offers":[{"discount":1,"limit":{"x":9}}]}`, `{"offers":[{"discount":2}]}`, ""},
-		"entry equals a deleted one": {`{"by":{"k":` + a1 + `,"l":` + b2 + `}}`, `{"by":{"l":` + a + `}}`, `{"by":{"l":` + a2 + `}}`},
+		"entry equals a deleted one": {`{"by":{"k":` + a1 + `,"l":` + b2 + `}}`, `{"by":{"l":` + a + `}}`, ""},
 		"undecodable object":         {`{"terms":{"discount":4.5},"x":9}`, `{}`, ""},
 		"undecodable scalar":         {`4.5`, `{}`, `{}`},
 	} {
