@@ -72,9 +72,10 @@ func (w *walker) checkCallback(call *ast.CallExpr, operand ast.Expr, location st
 		if literal != nil {
 			m.bodies = []ast.Node{literal}
 			if parameters := w.info.TypeOf(literal).(*types.Signature).Params(); parameters.Len() > 0 {
-				m.key = parameters.At(0)
-				if isTransaction(m.key.Type()) && parameters.Len() > 1 {
-					m.key = parameters.At(1)
+				for parameter := range parameters.Variables() {
+					if !isTransaction(parameter.Type()) {
+						m.keyCandidates = append(m.keyCandidates, parameter)
+					}
 				}
 				m.checkIterations(literal)
 			}

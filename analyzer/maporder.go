@@ -67,6 +67,8 @@ type mapLoop struct {
 	bodies []ast.Node
 	// key and value are the loop's variables, or nil.
 	key, value types.Object
+	// keyCandidates holds the variables of a callback or an iterator, any of which may receive the key.
+	keyCandidates []types.Object
 	// accumulators holds the text of each expression outside the loop that is updated commutatively, and
 	// updates holds the syntax that does so.
 	accumulators []string
@@ -90,8 +92,10 @@ func (w *walker) checkMapLoop(loop *ast.RangeStmt) {
 	if hasKey && w.findCalleeID(loop.X) != "maps.Values" {
 		m.key = w.info.ObjectOf(key)
 	}
-	if value, hasValue := loop.Value.(*ast.Ident); hasValue {
+	if value, hasValue := loop.Value.(*ast.Ident); hasValue && w.iteratesMap(loop.X) {
 		m.value = w.info.ObjectOf(value)
+	} else if hasValue {
+		m.keyCandidates = append(m.keyCandidates, w.info.ObjectOf(value))
 	}
 	m.checkIterations(loop.Body)
 }
@@ -161,7 +165,7 @@ func (m *mapLoop) isPrivate(expression ast.Expr) bool {
 func (m *mapLoop) mentionsKey(syntax ast.Node) bool {
 	return m.referencesObject(syntax, func(object types.Object) bool {
 		// A parameter of a local function may hold the key.
-		return object == m.key || (m.isInner(object) && !containsPosition(m.loop, object.Pos()))
+		return object == m.key || slices.Contains(m.keyCandidates, object) || (m.isInner(object) && !containsPosition(m.loop, object.Pos()))
 	})
 }
 
@@ -284,7 +288,8 @@ func (m *mapLoop) checkCall(call *ast.CallExpr) {
 		m.addOrderViolation(call, description+", whose order is recorded")
 	case getID(function) == sdkPath+".Reservation.GetRemaining" && !m.isPrivate(operand) && m.debitsReservation(operand):
 		m.addOrderViolation(call, description+", whose result depends on the earlier entries")
-	case packagePath == sdkPath && (function.Name() == "Send" || function.Name() == "Publish") && m.isKeyedByValue(operand):
+	case packagePath == sdkPath && (function.Name() == "Send" || function.Name() == "Publish") && m.isKeyedByValue(operand) &&
+		slices.ContainsFunc(call.Args, func(argument ast.Expr) bool { return m.mentionsKey(argument) }):
 		m.addOrderViolation(call, description+" on a key that several entries can have as their value")
 	case packagePath == sdkPath:
 		m.hasEffects = true

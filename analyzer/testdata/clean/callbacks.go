@@ -33,3 +33,38 @@ func iterateThroughCallbacks(tx *reprise.Tx, m map[string]int64) (keys []string,
 	visitSortedKeys(m, func(key string) { fees.Get(tx, key) })
 	return keys, total
 }
+
+var settlementNotices = reprise.NewChannel[string]("settlement-notices")
+
+func visitValuesAndKeys(m map[string]int64, visit func(int64, string)) {
+	for key, value := range m {
+		visit(value, key)
+	}
+}
+
+func iterateValuesAndKeys(m map[string]int64) func(func(int64, string) bool) {
+	return func(yield func(int64, string) bool) {
+		for key, value := range m {
+			if !yield(value, key) {
+				return
+			}
+		}
+	}
+}
+
+func writeByLastParameter(tx *reprise.Tx, m map[string]int64) map[string]int64 {
+	result := map[string]int64{}
+	visitValuesAndKeys(m, func(value int64, key string) { result[key] = value })
+	for value, key := range iterateValuesAndKeys(m) {
+		result[key] = value
+	}
+	return result
+}
+
+func sendEqualMessages(tx *reprise.Tx, partiesByRole map[string]string) {
+	for _, party := range partiesByRole {
+		settlementNotices.Key(party).Send(tx, "settled")
+		message := "settled with " + party
+		settlementNotices.Key(party).Send(tx, message)
+	}
+}
