@@ -50,6 +50,9 @@ func WithRefusalWhenFull() Option { return func(c *config) { c.refuseWhenFull = 
 
 // Client is safe for concurrent use. A process needs one per cluster; sharing it makes batches larger.
 type Client struct {
+	// gatewayAddress is the seed address that forwards all calls, or empty. After New, only followTopology uses it.
+	gatewayAddress string
+
 	// topology is the first one. Its addresses may be outdated; the router has the present ones.
 	topology  *reprisev1.Topology
 	transport *rpc.Transport
@@ -88,6 +91,7 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 	}
 	client.router = routing.New(routing.Config{Topology: client.topology, Transport: client.transport})
 	if !client.reachesTopology(ctx, seedAddress) {
+		client.gatewayAddress = seedAddress
 		client.router.SetGateway(seedAddress)
 	}
 	client.lifetime, client.endLifetime = context.WithCancelCause(context.Background())

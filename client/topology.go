@@ -49,6 +49,9 @@ func (c *Client) refreshTopology(seedAddresses []string) bool {
 		addresses = append(addresses, group.Addresses...)
 	}
 	index := rand.N(len(addresses))
+	if c.gatewayAddress != "" && rand.N(4) > 0 { // The unreachable addresses of a large topology must not delay a failover.
+		index = rand.N(len(seedAddresses))
+	}
 	address, err := parseAddress(addresses[index])
 	if err != nil {
 		return false
@@ -59,7 +62,11 @@ func (c *Client) refreshTopology(seedAddresses []string) bool {
 	if err == nil {
 		c.router.MergeTopology(topology)
 		if index >= len(seedAddresses) {
-			c.router.SetGateway("")
+			address = ""
+		}
+		if c.gatewayAddress != "" && c.gatewayAddress != address {
+			c.gatewayAddress = address
+			c.router.SetGateway(address)
 		}
 	}
 	return err == nil

@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +23,11 @@ import (
 
 // startTunnel returns the address of a proxy for one node. No address of its topology accepts connections.
 func startTunnel(t *testing.T, cluster *servertest.Cluster) string {
+	return startTunnelServer(t, cluster, false).Listener.Addr().String()
+}
+
+// startTunnelServer starts the proxy of startTunnel. If isInTopology, the topology has its address for that node.
+func startTunnelServer(t *testing.T, cluster *servertest.Cluster, isInTopology bool) *httptest.Server {
 	topology := &reprisev1.Topology{ClusterId: cluster.Topology.ClusterID}
 	for _, group := range cluster.Groups {
 		members := &reprisev1.GroupAddresses{}
@@ -41,9 +47,12 @@ func startTunnel(t *testing.T, cluster *servertest.Cluster) string {
 	tunnel.Config.Protocols = new(http.Protocols)
 	tunnel.Config.Protocols.SetHTTP1(true)
 	tunnel.Config.Protocols.SetUnencryptedHTTP2(true)
+	if isInTopology {
+		topology.Groups[0].Addresses[2] = tunnel.Listener.Addr().String()
+	}
 	tunnel.Start()
 	t.Cleanup(tunnel.Close)
-	return tunnel.Listener.Addr().String()
+	return tunnel
 }
 
 func TestClientWorksThroughTunnelToOneNode(t *testing.T) {
@@ -76,4 +85,41 @@ func TestKnownIssueCallsToParticularNodesBypassTunnel(t *testing.T) {
 		violation = errors.New(failure)
 	}
 	testkit.ExpectFailure(t, violation)
+}
+
+func TestClientFailsOverToSecondTunnel(t *testing.T) {
+	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 1})
+	primary := startTunnelServer(t, cluster, false)
+	var isSecondaryEnabled atomic.Bool
+	secondary := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !isSecondaryEnabled.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		primary.Config.Handler.ServeHTTP(writer, request)
+	}))
+	secondary.Config.Protocols = primary.Config.Protocols
+	secondary.Start()
+	defer secondary.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	c, err := client.New(ctx, []string{primary.Listener.Addr().String(), secondary.Listener.Addr().String()})
+	testkit.RequireNoError(t, err)
+	defer c.Close()
+	isSecondaryEnabled.Store(true)
+	primary.CloseClientConnections()
+	primary.Close()
+	_, err = c.Start(ctx, client.StartRequest{ID: cluster.NewID("c", 0), Program: servertest.Program})
+	testkit.RequireNoError(t, err)
+}
+
+func TestKnownIssueTunnelWithAddressOfFollowerIsNotDetected(t *testing.T) {
+	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 1})
+	c, err := client.New(t.Context(), []string{startTunnelServer(t, cluster, true).Listener.Addr().String()})
+	testkit.RequireNoError(t, err)
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err = c.Start(ctx, client.StartRequest{ID: cluster.NewID("c", 0), Program: servertest.Program})
+	testkit.ExpectFailure(t, err)
 }
