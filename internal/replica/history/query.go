@@ -13,6 +13,8 @@ import (
 const (
 	// maxIDsPerStep bounds the time for which FindOutcomes occupies a queue.
 	maxIDsPerStep = 256
+	// maxOutcomesPerRead bounds ReadBlocks for small outcomes, whose decoded size is a multiple of their encoded size.
+	maxOutcomesPerRead = 1024
 	// MaxPendingQueryCount limits the unfinished calls of FindOutcomes and ReadBlocks.
 	MaxPendingQueryCount = 1 << 16
 )
@@ -102,7 +104,7 @@ func (s *Store) FindOutcomesUpTo(ids []string, includeAudit bool, maxBytes int, 
 }
 
 // ReadBlocks returns the consecutive blocks that follow afterSequence, up to the first that brings their
-// encoded size to maxBytes, or none if afterSequence is the latest.
+// encoded size to maxBytes or their outcome count to maxOutcomesPerRead, or none if afterSequence is the latest.
 // It fails with ErrIncomplete only if the first block is in a gap.
 func (s *Store) ReadBlocks(
 	afterSequence uint64, maxBytes int, includeAudit bool, done func([]*historypb.Block, error),
@@ -115,6 +117,7 @@ func (s *Store) ReadBlocks(
 	var result []*historypb.Block
 	s.startQuery(refusal, query{
 		runStep: func(blocks blockView) (bool, error) {
+			outcomeCount := 0
 			for sequence := afterSequence + 1; isFound && sequence <= available.Last; sequence++ {
 				block, err := blocks.copyBlock(sequence, includeAudit)
 				if err != nil {
@@ -122,7 +125,8 @@ func (s *Store) ReadBlocks(
 				}
 				result = append(result, block)
 				maxBytes -= block.SizeVT()
-				if maxBytes <= 0 {
+				outcomeCount += len(block.Outcomes)
+				if maxBytes <= 0 || outcomeCount >= maxOutcomesPerRead {
 					break
 				}
 			}
