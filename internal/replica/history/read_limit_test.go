@@ -12,7 +12,8 @@ func TestReadBlocksLimitsOutcomeCount(t *testing.T) {
 	for _, expectedSequence := range []uint64{4, 6} {
 		blocks, err := r.readBlocks(sequence, 1<<30, false)
 		g.checkError(err)
-		if sequence += uint64(len(blocks)); sequence != expectedSequence {
+		sequence += uint64(len(blocks))
+		if sequence != expectedSequence {
 			t.Fatalf("ReadBlocks ended at sequence %d, expected %d", sequence, expectedSequence)
 		}
 	}
