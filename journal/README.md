@@ -25,15 +25,20 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A blocked log stopped a group](blocked-log.md)
 - [One entry needed gigabytes on every replica](bounded-entry-output.md)
 - [Searches for a message stopped a group](bounded-message-search.md)
+- [A bulk cancellation stalled other clients](bulk-cancellation-backlog.md)
 - [A cancellation reported an unknown outcome that it knew](cancellation-after-lost-answer.md)
 - [A cancelled transaction was still open](cancellation-before-outcome.md)
 - [A cancellation overtook an acknowledged proof](cancellation-behind-backlog.md)
+- [A transaction that looped over reads could not be cancelled](cancellation-of-runnable-transaction.md)
 - [A step's requests preceded its cancellations](cancellations-before-requests.md)
+- [Waiting cancellations blocked a client's other writes](cancellations-block-client.md)
 - [A call at a shutdown was answered with `canceled`](cancelled-before-handler.md)
 - [Values changed instead of being refused](changed-values.md)
 - [Five faults in the repair of lost map values](checking-the-map-repair.md)
 - [A rollback aborted contracts that start others](child-start-after-rollback.md)
+- [The Go client through a tunnel](client-through-tunnel.md)
 - [A fast clock let a timeout win against an acknowledged message](clock-skew-and-short-timeouts.md)
+- [Failed look-ups in the console](console-failed-lookups.md)
 - [The upgrade from format version 2 stranded transactions](converted-waiters-and-proofs.md)
 - [One wrong clock decided about credentials](credentials-and-wrong-clocks.md)
 - [Three ways in which a damaged node cost the group more than itself](damage-and-the-majority.md)
@@ -42,10 +47,14 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Diagnostics and secrets reached the wrong readers](diagnostics-and-secrets.md)
 - [A distant leader never sent a fetch](distant-leader.md)
 - [Map.Set erased undeclared fields](erased-undeclared-fields.md)
+- [An excluded follower could confirm a failed step](excluded-follower-confirms-failure.md)
 - [An exclusion outlived its deployment](exclusion-outlives-deployment.md)
 - [Expired lock waits blocked others, or got the lock](expired-lock-waits.md)
+- [A fence delayed receivers that could not receive its message](fence-ignores-filters.md)
+- [An undecided sender spread an outage to other groups](fence-spreads-an-outage.md)
 - [A node deleted and moved files that were not its own](foreign-files-in-data-directory.md)
 - [A request was sent after the service had forgotten its key](forgotten-idempotency-key.md)
+- [A delayed request timed out on a lock that had been free](free-lock-times-out.md)
 - [One transaction moved leadership every 2 s](handover-for-one-transaction.md)
 - [A restore changed idempotency keys](idempotency-key-after-restore.md)
 - [Results did not expire in an idle group](idle-retention.md)
@@ -54,22 +63,30 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A leader that could not serve kept leading](leader-that-cannot-serve.md)
 - [A lease outlasted the suspension of its machine](lease-during-suspension.md)
 - [The limits of one step applied to a whole record](limits-of-long-replays.md)
+- [A long cluster ID prevented backups](long-cluster-id.md)
 - [A transaction of many short steps blocked its batch](long-replay-blocks-its-batch.md)
 - [A looping program blocked all others](looping-program-blocks-others.md)
 - [The losing case of a Select hid its message](losing-select-case.md)
+- [Map order through callbacks](map-order-through-callbacks.md)
 - [Admission ignored the node's memory](memory-limits.md)
 - [The message of a reported commit was not there yet](message-of-a-reported-commit.md)
 - [A migration dropped a recorded price](migration-ignored-fields.md)
 - [A wrongly predicted step blocked a local transaction](mispredicted-blocked-step.md)
+- [A new leader skipped an equally loaded replica](new-leader-skips-loaded-replica.md)
+- [During a rolling upgrade, a loaded follower's dissent was skipped](old-follower-skipped.md)
+- [A subscription of format version 3 lost a publication](old-subscription-behind-a-fence.md)
 - [One dissent behind a backlog excluded a replica](one-dissent-excludes-replica.md)
 - [One node's configuration decided outcomes](one-nodes-configuration.md)
 - [Starts that damaged other files, failed after a move, or raised an old alarm](operator-mistakes-at-start.md)
+- [Outcome count of stream batches](outcome-count-of-stream-batches.md)
 - [A growing map value overwrote its key](overwritten-map-key.md)
 - [Work that bypassed admission stopped a group](paced-chunks-and-child-starts.md)
+- [One waiting parent blocked all reads of a counter](parent-blocks-reads.md)
 - [A paused deployment's code still decided outcomes](paused-code.md)
 - [A rebuilt node became a voter while two nodes had the history](promotion-without-history.md)
 - [A publication's TTL was wrong across groups](publication-ttl-across-groups.md)
 - [A read across groups ended the leader's process](read-reply-size.md)
+- [An unchanged program could not migrate to its rebuild](rebuild-cannot-migrate.md)
 - [A short retention made the files of message IDs grow without bound](receipt-segments.md)
 - [Refused starts kept the Go client from sending others](refused-writes-block-the-queue.md)
 - [Initialized disks gave a healthy group without its commits](reinitialized-disks.md)
@@ -81,9 +98,14 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Programs got truncated replies, other requests' replies, and false timeouts](reply-attribution.md)
 - [Fetch sent another amount than the program passed](request-encoding.md)
 - [A reservation's result depended on the holder's home](reservation-and-undecided-holder.md)
+- [Memory of decoding and of responses](response-memory.md)
 - [The restore procedure aborted or stranded contracts](restore-procedure.md)
 - [Restored results stayed on the disk after they had expired](restored-results-stay-on-disk.md)
 - [Retired credentials kept working](retired-credentials.md)
+- [A retried cancellation overtook an acknowledged message](retried-cancellation-overtakes-fetch.md)
+- [A dry run made the first rollback fail](rollback-after-dry-run.md)
+- [A migration skipped transactions whose deadline was extended](scan-and-extended-deadlines.md)
+- [A scanning waiter missed its message](scanning-waiter-misses-wake-up.md)
 - [A second restore dropped message IDs and skipped outcomes](second-restore.md)
 - [A Select with two filters on one key skipped publications](select-with-two-filters.md)
 - [A defect that all replicas share could destroy a group](shared-defect-destroys-group.md)
@@ -95,13 +117,20 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Installing a snapshot discarded acknowledged history](snapshot-discards-acknowledged-history.md)
 - [A cached execution outlived two migrations](stale-execution-after-migration.md)
 - [Idle requests made a node refuse all writes and reads](stalled-requests.md)
+- [A renewal made a healthy cluster look unavailable](status-after-renewal.md)
 - [A stopped follower delayed a commit beyond the documented bound](stopped-follower-gets-allowance.md)
 - [Retransmissions saturated the link between two groups](stream-retransmissions.md)
+- [One publisher with a subscriber blocked all senders](subscribed-publisher-fills-buffer.md)
 - [A large backlog left a group without a serving leader](takeover-in-one-event.md)
 - [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)
 - [The error of a transfer depended on the order of a loop](transfer-error-order.md)
+- [Failover between tunnels](tunnel-failover.md)
 - [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)
 - [One replica's failed step aborted transactions](unconfirmed-step-failure.md)
+- [An undecided transaction blocked the reads of its counter](undecided-mark-blocks-reads.md)
+- [One invalid input failed a whole JSON Submit](undecodable-json-write.md)
+- [The release of a lock with very many waiters delays other commits](unpaced-lock-grants.md)
 - [`verify` accepted a changed outcome, and refused genuine exports](verify-claims.md)
+- [False positives of the map order rules](vet-false-positives-in-map-order.md)
 - [Watches lost their cursor, and waits hid or ignored a change of token](waits-and-watches.md)
 - [Fault tests that had become weaker](weakened-fault-tests.md)

@@ -52,7 +52,7 @@ type Member struct {
 	// SkipReason and SkipDetail are set if the replica is down or catching up.
 	SkipReason SkipReason
 	SkipDetail string
-	// IgnoresTaskChecks is set if its release is too old for the FailureGate.
+	// IgnoresTaskChecks is set if its release is too old for the FailureGate, and for heartbeats during replays.
 	IgnoresTaskChecks bool
 }
 

@@ -256,9 +256,11 @@ func (c *Collector) checkTimeouts(r *attestationRound, expiryTime time.Duration)
 // RecordConfirmation notes that the replica in slot has applied an entry, or is still replaying.
 func (c *Collector) RecordConfirmation(slot int) { c.confirmationTimes[slot] = c.config.Loop.Now() }
 
-// isResponsive reports whether a replica has been silent for less than its timeout at expiryTime.
+// isResponsive reports whether a replica has been silent for less than its timeout at expiryTime. One that sends no
+// heartbeats always counts as responsive.
 func (c *Collector) isResponsive(slot int, expiryTime time.Duration) bool {
-	return slot == c.config.Self.Slot || expiryTime-c.confirmationTimes[slot] < c.attesters.getTimeout(slot)
+	return slot == c.config.Self.Slot || c.attesters.attesters[slot].IgnoresTaskChecks ||
+		expiryTime-c.confirmationTimes[slot] < c.attesters.getTimeout(slot)
 }
 
 func (c *Collector) decideRound(r *attestationRound) {
