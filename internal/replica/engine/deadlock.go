@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -105,6 +106,7 @@ func (s *State) handleHolderProbe(number uint64, nextWait uint32, probe *enginep
 			victim := slices.MinFunc(probe.Waits[start:], compareLockWaits)
 			if cycle := probe.Waits[start:]; s.HasVersion4() {
 				cycle[slices.Index(cycle, victim)], cycle[0] = cycle[0], victim
+				victim.TimeoutTime = getMaxVictimRank(victim, cycle[1:])
 				s.checkCycle(&enginepb.DeadlockProbe{Waits: cycle})
 			} else {
 				s.sendOperationMessage(int(victim.Home), kindDeadlock, victim.Transaction, victim.Operation)
@@ -140,8 +142,22 @@ func (s *State) getVictimRank(t *Transaction, wait *enginepb.PendingOperation) (
 	return timeoutTime
 }
 
+// getMaxVictimRank returns the highest rank with which victim still precedes all otherWaits of its cycle.
+func getMaxVictimRank(victim *enginepb.LockWait, otherWaits []*enginepb.LockWait) int64 {
+	if len(otherWaits) == 0 {
+		return math.MaxInt64
+	}
+	next := slices.MinFunc(otherWaits, compareLockWaits)
+	tied := &enginepb.LockWait{Home: victim.Home, Transaction: victim.Transaction, TimeoutTime: next.TimeoutTime}
+	if compareLockWaits(tied, next) < 0 {
+		return next.TimeoutTime
+	}
+	return next.TimeoutTime - 1
+}
+
 // checkCycle visits the waits of a cycle again, and finally ends the first. A delayed probe may have joined waits that
-// never existed together. If each is still pending, they all were when the probe returned.
+// never existed together. If each is still pending, they all were when the probe returned. The TimeoutTime of the first
+// wait is the result of getMaxVictimRank.
 func (s *State) checkCycle(cycle *enginepb.DeadlockProbe) {
 	victim := cycle.Waits[0]
 	for ; len(cycle.Waits) > 0; cycle.Waits = cycle.Waits[:len(cycle.Waits)-1] {
@@ -153,6 +169,10 @@ func (s *State) checkCycle(cycle *enginepb.DeadlockProbe) {
 		// The next step of an earlier victim may end this cycle too.
 		t := s.transactions.findRecord(wait.Transaction)
 		if t == nil || t.FindPending(wait.Operation) == nil || t.DeadlockCheck.GetIsVictim() {
+			return
+		}
+		// A grant has raised the rank of the victim, so a later probe may have chosen another transaction.
+		if wait == victim && s.getVictimRank(t, t.FindPending(wait.Operation)) > victim.TimeoutTime {
 			return
 		}
 	}

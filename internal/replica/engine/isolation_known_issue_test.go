@@ -2,56 +2,25 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// newReservationBody commits if Reserve returns expectedError.
-func newReservationBody(key string, amount int64, expectedError error) func(*reprise.Tx) error {
-	return func(tx *reprise.Tx) error {
-		if _, err := orderFunds.Reserve(tx, key, amount); !errors.Is(err, expectedError) {
-			return reprise.Errorf("unexpected_result", "Reserve(%d) returned %v, expected %v", amount, err, expectedError)
-		}
-		return nil
-	}
-}
-
-// startUndecidedCredit cuts off group 2, and adds amount to key in a transaction that also involves that group.
-func (c placementCluster) startUndecidedCredit(home int, key string, amount int64) {
-	c.isCutOff[2] = true
-	remoteKey := c.findKey("remote", 2)
-	c.runBody(home, func(tx *reprise.Tx) error {
-		return errors.Join(orderFunds.Add(tx, key, amount), orderFunds.Add(tx, remoteKey, 1))
-	})
-}
-
-func TestKnownIssueCoveredReservationWaitsBehindALargerOne(t *testing.T) {
+func TestKnownIssueExhaustedScanBudgetDelaysACoveredReservation(t *testing.T) {
 	c := newPlacementCluster(t, 3)
-	key := c.findKey("account", 1)
-	c.startUndecidedCredit(1, key, 1000)
-	c.runBody(1, newReservationBody(key, 1000, nil))
-	covered := c.runBody(1, newReservationBody(key, 5, nil))
-	c.requireOutcome(c.runBody(1, func(tx *reprise.Tx) error { return orderFunds.Add(tx, key, 10) }), "committed")
-	c.advanceTime(10 * time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(covered))
+	c.states[1].scanBudget = 1
+	testkit.ExpectFailure(t, c.checkCoveredReservation())
 }
 
-func TestKnownIssueManyUndecidedCreditsDelayAnExcessiveReservation(t *testing.T) {
+func TestKnownIssueExhaustedScanBudgetActivatesAFence(t *testing.T) {
 	c := newPlacementCluster(t, 3)
-	key := c.findKey("account", 1)
-	for range maxSummedMarks {
-		c.startUndecidedCredit(1, key, 1)
-	}
-	excessive := c.runBody(1, newReservationBody(key, 1_000_000, reprise.ErrInsufficientFunds))
-	c.advanceTime(10 * time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(excessive))
+	c.states[1].scanBudget = 1
+	testkit.ExpectFailure(t, c.checkDisjointFilters())
 }
 
 func TestKnownIssueUnreachableParticipantDelaysReadsInAThirdGroup(t *testing.T) {
@@ -64,28 +33,6 @@ func TestKnownIssueUnreachableParticipantDelaysReadsInAThirdGroup(t *testing.T) 
 	})
 	c.advanceTime(10 * time.Second)
 	testkit.ExpectFailure(t, c.checkCommit(reader))
-}
-
-// Each message matches one filter at most, but more than maxComparedWaiters filters share one of its terms.
-func TestKnownIssueDisjointFiltersWithTwoTermsActivateAFence(t *testing.T) {
-	const valueCount = 3 * maxComparedWaiters
-	c := newPlacementCluster(t, 3)
-	key, cancellation := c.findKey("key", 1), c.findKey("cancellation", 2)
-	for index := range valueCount * valueCount {
-		c.queueBody(2, func(tx *reprise.Tx) error {
-			receiver := orderChannel.Key(key).From(fmt.Sprint(index / valueCount))
-			tx.Select(receiver.Where("order", fmt.Sprint(index%valueCount)), orderChannel.Key(cancellation))
-			return nil
-		})
-	}
-	c.runUntilIdle()
-	c.isCutOff[2] = true
-	c.sendOrder(keyspace.Channel, key, fmt.Sprint(valueCount-1))
-	c.next[1].Messages[0].Content.Attributes = []*programpb.Attribute{{Name: "order", Value: "1"}}
-	c.sendOrder(keyspace.Channel, key, "client")
-	receiver := c.runBody(1, newFilteredReceiverBody(keyspace.Channel, key, "client", 0))
-	c.advanceTime(10 * time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(receiver))
 }
 
 func TestKnownIssueSenderOfVersion3NeverWithdrawsItsPosition(t *testing.T) {

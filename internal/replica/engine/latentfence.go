@@ -13,8 +13,12 @@ import (
 // State.latentFences has the item of each latent fence, and the same item under each term of its message. The fence of
 // a publication is never latent, because its owner does not know the filters of other groups.
 
-// maxComparedWaiters bounds the search for a waiter that matches a new fence.
-const maxComparedWaiters = 8
+// The search for a waiter that matches a new fence compares freeWaiterCount waiters. Each further one costs
+// seeksPerWaiter of the scan budget.
+const (
+	freeWaiterCount = 8
+	seeksPerWaiter  = 2
+)
 
 // fenceHasher computes the terms in State.latentFences from a fence key.
 var fenceHasher addressHasher
@@ -52,7 +56,7 @@ func (s *State) updateLatentItems(
 func (s *State) mayHaveWaiter(content *enginepb.MessageContent) bool {
 	addressHash, position := s.hashAddress(content.Address), uint64(0)
 	isMatch := func(c selectCase) bool { return matchesCase(content, &c) }
-	for range maxComparedWaiters {
+	for count := 0; count < freeWaiterCount || s.scans.takeSeeks(seeksPerWaiter); count++ {
 		item, exists := s.indexes.waiters.seekCandidate(addressHash, content, position)
 		if !exists {
 			return false
@@ -76,16 +80,21 @@ func (s *State) activateFences(c *selectCase) {
 	if len(keys) == 0 {
 		keys = append(keys, fence.Key)
 	}
-	// Each pass skips only fences that lack a key. It deletes one item, so the total work is linear in the items.
+	// Each pass skips only fences that lack a key. It deletes one item, or is paid from the scan budget.
 	for {
 		var item memory.Item
-		for _, key := range keys {
+		hasAllKeys := true
+		for index, key := range keys {
 			var exists bool
 			item, exists = s.latentFences.SeekKey(key, fence.Rank)
 			if !exists {
 				return
 			}
+			hasAllKeys = hasAllKeys && (index == 0 || item.Rank == fence.Rank)
 			fence.Rank, fence.Value = item.Rank, item.Value
+		}
+		if !hasAllKeys && s.scans.takeSeeks(len(keys)) {
+			continue
 		}
 		// The term of another address may have the same hash.
 		if containsItem(&s.latentFences, fence) || containsItem(&s.fences, fence) {

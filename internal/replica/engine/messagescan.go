@@ -48,6 +48,15 @@ func (s *State) resetScans() {
 	}
 }
 
+// takeSeeks charges count to the scan budget, and reports whether that much was left.
+func (x *scanState) takeSeeks(count int) bool {
+	if x.remainingSeekCount < count {
+		return false
+	}
+	x.remainingSeekCount -= count
+	return true
+}
+
 // invalidateRanges is called when the message at rank becomes available to any transaction.
 func (x *scanState) invalidateRanges(rank uint64) {
 	if rank < x.maxRank {

@@ -89,7 +89,8 @@ type State struct {
 	fenceWaiters      memory.Set
 	suspendedExpiries memory.Table
 	// undecidedAccounts holds (fence key, Ending.sequence, amount) for each counter whose free amount the outcome of a
-	// finished transaction of this group can increase. undecidedWaiters has items like those of blockedWaiters.
+	// finished transaction of this group can increase, and the items of getMarkSumPart.
+	// undecidedWaiters has items like those of blockedWaiters.
 	undecidedAccounts, undecidedWaiters memory.Set
 
 	// The remaining fields are derived, or are empty between entries.

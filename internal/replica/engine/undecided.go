@@ -17,6 +17,8 @@ const (
 	noBlockingTimestamp = -1
 	// maxSummedMarks bounds the work of awaitsUndecided.
 	maxSummedMarks = 64
+	// markSumShift splits each amount into two parts, so that the sum of either part cannot overflow.
+	markSumShift = 32
 )
 
 // markUndecided is called when the program of t has ended with effects.
@@ -33,6 +35,7 @@ func (s *State) insertMarks(t *Transaction) {
 		mark := s.takeMark(t, address)
 		mark.Value = min(mark.Value+uint64(amount), math.MaxInt64)
 		s.undecidedAccounts.Insert(mark)
+		s.updateMarkSum(mark, 1)
 	}
 	for i := range t.local.effects {
 		if e := &t.local.effects[i]; e.kind == effectAdd && e.delta > 0 {
@@ -54,12 +57,46 @@ func (s *State) takeMark(t *Transaction, address []byte) memory.Item {
 		return memory.Item{Key: key, Rank: t.Ending.Sequence}
 	}
 	s.undecidedAccounts.Delete(mark)
+	s.updateMarkSum(mark, -1)
 	return mark
+}
+
+// getMarkSumPart returns the item (complement of key, shift, sum of that part of the amounts of the marks with key).
+func (s *State) getMarkSumPart(key, shift uint64) memory.Item {
+	if part, exists := s.undecidedAccounts.SeekKey(^key, shift); exists && part.Rank == shift {
+		return part
+	}
+	return memory.Item{Key: ^key, Rank: shift}
+}
+
+// updateMarkSum adds sign times the amount of mark to the sum of its counter.
+func (s *State) updateMarkSum(mark memory.Item, sign int64) {
+	for _, shift := range [...]uint64{0, markSumShift} {
+		if amount := uint32(mark.Value >> shift); amount != 0 {
+			part := s.getMarkSumPart(mark.Key, shift)
+			s.undecidedAccounts.Delete(part)
+			part.Value += uint64(sign * int64(amount))
+			if part.Value != 0 {
+				s.undecidedAccounts.Insert(part)
+			}
+		}
+	}
+}
+
+// getMarkSum returns the sum of the marks with key, or math.MaxInt64 if that is less.
+func (s *State) getMarkSum(key uint64) int64 {
+	low := s.getMarkSumPart(key, 0).Value
+	high := s.getMarkSumPart(key, markSumShift).Value + low>>markSumShift
+	if high > math.MaxInt32 {
+		return math.MaxInt64
+	}
+	return int64(high<<markSumShift | low&math.MaxUint32)
 }
 
 // unmarkUndecided follows the release of the local holds of t.
 func (s *State) unmarkUndecided(t *Transaction) {
-	if t.Ending.Sequence == 0 {
+	// An unfinished transaction has no marks, but its released reservations may cover a waiter.
+	if t.Ending.Sequence == 0 && s.undecidedWaiters.GetCount() == 0 {
 		return
 	}
 	for address := range t.local.visitAffectedAddresses {
@@ -79,7 +116,11 @@ func (s *State) awaitsUndecided(h *hold, missingAmount int64) bool {
 	if h.kind != operationReserve || h.amount < 0 || s.undecidedAccounts.GetCount() == 0 {
 		return false
 	}
-	mark, exists := s.undecidedAccounts.SeekKey(getFenceKey(h.address), 0)
+	key := getFenceKey(h.address)
+	if s.getMarkSum(key) < missingAmount {
+		return false
+	}
+	mark, exists := s.undecidedAccounts.SeekKey(key, 0)
 	for count := 1; exists && (h.position == 0 || mark.Rank < h.position); count++ {
 		missingAmount -= int64(mark.Value)
 		if missingAmount <= 0 || count == maxSummedMarks {

@@ -95,7 +95,8 @@ func (s *State) resumeBlockedWaiters(c continuation) {
 }
 
 // resumeWaiterQueue stops at the first waiter on address that is still blocked: the later ones have blocking
-// timestamps at least as high, and follow the same marks.
+// timestamps at least as high, and follow the same marks. A later one of undecidedWaiters may need a smaller amount, so
+// that queue is searched to the end of the scan budget.
 func (s *State) resumeWaiterQueue(c continuation, queue *memory.Set) (hasBudget bool) {
 	if queue.GetCount() == 0 {
 		return true
@@ -114,7 +115,14 @@ func (s *State) resumeWaiterQueue(c continuation, queue *memory.Set) (hasBudget 
 		if s.tryCommittedValue(p, h, h.blockingTimestamp) {
 			continue
 		}
-		if _, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp); isBlocked || queue == &s.undecidedWaiters {
+		if queue == &s.undecidedWaiters {
+			if !s.scans.takeSeeks(maxSummedMarks) {
+				break
+			}
+			s.usedWork-- // A continuation starts at the first waiter, so blocked waiters must not cause one.
+			continue
+		}
+		if _, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp); isBlocked {
 			break
 		}
 		s.moveToUndecidedWaiters(p, h)

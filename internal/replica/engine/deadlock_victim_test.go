@@ -1,18 +1,16 @@
 package engine
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // The grant of thirdKey changes the victim rank of the first transaction between the visits of two probes.
-func TestKnownIssueGrantDuringProbesAbortsBothTransactions(t *testing.T) {
-	var violation error
+func TestGrantDuringProbesAbortsOneTransaction(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	firstKey, secondKey := c.findKey("first", 1), c.findKey("second", 1)
 	thirdKey := c.findKey("third", 0)
@@ -41,8 +39,8 @@ func TestKnownIssueGrantDuringProbesAbortsBothTransactions(t *testing.T) {
 		c.runRound()
 	}
 	c.advanceTime(5 * time.Second)
-	if c.outcomes[firstID] == "lock_timeout" && c.outcomes[secondID] == "lock_timeout" {
-		violation = errors.New("both transactions have aborted with lock_timeout, expected one commit")
+	outcomes := []string{c.outcomes[firstID], c.outcomes[secondID]}
+	if !slices.Contains(outcomes, "committed") || !slices.Contains(outcomes, "lock_timeout") {
+		t.Fatalf("the outcomes are %q, expected one commit and one lock_timeout", outcomes)
 	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// newReservationBody commits if Reserve returns expectedError.
+func newReservationBody(key string, amount int64, expectedError error) func(*reprise.Tx) error {
+	return func(tx *reprise.Tx) error {
+		if _, err := orderFunds.Reserve(tx, key, amount); !errors.Is(err, expectedError) {
+			return reprise.Errorf("unexpected_result", "Reserve(%d) returned %v, expected %v", amount, err, expectedError)
+		}
+		return nil
+	}
+}
+
+// startUndecidedCredit cuts off group 2, and adds amount to key in a transaction that also involves that group.
+func (c placementCluster) startUndecidedCredit(home int, key string, amount int64) {
+	c.isCutOff[2] = true
+	remoteKey := c.findKey("remote", 2)
+	c.runBody(home, func(tx *reprise.Tx) error {
+		return errors.Join(orderFunds.Add(tx, key, amount), orderFunds.Add(tx, remoteKey, 1))
+	})
+}
+
+func (c placementCluster) checkCoveredReservation() error {
+	key := c.findKey("account", 1)
+	c.startUndecidedCredit(1, key, 1000)
+	c.runBody(1, newReservationBody(key, 1000, nil))
+	covered := c.runBody(1, newReservationBody(key, 5, nil))
+	c.requireOutcome(c.runBody(1, func(tx *reprise.Tx) error { return orderFunds.Add(tx, key, 10) }), "committed")
+	c.advanceTime(10 * time.Second)
+	return c.checkCommit(covered)
+}
+
+func TestCoveredReservationPassesALargerOne(t *testing.T) {
+	if err := newPlacementCluster(t, 3).checkCoveredReservation(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestManyUndecidedCreditsDelayNoExcessiveReservation(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	key := c.findKey("account", 1)
+	for range maxSummedMarks {
+		c.startUndecidedCredit(1, key, 1)
+	}
+	excessive := c.runBody(1, newReservationBody(key, 1_000_000, reprise.ErrInsufficientFunds))
+	c.advanceTime(10 * time.Second)
+	c.requireOutcome(excessive, "committed")
+}
+
+// Each message matches one filter at most, but more than freeWaiterCount filters share one of its terms.
+func (c placementCluster) checkDisjointFilters() error {
+	const valueCount = 3 * freeWaiterCount
+	key, cancellation := c.findKey("key", 1), c.findKey("cancellation", 2)
+	for index := range valueCount * valueCount {
+		c.queueBody(2, func(tx *reprise.Tx) error {
+			receiver := orderChannel.Key(key).From(fmt.Sprint(index / valueCount))
+			tx.Select(receiver.Where("order", fmt.Sprint(index%valueCount)), orderChannel.Key(cancellation))
+			return nil
+		})
+	}
+	c.runUntilIdle()
+	c.isCutOff[2] = true
+	c.sendOrder(keyspace.Channel, key, fmt.Sprint(valueCount-1))
+	c.next[1].Messages[0].Content.Attributes = []*programpb.Attribute{{Name: "order", Value: "1"}}
+	c.sendOrder(keyspace.Channel, key, "client")
+	receiver := c.runBody(1, newFilteredReceiverBody(keyspace.Channel, key, "client", 0))
+	c.advanceTime(10 * time.Second)
+	return c.checkCommit(receiver)
+}
+
+func TestDisjointFiltersWithTwoTermsKeepAFenceLatent(t *testing.T) {
+	if err := newPlacementCluster(t, 3).checkDisjointFilters(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestMarkSumIsExactAfterSaturation(t *testing.T) {
+	var s State
+	for _, step := range []struct{ amount, sign, expectedSum int64 }{
+		{math.MaxUint32, 1, math.MaxUint32}, {math.MaxUint32, 1, 2 * math.MaxUint32},
+		{math.MaxInt64, 1, math.MaxInt64}, {math.MaxInt64, 1, math.MaxInt64},
+		{math.MaxInt64, -1, math.MaxInt64}, {math.MaxInt64, -1, 2 * math.MaxUint32},
+		{math.MaxUint32, -1, math.MaxUint32}, {math.MaxUint32, -1, 0},
+	} {
+		s.updateMarkSum(memory.Item{Key: 1, Value: uint64(step.amount)}, step.sign)
+		if sum := s.getMarkSum(1); sum != step.expectedSum {
+			t.Fatalf("getMarkSum returned %d after %+v", sum, step)
+		}
+	}
+}
