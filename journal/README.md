@@ -59,6 +59,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A restore changed idempotency keys](idempotency-key-after-restore.md)
 - [Results did not expire in an idle group](idle-retention.md)
 - [A program's invalid message committed and was never delivered](invalid-program-message.md)
+- [Small search bounds spread outages, and a deadlock had two victims](isolation-beyond-small-bounds.md)
 - [A kept message outlived the deduplication of its ID](kept-message-deduplication.md)
 - [A leader that could not serve kept leading](leader-that-cannot-serve.md)
 - [A lease outlasted the suspension of its machine](lease-during-suspension.md)
