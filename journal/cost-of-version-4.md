@@ -11,4 +11,7 @@ balances passed, and all five replicas attested every commit.
 | | `f9b13d2` | 174, 116, 63 | 491, 514, 517 | 114, 64, 1.5 |
 
 The median CPU time is about 5% higher in both. The second host withheld too much CPU time to compare latencies: three of its six runs missed 100 ms.
-The published peak rates and overload have not been measured again.
+
+With `--wake 80000`, commit `06a5ded` finished the burst in 6.5, 9.4 and 12.1 s, and `cfa96f1` in 11.0, 8.3 and 4.2 s. The host withheld 102 to 206 s in each run. All
+five replicas attested 97, 77 and 79% of the commits, against 81, 79 and 100%, so these runs do not show that loaded replicas are now awaited.
+The published peak rates have not been measured again.

@@ -10,3 +10,6 @@
 | The alarm `dissent` returned after each restart. | A restart replays the last 64 entries. | A mismatch in an entry from before the start counts only while the transaction is undecided. | `TestRestartEndsTheAlarmOfAMismatch` |
 
 The report suggested comparing the file's generation with the registry's, but a file has none. A marker file for `dev` would have refused existing local clusters.
+
+The test of the second move timed out once under the race detector. Each start allocated 8 GiB to request huge pages, which is cheap only once per process.
+That now happens once, and not in this test.

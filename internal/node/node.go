@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -75,14 +76,17 @@ type node struct {
 // Run serves until ctx ends, or the data directory turns out to be unusable for this node.
 func Run(ctx context.Context, config Config) error {
 	for {
-		if err := runAtSelectedAddresses(ctx, config); !errors.Is(err, errAddressesOutdated) {
+		if err := runAtSelectedAddresses(ctx, config, getHeapRange()); !errors.Is(err, errAddressesOutdated) {
 			return err
 		}
 		config.Logger.Info("restarting the node", "cause", errAddressesOutdated)
 	}
 }
 
-func runAtSelectedAddresses(ctx context.Context, config Config) error {
+// getHeapRange makes its large allocation once, because the runtime would have to clear a second one.
+var getHeapRange = sync.OnceValue(requestHugePages)
+
+func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) error {
 	unlock, err := lockDataDirectory(&config)
 	if err != nil {
 		return err
@@ -94,7 +98,6 @@ func runAtSelectedAddresses(ctx context.Context, config Config) error {
 	if err := consensus.CheckOwner(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self); err != nil {
 		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
 	}
-	heap := requestHugePages()
 	n := &node{config: config, pendingLookupIDs: semaphore.NewWeighted(maxPendingLookupIDs)}
 	n.isShardMapStored, err = checkStoredShardMap(config)
 	if err != nil {

@@ -49,7 +49,7 @@ func registerAddresses(t *testing.T, config Config, addresses topology.Node) {
 func runUntilListening(t *testing.T, config Config, address string) error {
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error, 1)
-	go func() { result <- Run(ctx, config) }()
+	go func() { result <- runAtSelectedAddresses(ctx, config, heapRange{}) }()
 	testkit.WaitUntil(t, "the node listens or has ended", func() bool {
 		connection, err := net.Dial("tcp", address)
 		return err == nil && connection.Close() == nil || len(result) > 0
@@ -63,7 +63,7 @@ func TestNodeWritesNothingToTheDirectoryOfAnotherCluster(t *testing.T) {
 	testkit.RequireNoError(t, Initialize(owner))
 	registerAddresses(t, intruder, intruder.Topology.GetNode(intruder.Self))
 	intruder.DataDirectory = owner.DataDirectory
-	if err := Run(t.Context(), intruder); !errors.Is(err, platform.ErrUnsupportedFormat) {
+	if err := runAtSelectedAddresses(t.Context(), intruder, heapRange{}); !errors.Is(err, platform.ErrUnsupportedFormat) {
 		t.Fatalf("the error is %v, expected a refusal of the directory", err)
 	}
 	for _, name := range []string{registry.FileName, generationFileName} {
