@@ -107,11 +107,11 @@ func TestEndOfContextDistinguishesRefusedFromUnknown(t *testing.T) {
 		_, err := connection.Start(ctx, newStart("blocking"))
 		blocking <- err
 	}()
-	// The eight batches in flight keep the last write in the queue.
+	// The limit of 20 batches in flight keeps the last write in the queue.
 	inFlight := []<-chan error{blocking}
 	for index := int64(1); ; index++ {
 		testkit.WaitUntil(t, "the batch has arrived", func() bool { return callCount.Load() >= index })
-		if index == 8 {
+		if index == 20 {
 			break
 		}
 		inFlight = append(inFlight, enqueueStart(t, ctx, connection, newStart(fmt.Sprint("c-", index))))
