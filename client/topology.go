@@ -61,7 +61,7 @@ func (c *Client) refreshTopology(seedAddresses []string) bool {
 	topology, err := c.transport.NewNode(address, c.topology.ClusterId, 0).GetTopology(ctx, &reprisev1.GetTopologyRequest{})
 	if err == nil {
 		c.router.MergeTopology(topology)
-		if index >= len(seedAddresses) {
+		if index >= len(seedAddresses) && address != c.gatewayAddress {
 			address = ""
 		}
 		if c.gatewayAddress != "" && c.gatewayAddress != address {
@@ -113,14 +113,18 @@ func discoverTopology(ctx context.Context, transport *rpc.Transport, addresses [
 	return nil, "", reprisev1.NewError(rpc.Unavailable, "no node returned the topology: %v", errors.Join(failures...))
 }
 
-// reachesTopology reports whether seedAddress, which has answered, or another address that answers is in the topology.
-// Otherwise seedAddress is a tunnel or a load balancer, and the only route to the cluster.
+// reachesTopology reports whether an address of the topology other than seedAddress answers. Otherwise seedAddress is a
+// tunnel or a load balancer, and the only route to the cluster. A tunnel can have the address of its node.
 func (c *Client) reachesTopology(ctx context.Context, seedAddress string) bool {
-	var addresses []string
+	var addresses, peerAddresses []string
 	for _, group := range c.topology.Groups {
 		addresses = append(addresses, group.Addresses...)
+		if slices.Contains(group.Addresses, seedAddress) {
+			peerAddresses = group.Addresses
+		}
 	}
-	if slices.Contains(addresses, seedAddress) {
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == seedAddress })
+	if len(addresses) == 0 {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
@@ -128,6 +132,11 @@ func (c *Client) reachesTopology(ctx context.Context, seedAddress string) bool {
 	failures := make(chan error, len(addresses))
 	for _, address := range addresses {
 		go func() {
+			// The seed's own group usually answers, which saves a connection to every node of a large cluster.
+			if peerAddresses != nil && !slices.Contains(peerAddresses, address) && !contexttime.Sleep(ctx, minRefreshInterval) {
+				failures <- ctx.Err()
+				return
+			}
 			_, err := c.transport.NewNode(address, c.topology.ClusterId, 0).GetTopology(ctx, &reprisev1.GetTopologyRequest{})
 			failures <- err
 		}()

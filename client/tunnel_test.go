@@ -113,13 +113,13 @@ func TestClientFailsOverToSecondTunnel(t *testing.T) {
 	testkit.RequireNoError(t, err)
 }
 
-func TestKnownIssueTunnelWithAddressOfFollowerIsNotDetected(t *testing.T) {
+func TestClientDetectsTunnelWithAddressOfFollower(t *testing.T) {
 	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 1})
 	c, err := client.New(t.Context(), []string{startTunnelServer(t, cluster, true).Listener.Addr().String()})
 	testkit.RequireNoError(t, err)
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	_, err = c.Start(ctx, client.StartRequest{ID: cluster.NewID("c", 0), Program: servertest.Program})
-	testkit.ExpectFailure(t, err)
+	testkit.RequireNoError(t, err)
 }

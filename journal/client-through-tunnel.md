@@ -10,6 +10,9 @@
 forwarding. It returns to direct calls once a node answers a refresh of the topology. Replacing every node's address by the tunnel would have been simpler, but one
 node would then answer for all in a status or an upgrade.
 
+A check of that fix, by a model, found that `ssh -L P:127.0.0.1:P` gives the tunnel an address of the topology, so that it was not detected. `New` now always
+requires an answer from a second address. It asks the seed's own group first, and the other groups 250 ms later.
+
 **Cost.** `New` takes up to 2 s longer where packets to the nodes are dropped. Calls for particular nodes, as in backups and upgrades, still fail.
 
-**Tests.** `TestClientWorksThroughTunnelToOneNode`, `TestKnownIssueCallsToParticularNodesBypassTunnel`.
+**Tests.** `TestClientWorksThroughTunnelToOneNode`, `TestClientDetectsTunnelWithAddressOfFollower`, `TestKnownIssueCallsToParticularNodesBypassTunnel`.

@@ -124,44 +124,51 @@ func (b backend) readOutcomeBatch(
 ) (*reprisev1.OutcomeBatch, error) {
 	deadline := time.Now().Add(streamHeartbeatInterval)
 	for {
-		blocks, err := b.waitForBlocks(ctx, outcomecursor.GetSequence(cursor), includeAudit, deadline)
-		if err != nil {
-			return nil, err
-		}
-		batch, err := replicaapi.ConvertBlocks(b.config.Self.Group, cursor, blocks)
-		if err != nil {
-			return nil, err
-		}
-		if len(blocks) > 0 {
-			lastBlock := blocks[len(blocks)-1]
-			batch.Cursor = outcomecursor.NewChecked(lastBlock.Sequence, historyhash.HashBlock(lastBlock))
-		}
-		if !includeAudit {
-			replicaapi.RemoveAudits(batch.Transactions)
-		}
-		if len(batch.Transactions) > 0 || !time.Now().Before(deadline) {
-			return batch, nil
+		batch, err := b.waitForBlocks(ctx, cursor, includeAudit, deadline)
+		if err != nil || len(batch.Transactions) > 0 || !time.Now().Before(deadline) {
+			return batch, err
 		}
 		cursor = batch.Cursor
 	}
 }
 
-// waitForBlocks returns the blocks that follow sequence. It may return none, at the latest at deadline.
+// waitForBlocks returns the batch of the blocks that follow cursor. It may have none, at the latest at deadline.
 func (b backend) waitForBlocks(
-	ctx context.Context, sequence uint64, includeAudit bool, deadline time.Time,
-) ([]*historypb.Block, error) {
+	ctx context.Context, cursor uint64, includeAudit bool, deadline time.Time,
+) (*reprisev1.OutcomeBatch, error) {
 	// The watch precedes the read, so no block falls between them.
 	watch := b.watchOutcome(replica.AnyTransaction)
 	defer watch.cancelWatch()
+	sequence := outcomecursor.GetSequence(cursor)
 	readBlocks := func(r *replica.Replica, done replicaapi.Callback[[]*historypb.Block]) {
 		r.Outcomes.ReadOutcomes(sequence, includeAudit, replicaapi.ConvertError(done))
 	}
-	blocks, err := server.RunLongPollQuery(ctx, func() ([]*historypb.Block, error) {
-		return callReplica(ctx, b.node, notLeader, readBlocks)
+	batch, err := server.RunLongPollQuery(ctx, func() (*reprisev1.OutcomeBatch, error) {
+		blocks, err := callReplica(ctx, b.node, notLeader, readBlocks)
+		if err != nil || len(blocks) == 0 {
+			return nil, err
+		}
+		return b.convertBlocks(cursor, blocks, includeAudit)
 	})
-	if err != nil || len(blocks) > 0 {
-		return blocks, err
+	if err != nil || batch != nil {
+		return batch, err
 	}
 	watch.waitForChange(ctx, deadline)
-	return watch.getBlock(sequence, includeAudit), nil
+	return b.convertBlocks(cursor, watch.getBlock(sequence, includeAudit), includeAudit)
+}
+
+// convertBlocks returns the batch of blocks, which follow cursor.
+func (b backend) convertBlocks(cursor uint64, blocks []*historypb.Block, includeAudit bool) (*reprisev1.OutcomeBatch, error) {
+	batch, err := replicaapi.ConvertBlocks(b.config.Self.Group, cursor, blocks)
+	if err != nil {
+		return nil, err
+	}
+	if len(blocks) > 0 {
+		lastBlock := blocks[len(blocks)-1]
+		batch.Cursor = outcomecursor.NewChecked(lastBlock.Sequence, historyhash.HashBlock(lastBlock))
+	}
+	if !includeAudit {
+		replicaapi.RemoveAudits(batch.Transactions)
+	}
+	return batch, nil
 }

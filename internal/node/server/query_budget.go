@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
@@ -16,9 +15,8 @@ import (
 const (
 	// budgetTimeout is shorter than the time after which a router abandons a silent stream.
 	budgetTimeout = 2 * time.Second
-	// These are the reservations for an audit, for a read's values from one group, and for a decoded batch of outcomes.
+	// These are the reservations for an audit and for a decoded batch of outcomes.
 	auditBytes        = 1 << 20
-	groupReadBytes    = 8 << 20
 	outcomeBatchBytes = 16 << 20
 )
 
@@ -51,27 +49,19 @@ func runWithinBudget[T any](ctx context.Context, budget *queryBudget, byteCount 
 	return query()
 }
 
-// budgetedBackend runs the queries of the local replica within budgets.
+// budgetedBackend runs the queries of the local replica within budgets. Reads have theirs in read.Coordinator.
 type budgetedBackend struct {
 	routing.Node
 	lookups, waits, streams *queryBudget
-	// readsByGroup keeps an unavailable group from delaying the reads of others.
-	readsByGroup    []*queryBudget
-	crossGroupReads *queryBudget
 }
 
-func newBudgetedBackend(backend routing.Node, groupCount int) *budgetedBackend {
-	b := &budgetedBackend{
-		Node:            backend,
-		lookups:         newQueryBudget("pending look-ups", 512<<20),
-		waits:           newQueryBudget("pending look-ups of waits", 512<<20),
-		streams:         newQueryBudget("pending batches of streams", 128<<20),
-		crossGroupReads: newQueryBudget("pending reads across groups", 512<<20),
+func newBudgetedBackend(backend routing.Node) *budgetedBackend {
+	return &budgetedBackend{
+		Node:    backend,
+		lookups: newQueryBudget("pending look-ups", 512<<20),
+		waits:   newQueryBudget("pending look-ups of waits", 512<<20),
+		streams: newQueryBudget("pending batches of streams", 128<<20),
 	}
-	for range groupCount {
-		b.readsByGroup = append(b.readsByGroup, newQueryBudget("pending reads of one group", 256<<20))
-	}
-	return b
 }
 
 func estimateLookupBytes(idCount int, includeAudit bool) int {
@@ -84,25 +74,6 @@ func estimateLookupBytes(idCount int, includeAudit bool) int {
 func (b *budgetedBackend) Lookup(ctx context.Context, query *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
 	return runWithinBudget(ctx, b.lookups, estimateLookupBytes(len(query.Ids), query.IncludeAudit),
 		func() (*reprisev1.LookupResponse, error) { return b.Node.Lookup(ctx, query) })
-}
-
-func (b *budgetedBackend) Read(ctx context.Context, query *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
-	bytesByGroup := map[int]int{}
-	for _, key := range query.Keys {
-		kind, name, valueBytes := keyspace.Counter, key.Counter, 0
-		if key.Map != "" {
-			kind, name, valueBytes = keyspace.Map, key.Map, limits.MaxPayloadBytes
-		}
-		bytesByGroup[keyspace.GetOwner(keyspace.NewAddress(kind, name, key.Key), len(b.readsByGroup))] += valueBytes
-	}
-	budget, totalBytes := b.crossGroupReads, 0
-	for group, byteCount := range bytesByGroup {
-		totalBytes += min(byteCount, groupReadBytes)
-		if len(bytesByGroup) == 1 {
-			budget = b.readsByGroup[group]
-		}
-	}
-	return runWithinBudget(ctx, budget, totalBytes, func() (*reprisev1.ReadResponse, error) { return b.Node.Read(ctx, query) })
 }
 
 // longPollReservation is what each query of a wait or a stream reserves.

@@ -64,7 +64,7 @@ func New(config Config) *Server {
 	routes := routing.Config{
 		Topology:     convertTopology(config.Topology),
 		Transport:    server.transport,
-		Local:        newBudgetedBackend(config.Backend, len(config.Topology.Groups)),
+		Local:        newBudgetedBackend(config.Backend),
 		LocalID:      config.Self,
 		RetryTimeout: cmp.Or(config.ForwardTimeout, defaultForwardTimeout),
 	}

@@ -129,24 +129,6 @@ func (s *service) Lookup(ctx context.Context, request *reprisev1.LookupRequest) 
 	return EncodeResult(response, err)
 }
 
-func (s *service) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, stream *connect.ServerStream[reprisev1.OutcomeBatch]) error {
-	if err := cmp.Or(getCaller(ctx).checkStream(), s.checkGroup(request.Group)); err != nil {
-		return rpc.EncodeError(err)
-	}
-	err := s.selectRouter(ctx).StreamOutcomes(ctx, request, func(batch *reprisev1.OutcomeBatch) error {
-		getCaller(ctx).filterTransactions(batch.Transactions...)
-		shares := getShares(ctx)
-		if len(batch.Transactions) > 0 { // A full pool must not end the streams that only send heartbeats.
-			if err := shares.chargeResponse(batch, len(batch.Transactions)*itemBytes); err != nil {
-				return err
-			}
-			defer shares.response.releaseCharges()
-		}
-		return stream.Send(batch)
-	})
-	return EncodeError(preferTokenError(ctx, err))
-}
-
 func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
 	if err := validation.CheckRead(request); err != nil {
 		return nil, rpc.EncodeError(err)

@@ -1,28 +1,79 @@
 package server_test
 
 import (
-	"fmt"
+	"context"
 	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/node/server"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-func TestKnownIssueFullResponsePoolEndsStream(t *testing.T) {
-	var calls sync.WaitGroup
-	t.Cleanup(calls.Wait)
-	handler, prefixes := newLargeValueHandler(), make(chan string)
-	const emptyEnvelope = "\x00\x00\x00\x00\x00"
-	var violation error
-	for index := 0; index < 40 && violation == nil; index++ {
-		calls.Go(func() {
-			handler.ServeHTTP(stalledWriter{httptest.NewRecorder(), t.Context(), prefixes}, newCall("StreamOutcomes", "connect+proto", emptyEnvelope))
-		})
-		if strings.Contains(<-prefixes, "resource_exhausted") {
-			violation = fmt.Errorf("stream %d ended with resource_exhausted instead of waiting for the pool", index)
+// twoBatchBackend has a history of a small batch and a large one.
+type twoBatchBackend struct{ largeValueBackend }
+
+func (b twoBatchBackend) StreamOutcomes(ctx context.Context, query *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
+	large, _ := b.Lookup(ctx, &reprisev1.LookupRequest{Ids: append(make([]string, 130), "second-batch")})
+	history := []*reprisev1.OutcomeBatch{
+		{Cursor: 1, Transactions: []*reprisev1.Transaction{{Id: "first-batch"}}}, {Cursor: 2, Transactions: large.Transactions},
+	}
+	for _, batch := range append([]*reprisev1.OutcomeBatch{{Cursor: query.Cursor}}, history[query.Cursor:]...) {
+		if err := send(batch); err != nil {
+			return err
 		}
 	}
-	testkit.AllowFailure(t, violation)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// limitedWriter blocks a large write until ctx ends.
+type limitedWriter struct {
+	*httptest.ResponseRecorder
+	ctx context.Context
+}
+
+func (w limitedWriter) Write(data []byte) (int, error) {
+	if len(data) < 1000 {
+		return len(data), nil
+	}
+	<-w.ctx.Done()
+	return 0, w.ctx.Err()
+}
+
+func TestStreamOutlastsAFullResponsePool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &topology.Topology{ClusterID: "test", Groups: []topology.Group{{Nodes: make([]topology.Node, platform.GroupSize)}}}
+		handler := server.New(server.Config{Topology: cluster, Backend: twoBatchBackend{}}).Handler()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		const emptyEnvelope = "\x00\x00\x00\x00\x00"
+		var calls sync.WaitGroup
+		for range 17 {
+			calls.Go(func() {
+				handler.ServeHTTP(limitedWriter{httptest.NewRecorder(), ctx}, newCall("StreamOutcomes", "connect+proto", emptyEnvelope).WithContext(ctx))
+			})
+		}
+		synctest.Wait()
+		response := httptest.NewRecorder()
+		calls.Go(func() {
+			handler.ServeHTTP(response, newCall("StreamOutcomes", "connect+proto", emptyEnvelope).WithContext(ctx))
+		})
+		synctest.Wait()
+		if strings.Contains(response.Body.String(), "second-batch") {
+			t.Error("the stalled streams have not filled the pool")
+		}
+		calls.Wait()
+		time.Sleep(time.Minute) // The watchdog of the router ends.
+		for _, id := range []string{"first-batch", "second-batch"} {
+			if count := strings.Count(response.Body.String(), id); count != 1 {
+				t.Errorf("the stream has %q %d times, expected once", id, count)
+			}
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"container/list"
 	"errors"
 	"slices"
 	"time"
@@ -41,6 +42,9 @@ type Coordinator struct {
 	peers    Peers
 	getOwner func(address []byte) int
 	attempts map[uint64]*pendingRead
+	// initialBudget serves the first attempt of a read until readResendInterval, and delayedBudget all the rest. So the
+	// reads that wait for an unavailable group leave memory for the others.
+	initialBudget, delayedBudget memoryBudget
 }
 
 // Snapshot is the result of a read.
@@ -63,9 +67,13 @@ type pendingRead struct {
 	parts        []readPart
 	done         func(*Snapshot, *request.Error)
 	startTime    time.Duration
+	// maxBytes is what each attempt reserves. queueElement is set while the read waits for that.
+	maxBytes     int
+	queueElement *list.Element
 
 	// The remaining fields belong to the present attempt.
 	id           uint64
+	budget       *memoryBudget
 	isCompleting bool
 	timestamp    int64
 }
@@ -102,7 +110,10 @@ func (c *Coordinator) Read(addresses [][]byte, done func(*Snapshot, *request.Err
 		done(&Snapshot{}, nil)
 		return
 	}
-	c.startAttempt(pending)
+	pending.maxBytes = estimateBytes(pending.parts)
+	c.startWithinBudget(pending, &c.initialBudget, func() {
+		done(nil, request.NewError(request.Overloaded, "the node has reached its limit of %d bytes in pending reads", budgetBytes))
+	})
 }
 
 func (r *pendingRead) findPart(group int) *readPart {
@@ -132,6 +143,10 @@ func (c *Coordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
 		for _, part := range pending.parts {
 			if !part.isAnswered && remainingTime <= readResendInterval {
 				c.handleUnreachableLeader(pending, part.group)
+				return
+			} else if !part.isAnswered && !c.moveToDelayedBudget(pending) {
+				c.abandonSessions(pending)
+				c.retryRead(pending, part.group, "it has not answered in time")
 				return
 			} else if !part.isAnswered {
 				c.peers.ProbeGroup(part.group)
@@ -165,9 +180,18 @@ func (c *Coordinator) sendRequests(pending *pendingRead) {
 	}
 }
 
-// abandonSessions ends the present attempt.
-func (c *Coordinator) abandonSessions(pending *pendingRead) {
+// endAttempt releases the memory of the present attempt.
+func (c *Coordinator) endAttempt(pending *pendingRead) {
 	delete(c.attempts, pending.id)
+	for index := range pending.parts {
+		pending.parts[index].values = nil
+	}
+	c.releaseBytes(pending.budget, pending.maxBytes)
+}
+
+// abandonSessions ends the present attempt, also at the leaders.
+func (c *Coordinator) abandonSessions(pending *pendingRead) {
+	c.endAttempt(pending)
 	frame := &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{{Id: pending.id, Timestamp: abandonedTimestamp}}}
 	for _, part := range pending.parts {
 		c.peers.SendToLeader(part.group, frame)
@@ -183,12 +207,16 @@ func (c *Coordinator) handleUnreachableLeader(pending *pendingRead, group int) {
 // retryRead schedules the next attempt, or reports the failure of group once readTimeout has passed.
 func (c *Coordinator) retryRead(pending *pendingRead, group int, failure string) {
 	elapsed := c.loop.Now() - pending.startTime
+	reportFailure := func() {
+		pending.done(nil, request.NewError(request.Unavailable, "group %d cannot serve the read: %s", group, failure))
+	}
 	if elapsed >= readTimeout {
-		pending.done(nil, request.NewError(request.Unavailable,
-			"group %d cannot serve the read: %s", group, failure))
+		reportFailure()
 		return
 	}
-	c.loop.After(min(max(elapsed, minReadRetryDelay), maxReadRetryDelay), func() { c.startAttempt(pending) })
+	c.loop.After(min(max(elapsed, minReadRetryDelay), maxReadRetryDelay), func() {
+		c.startWithinBudget(pending, &c.delayedBudget, reportFailure)
+	})
 }
 
 // ReceiveReply handles a reply from a node of group.
@@ -217,8 +245,9 @@ func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 	case (pending.isCompleting || len(pending.parts) == 1) && len(reply.Values) == len(part.addresses):
 		part.isAnswered, part.values, pending.timestamp = true, reply.Values, reply.Clock
 		if pending.isAnswered() {
-			delete(c.attempts, pending.id)
-			pending.done(pending.buildSnapshot(), nil)
+			snapshot := pending.buildSnapshot()
+			c.endAttempt(pending)
+			pending.done(snapshot, nil)
 		}
 	}
 }
