@@ -620,7 +620,8 @@ type WriteResult struct {
 	Duplicate bool `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// Set only in a SubmitResponse; single calls return errors as RPC errors.
 	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// With duplicate: the ID's first use is past the retention period, so this request was not compared with it.
+	// With duplicate: the ID's first use is past the retention period. If it ended before format version 4, this request
+	// was not compared with it.
 	Expired       bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -245,8 +245,12 @@ type Entry struct {
 	AuditedIds []string `protobuf:"bytes,28,rep,name=audited_ids,json=auditedIds,proto3" json:"audited_ids,omitempty"`
 	// Bit i is set if the replica in slot i attests the fetches of this entry without being asked.
 	FetchAttesters uint32 `protobuf:"varint,35,opt,name=fetch_attesters,json=fetchAttesters,proto3" json:"fetch_attesters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The groups that are sent a barrier, unless one is unanswered. From format version 4.
+	BarrierGroups []uint32 `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
+	// From format version 4.
+	MessageRepair *MessageRepair `protobuf:"bytes,71,opt,name=message_repair,json=messageRepair,proto3" json:"message_repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -510,6 +514,83 @@ func (x *Entry) GetFetchAttesters() uint32 {
 	return 0
 }
 
+func (x *Entry) GetBarrierGroups() []uint32 {
+	if x != nil {
+		return x.BarrierGroups
+	}
+	return nil
+}
+
+func (x *Entry) GetMessageRepair() *MessageRepair {
+	if x != nil {
+		return x.MessageRepair
+	}
+	return nil
+}
+
+// MessageRepair gives stored messages of format version 2 the times at which the history has their receipts.
+type MessageRepair struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sequences []uint64               `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// Parallel to sequences.
+	AcceptTimes []int64 `protobuf:"varint,2,rep,packed,name=accept_times,json=acceptTimes,proto3" json:"accept_times,omitempty"`
+	// The leader has visited all such messages.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessageRepair) Reset() {
+	*x = MessageRepair{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageRepair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageRepair) ProtoMessage() {}
+
+func (x *MessageRepair) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageRepair.ProtoReflect.Descriptor instead.
+func (*MessageRepair) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MessageRepair) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *MessageRepair) GetAcceptTimes() []int64 {
+	if x != nil {
+		return x.AcceptTimes
+	}
+	return nil
+}
+
+func (x *MessageRepair) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // BackupCut makes the state before its entry the group's part of a backup. It is void unless epoch is above
 // the group's.
 type BackupCut struct {
@@ -523,7 +604,7 @@ type BackupCut struct {
 
 func (x *BackupCut) Reset() {
 	*x = BackupCut{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +616,7 @@ func (x *BackupCut) String() string {
 func (*BackupCut) ProtoMessage() {}
 
 func (x *BackupCut) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +629,7 @@ func (x *BackupCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCut.ProtoReflect.Descriptor instead.
 func (*BackupCut) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BackupCut) GetEpoch() uint64 {
@@ -578,7 +659,7 @@ type Resumption struct {
 
 func (x *Resumption) Reset() {
 	*x = Resumption{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +671,7 @@ func (x *Resumption) String() string {
 func (*Resumption) ProtoMessage() {}
 
 func (x *Resumption) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +684,7 @@ func (x *Resumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumption.ProtoReflect.Descriptor instead.
 func (*Resumption) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Resumption) GetHoldsTimers() bool {
@@ -634,7 +715,7 @@ type DeploymentChange struct {
 
 func (x *DeploymentChange) Reset() {
 	*x = DeploymentChange{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +727,7 @@ func (x *DeploymentChange) String() string {
 func (*DeploymentChange) ProtoMessage() {}
 
 func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +740,7 @@ func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentChange.ProtoReflect.Descriptor instead.
 func (*DeploymentChange) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeploymentChange) GetDigest() []byte {
@@ -707,7 +788,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +800,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +813,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Migration) GetTransaction() uint64 {
@@ -790,7 +871,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +883,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +896,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Exclusion) GetSlot() uint32 {
@@ -850,7 +931,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +943,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +956,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Acknowledgment) GetGroup() uint32 {
@@ -904,13 +985,15 @@ type Start struct {
 	Step *Step `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
 	// See Transaction.
 	MayHaveRunInSource bool `protobuf:"varint,7,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// See Transaction.
+	StartDigest   uint64 `protobuf:"fixed64,15,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1005,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1018,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Start) GetId() string {
@@ -987,6 +1070,13 @@ func (x *Start) GetMayHaveRunInSource() bool {
 	return false
 }
 
+func (x *Start) GetStartDigest() uint64 {
+	if x != nil {
+		return x.StartDigest
+	}
+	return 0
+}
+
 // Message is a channel message or a publication from a client. The leader has established that the
 // history has no receipt with its digest.
 type Message struct {
@@ -1005,7 +1095,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1107,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1120,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Message) GetContent() *MessageContent {
@@ -1088,7 +1178,7 @@ type MessageContent struct {
 
 func (x *MessageContent) Reset() {
 	*x = MessageContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1190,7 @@ func (x *MessageContent) String() string {
 func (*MessageContent) ProtoMessage() {}
 
 func (x *MessageContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1203,7 @@ func (x *MessageContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageContent.ProtoReflect.Descriptor instead.
 func (*MessageContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MessageContent) GetAddress() []byte {
@@ -1166,7 +1256,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1268,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1281,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetGroup() uint32 {
@@ -1226,7 +1316,7 @@ type ChunkContent struct {
 
 func (x *ChunkContent) Reset() {
 	*x = ChunkContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1328,7 @@ func (x *ChunkContent) String() string {
 func (*ChunkContent) ProtoMessage() {}
 
 func (x *ChunkContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1341,7 @@ func (x *ChunkContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkContent.ProtoReflect.Descriptor instead.
 func (*ChunkContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChunkContent) GetClock() int64 {
@@ -1305,7 +1395,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1407,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1420,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupMessage) GetKind() GroupMessageKind {
@@ -1434,7 +1524,7 @@ type DeadlockProbe struct {
 
 func (x *DeadlockProbe) Reset() {
 	*x = DeadlockProbe{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1536,7 @@ func (x *DeadlockProbe) String() string {
 func (*DeadlockProbe) ProtoMessage() {}
 
 func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1549,7 @@ func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockProbe.ProtoReflect.Descriptor instead.
 func (*DeadlockProbe) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeadlockProbe) GetWaits() []*LockWait {
@@ -1482,7 +1572,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1584,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1597,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockWait) GetHome() uint32 {
@@ -1552,7 +1642,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1654,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1667,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecipientQuery) GetMessage() uint64 {
@@ -1629,7 +1719,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1731,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1744,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -1724,7 +1814,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1826,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1839,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failure) GetCode() string {
@@ -1776,7 +1866,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1878,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1891,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -1830,7 +1920,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1932,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1945,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -1893,7 +1983,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1995,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2008,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -1986,7 +2076,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2088,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2101,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Decision) GetTransaction() uint64 {
@@ -2046,7 +2136,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xed\f\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xdd\r\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2091,7 +2181,14 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\rfetch_updates\x18\x1b \x03(\v2\x1e.reprise.engine.v1.FetchUpdateR\ffetchUpdates\x12\x1f\n" +
 	"\vaudited_ids\x18\x1c \x03(\tR\n" +
 	"auditedIds\x12'\n" +
-	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\"5\n" +
+	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\x12%\n" +
+	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x12G\n" +
+	"\x0emessage_repair\x18G \x01(\v2 .reprise.engine.v1.MessageRepairR\rmessageRepair\"q\n" +
+	"\rMessageRepair\x12\x1c\n" +
+	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12!\n" +
+	"\faccept_times\x18\x02 \x03(\x03R\vacceptTimes\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"Z\n" +
@@ -2119,7 +2216,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"B\n" +
 	"\x0eAcknowledgment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe4\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x87\x02\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
@@ -2129,7 +2226,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"deployment\x18\x05 \x01(\rR\n" +
 	"deployment\x12+\n" +
 	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\x122\n" +
-	"\x16may_have_run_in_source\x18\a \x01(\bR\x12mayHaveRunInSource\"\xe8\x01\n" +
+	"\x16may_have_run_in_source\x18\a \x01(\bR\x12mayHaveRunInSource\x12!\n" +
+	"\fstart_digest\x18\x0f \x01(\x06R\vstartDigest\"\xe8\x01\n" +
 	"\aMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x1c\n" +
@@ -2265,83 +2363,85 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(DeploymentAction)(0),       // 0: reprise.engine.v1.DeploymentAction
 	(GroupMessageKind)(0),       // 1: reprise.engine.v1.GroupMessageKind
 	(*Entry)(nil),               // 2: reprise.engine.v1.Entry
-	(*BackupCut)(nil),           // 3: reprise.engine.v1.BackupCut
-	(*Resumption)(nil),          // 4: reprise.engine.v1.Resumption
-	(*DeploymentChange)(nil),    // 5: reprise.engine.v1.DeploymentChange
-	(*Migration)(nil),           // 6: reprise.engine.v1.Migration
-	(*Exclusion)(nil),           // 7: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),      // 8: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),               // 9: reprise.engine.v1.Start
-	(*Message)(nil),             // 10: reprise.engine.v1.Message
-	(*MessageContent)(nil),      // 11: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),               // 12: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),        // 13: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),        // 14: reprise.engine.v1.GroupMessage
-	(*DeadlockProbe)(nil),       // 15: reprise.engine.v1.DeadlockProbe
-	(*LockWait)(nil),            // 16: reprise.engine.v1.LockWait
-	(*RecipientQuery)(nil),      // 17: reprise.engine.v1.RecipientQuery
-	(*TopicMessage)(nil),        // 18: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 19: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 20: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 21: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 22: reprise.engine.v1.Step
-	(*Decision)(nil),            // 23: reprise.engine.v1.Decision
-	(*ShardMap)(nil),            // 24: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 25: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 26: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 27: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 28: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 29: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 30: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 31: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 32: reprise.program.v1.Choice
+	(*MessageRepair)(nil),       // 3: reprise.engine.v1.MessageRepair
+	(*BackupCut)(nil),           // 4: reprise.engine.v1.BackupCut
+	(*Resumption)(nil),          // 5: reprise.engine.v1.Resumption
+	(*DeploymentChange)(nil),    // 6: reprise.engine.v1.DeploymentChange
+	(*Migration)(nil),           // 7: reprise.engine.v1.Migration
+	(*Exclusion)(nil),           // 8: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),      // 9: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),               // 10: reprise.engine.v1.Start
+	(*Message)(nil),             // 11: reprise.engine.v1.Message
+	(*MessageContent)(nil),      // 12: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),               // 13: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),        // 14: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),        // 15: reprise.engine.v1.GroupMessage
+	(*DeadlockProbe)(nil),       // 16: reprise.engine.v1.DeadlockProbe
+	(*LockWait)(nil),            // 17: reprise.engine.v1.LockWait
+	(*RecipientQuery)(nil),      // 18: reprise.engine.v1.RecipientQuery
+	(*TopicMessage)(nil),        // 19: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 20: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 21: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 22: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 23: reprise.engine.v1.Step
+	(*Decision)(nil),            // 24: reprise.engine.v1.Decision
+	(*ShardMap)(nil),            // 25: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 26: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 27: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 28: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 29: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 30: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 31: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 32: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 33: reprise.program.v1.Choice
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	5,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
-	7,  // 1: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
-	8,  // 2: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
-	9,  // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
-	10, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
-	12, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	20, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	22, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
-	6,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	21, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	23, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
-	3,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	4,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
-	24, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	25, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	26, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	27, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	28, // 17: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 18: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	22, // 19: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	11, // 20: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	29, // 21: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	14, // 22: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 23: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	30, // 24: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	31, // 25: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	32, // 26: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	19, // 27: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	18, // 28: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	15, // 29: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	17, // 30: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	16, // 31: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	11, // 32: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	32, // 33: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	19, // 34: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	6,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
+	8,  // 1: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
+	9,  // 2: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
+	10, // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
+	11, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
+	13, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
+	21, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	23, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	7,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
+	22, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	24, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	4,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	5,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
+	25, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	26, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	27, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	28, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	3,  // 17: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
+	29, // 18: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 19: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	23, // 20: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	12, // 21: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	30, // 22: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	15, // 23: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 24: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	31, // 25: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	32, // 26: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	33, // 27: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	20, // 28: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	19, // 29: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	16, // 30: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	18, // 31: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	17, // 32: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	12, // 33: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	33, // 34: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	20, // 35: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2352,14 +2452,14 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_start_proto_init()
-	file_reprise_engine_v1_log_proto_msgTypes[21].OneofWrappers = []any{}
+	file_reprise_engine_v1_log_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

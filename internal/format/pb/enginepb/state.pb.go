@@ -123,6 +123,10 @@ type Root struct {
 	PublicationSequence uint64 `protobuf:"varint,30,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
 	// The due time of the timer of the retention queue, or zero.
 	RetentionTimerTime int64 `protobuf:"varint,60,opt,name=retention_timer_time,json=retentionTimerTime,proto3" json:"retention_timer_time,omitempty"`
+	// The deadline at which the scan for the lock waits of format version 2 continues.
+	ConvertedScanDeadline uint64 `protobuf:"varint,70,opt,name=converted_scan_deadline,json=convertedScanDeadline,proto3" json:"converted_scan_deadline,omitempty"`
+	// Set from the raise of a converted group to format version 4 until a MessageRepair with is_complete.
+	NeedsMessageRepair bool `protobuf:"varint,71,opt,name=needs_message_repair,json=needsMessageRepair,proto3" json:"needs_message_repair,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -309,6 +313,20 @@ func (x *Root) GetRetentionTimerTime() int64 {
 		return x.RetentionTimerTime
 	}
 	return 0
+}
+
+func (x *Root) GetConvertedScanDeadline() uint64 {
+	if x != nil {
+		return x.ConvertedScanDeadline
+	}
+	return 0
+}
+
+func (x *Root) GetNeedsMessageRepair() bool {
+	if x != nil {
+		return x.NeedsMessageRepair
+	}
+	return false
 }
 
 type Restoration struct {
@@ -698,6 +716,10 @@ type Transaction struct {
 	UsesFetchIds bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
 	// The start named no deadline, so a longer wait extends duration. From format version 4.
 	HasDefaultDeadline bool `protobuf:"varint,40,opt,name=has_default_deadline,json=hasDefaultDeadline,proto3" json:"has_default_deadline,omitempty"`
+	// Outcome.start_digest, or zero if the leader has not computed it. From format version 4.
+	StartDigest uint64 `protobuf:"fixed64,70,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
+	// In the order of the log. From format version 4.
+	DeadlineExtensions []*DeadlineExtension `protobuf:"bytes,71,rep,name=deadline_extensions,json=deadlineExtensions,proto3" json:"deadline_extensions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -886,6 +908,73 @@ func (x *Transaction) GetHasDefaultDeadline() bool {
 	return false
 }
 
+func (x *Transaction) GetStartDigest() uint64 {
+	if x != nil {
+		return x.StartDigest
+	}
+	return 0
+}
+
+func (x *Transaction) GetDeadlineExtensions() []*DeadlineExtension {
+	if x != nil {
+		return x.DeadlineExtensions
+	}
+	return nil
+}
+
+// DeadlineExtension keeps the position of a transaction in the scans that began before Root.sequence reached sequence.
+type DeadlineExtension struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Sequence         uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	PreviousDeadline int64                  `protobuf:"varint,2,opt,name=previous_deadline,json=previousDeadline,proto3" json:"previous_deadline,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DeadlineExtension) Reset() {
+	*x = DeadlineExtension{}
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadlineExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadlineExtension) ProtoMessage() {}
+
+func (x *DeadlineExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadlineExtension.ProtoReflect.Descriptor instead.
+func (*DeadlineExtension) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DeadlineExtension) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *DeadlineExtension) GetPreviousDeadline() int64 {
+	if x != nil {
+		return x.PreviousDeadline
+	}
+	return 0
+}
+
 type StoppedTimer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Operation   uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
@@ -898,7 +987,7 @@ type StoppedTimer struct {
 
 func (x *StoppedTimer) Reset() {
 	*x = StoppedTimer{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +999,7 @@ func (x *StoppedTimer) String() string {
 func (*StoppedTimer) ProtoMessage() {}
 
 func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1012,7 @@ func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedTimer.ProtoReflect.Descriptor instead.
 func (*StoppedTimer) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoppedTimer) GetOperation() uint32 {
@@ -960,7 +1049,7 @@ type DeadlockCheck struct {
 
 func (x *DeadlockCheck) Reset() {
 	*x = DeadlockCheck{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1061,7 @@ func (x *DeadlockCheck) String() string {
 func (*DeadlockCheck) ProtoMessage() {}
 
 func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1074,7 @@ func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockCheck.ProtoReflect.Descriptor instead.
 func (*DeadlockCheck) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeadlockCheck) GetDueTime() int64 {
@@ -1038,7 +1127,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1139,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1152,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ending) GetCompletion() []byte {
@@ -1173,7 +1262,7 @@ type PendingOperation struct {
 
 func (x *PendingOperation) Reset() {
 	*x = PendingOperation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1274,7 @@ func (x *PendingOperation) String() string {
 func (*PendingOperation) ProtoMessage() {}
 
 func (x *PendingOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1287,7 @@ func (x *PendingOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingOperation.ProtoReflect.Descriptor instead.
 func (*PendingOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingOperation) GetId() uint32 {
@@ -1291,7 +1380,7 @@ type Participation struct {
 
 func (x *Participation) Reset() {
 	*x = Participation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1392,7 @@ func (x *Participation) String() string {
 func (*Participation) ProtoMessage() {}
 
 func (x *Participation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1405,7 @@ func (x *Participation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participation.ProtoReflect.Descriptor instead.
 func (*Participation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Participation) GetHolds() []*Hold {
@@ -1361,7 +1450,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1462,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1475,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hold) GetOperation() *programpb.Operation {
@@ -1456,7 +1545,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1557,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1570,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockState) GetHoldCount() uint32 {
@@ -1585,7 +1674,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1686,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1699,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredMessage) GetContent() *MessageContent {
@@ -1710,7 +1799,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1811,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1824,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Subscription) GetGeneration() uint64 {
@@ -1769,7 +1858,7 @@ type Subscribers struct {
 
 func (x *Subscribers) Reset() {
 	*x = Subscribers{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1870,7 @@ func (x *Subscribers) String() string {
 func (*Subscribers) ProtoMessage() {}
 
 func (x *Subscribers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1883,7 @@ func (x *Subscribers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribers.ProtoReflect.Descriptor instead.
 func (*Subscribers) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Subscribers) GetSubscribers() []*Subscriber {
@@ -1818,7 +1907,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1919,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1932,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subscriber) GetGroup() uint32 {
@@ -1878,7 +1967,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xb7\b\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xa1\t\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1903,7 +1992,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"outputHash\x12C\n" +
 	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\x121\n" +
 	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x120\n" +
-	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\"\xc4\x03\n" +
+	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
+	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
+	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\"\xc4\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -1941,7 +2032,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fstaging_time\x18\t \x01(\x03R\vstagingTime\x12\x1a\n" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x12)\n" +
-	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\"\xaa\a\n" +
+	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\"\xa4\b\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -1968,7 +2059,12 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x122\n" +
 	"\x16may_have_run_in_source\x18\x18 \x01(\bR\x12mayHaveRunInSource\x12$\n" +
 	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x120\n" +
-	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\"v\n" +
+	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\x12!\n" +
+	"\fstart_digest\x18F \x01(\x06R\vstartDigest\x12U\n" +
+	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\"\\\n" +
+	"\x11DeadlineExtension\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
+	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"v\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
@@ -2088,7 +2184,7 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(Phase)(0),                   // 0: reprise.engine.v1.Phase
 	(*Root)(nil),                 // 1: reprise.engine.v1.Root
@@ -2096,57 +2192,59 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*Stream)(nil),               // 3: reprise.engine.v1.Stream
 	(*Deployment)(nil),           // 4: reprise.engine.v1.Deployment
 	(*Transaction)(nil),          // 5: reprise.engine.v1.Transaction
-	(*StoppedTimer)(nil),         // 6: reprise.engine.v1.StoppedTimer
-	(*DeadlockCheck)(nil),        // 7: reprise.engine.v1.DeadlockCheck
-	(*Ending)(nil),               // 8: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),     // 9: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),        // 10: reprise.engine.v1.Participation
-	(*Hold)(nil),                 // 11: reprise.engine.v1.Hold
-	(*LockState)(nil),            // 12: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),        // 13: reprise.engine.v1.StoredMessage
-	(*Subscription)(nil),         // 14: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),          // 15: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),           // 16: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),            // 17: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),            // 18: reprise.engine.v1.BackupCut
-	(*ShardMap)(nil),             // 19: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),        // 20: reprise.engine.v1.Configuration
-	(*programpb.Manifest)(nil),   // 21: reprise.program.v1.Manifest
-	(*Failure)(nil),              // 22: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 23: reprise.program.v1.OperationKind
-	(*FetchState)(nil),           // 24: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),     // 25: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 26: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 27: reprise.engine.v1.MessageContent
+	(*DeadlineExtension)(nil),    // 6: reprise.engine.v1.DeadlineExtension
+	(*StoppedTimer)(nil),         // 7: reprise.engine.v1.StoppedTimer
+	(*DeadlockCheck)(nil),        // 8: reprise.engine.v1.DeadlockCheck
+	(*Ending)(nil),               // 9: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),     // 10: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),        // 11: reprise.engine.v1.Participation
+	(*Hold)(nil),                 // 12: reprise.engine.v1.Hold
+	(*LockState)(nil),            // 13: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),        // 14: reprise.engine.v1.StoredMessage
+	(*Subscription)(nil),         // 15: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),          // 16: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),           // 17: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),            // 18: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),            // 19: reprise.engine.v1.BackupCut
+	(*ShardMap)(nil),             // 20: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),        // 21: reprise.engine.v1.Configuration
+	(*programpb.Manifest)(nil),   // 22: reprise.program.v1.Manifest
+	(*Failure)(nil),              // 23: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0), // 24: reprise.program.v1.OperationKind
+	(*FetchState)(nil),           // 25: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),     // 26: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),  // 27: reprise.program.v1.Operation
+	(*MessageContent)(nil),       // 28: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
 	4,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
-	17, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
-	18, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	18, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
+	19, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
-	19, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
-	20, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
+	20, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
+	21, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
 	2,  // 7: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
-	21, // 8: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	22, // 8: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 9: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	9,  // 10: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	8,  // 11: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	6,  // 12: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	7,  // 13: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	22, // 14: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	23, // 15: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	24, // 16: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	11, // 17: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	25, // 18: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	26, // 19: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	27, // 20: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	16, // 21: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 10: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	9,  // 11: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	7,  // 12: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	8,  // 13: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	6,  // 14: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	23, // 15: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	24, // 16: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	25, // 17: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	12, // 18: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	26, // 19: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	27, // 20: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	28, // 21: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	17, // 22: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2163,7 +2261,7 @@ func file_reprise_engine_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_state_proto_rawDesc), len(file_reprise_engine_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -120,7 +120,7 @@ func (x *Block) GetAudits() [][]byte {
 	return nil
 }
 
-// Outcome is the final state of a transaction. Fields 1 to 3 are its tombstone, which is kept forever.
+// Outcome is the final state of a transaction. Fields 1 to 3 and 7 are its tombstone, which is kept forever.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -132,8 +132,10 @@ type Outcome struct {
 	Result       []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
 	// An abort was reported before every participant had confirmed its release.
 	ReleasePending bool `protobuf:"varint,6,opt,name=release_pending,json=releasePending,proto3" json:"release_pending,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// deduplication.HashStart of the program and the input. Zero before format version 4.
+	StartDigest   uint64 `protobuf:"fixed64,7,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -206,6 +208,13 @@ func (x *Outcome) GetReleasePending() bool {
 		return x.ReleasePending
 	}
 	return false
+}
+
+func (x *Outcome) GetStartDigest() uint64 {
+	if x != nil {
+		return x.StartDigest
+	}
+	return 0
 }
 
 // Audit is what is needed to replay a finished transaction.
@@ -380,7 +389,7 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\boutcomes\x18\x04 \x03(\v2\x1b.reprise.history.v1.OutcomeR\boutcomes\x12>\n" +
 	"\bmessages\x18\x05 \x03(\v2\".reprise.history.v1.MessageReceiptR\bmessages\x12!\n" +
 	"\fdetails_hash\x18\x06 \x01(\x06R\vdetailsHash\x12\x16\n" +
-	"\x06audits\x18\a \x03(\fR\x06audits\"\xbc\x01\n" +
+	"\x06audits\x18\a \x03(\fR\x06audits\"\xdf\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -388,7 +397,8 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12#\n" +
 	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12'\n" +
-	"\x0frelease_pending\x18\x06 \x01(\bR\x0ereleasePending\"\xcc\x01\n" +
+	"\x0frelease_pending\x18\x06 \x01(\bR\x0ereleasePending\x12!\n" +
+	"\fstart_digest\x18\a \x01(\x06R\vstartDigest\"\xcc\x01\n" +
 	"\x05Audit\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x1e\n" +
 	"\n" +
