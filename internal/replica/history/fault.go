@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 	"time"
@@ -11,8 +12,9 @@ const faultDuration = time.Minute
 
 // faults holds the errors of the file system that the store outlasts.
 type faults struct {
-	writeErr, readErr error
-	readTime          time.Duration
+	// commitErr outlasts later writes, which succeed in the page cache.
+	writeErr, commitErr, readErr error
+	readTime                     time.Duration
 }
 
 // recordResult takes the arguments of Store.handleError.
@@ -25,10 +27,11 @@ func (f *faults) recordResult(operation string, err error, now time.Duration) {
 	}
 }
 
-// GetFault returns the error of the last write, or else that of a recent read for a request, or nil.
+// GetFault returns the error of the last write or the last commit, or else that of a recent read for a request, or nil.
 func (s *Store) GetFault() error {
-	if s.faults.writeErr == nil && s.config.Loop.Now()-s.faults.readTime < faultDuration {
+	err := cmp.Or(s.faults.writeErr, s.faults.commitErr)
+	if err == nil && s.config.Loop.Now()-s.faults.readTime < faultDuration {
 		return s.faults.readErr
 	}
-	return s.faults.writeErr
+	return err
 }

@@ -116,8 +116,13 @@ func (s *Store) submitWrite(blocks []encodedBlock, needsCommit bool, done func(e
 			if err == nil && needsCommit && status.isUpgraded {
 				s.durablePrefixLength = status.ranges.getPrefixLength()
 			}
-			if err == nil && (isIndexFull || needsCommit) {
-				s.handleCommit()
+			if isIndexFull || needsCommit {
+				s.faults.commitErr = err
+				if err == nil {
+					s.handleCommit()
+				} else {
+					s.scheduleCommit(writeRetryDelay)
+				}
 			}
 			done(err)
 		}
