@@ -10,5 +10,4 @@
 
 **Cost.** An append takes at least 4 KiB of log instead of 512 bytes, so a lightly loaded group writes snapshots up to eight times as often. The device wrote whole pages before too.
 
-**Not covered.** Opening the log writes its last append again, because a failed sync may have dropped it. A power cut during that one write can tear it.
-The history's files were not examined for the same problem. Damage there fails a checksum, so it is not silent.
+**Not covered.** [Opening the log](torn-page-during-open.md) had the same fault. The history's files were not examined for the same problem. Damage there fails a checksum, so it is not silent.

@@ -164,8 +164,9 @@ func (l *Log) Close() error {
 	}
 	var err error
 	if l.active != nil && l.active.hasNewRecords {
+		sharesPage := l.active.endsInSyncedPage()
 		err = l.active.syncRecords()
-		if err == nil {
+		if err == nil && !sharesPage {
 			_, err = l.active.appendRecord(l.hardState, nil, true)
 		}
 	}

@@ -65,7 +65,7 @@ func (l *Log) loadSegments() error {
 		return err
 	}
 	if l.active != nil {
-		if err := l.active.syncRecords(); err != nil {
+		if err := l.syncRecoveredTail(); err != nil {
 			return err
 		}
 	}
@@ -80,6 +80,12 @@ func (l *Log) replaySegment(s *segment, isSealed bool) error {
 	fileBytes, err := l.openSegment(s)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: segment %s is missing", platform.ErrCorrupt, s.path)
+	}
+	if err == nil && !isSealed {
+		if err := l.restoreTailCopy(s); err != nil {
+			return err
+		}
+		fileBytes, err = s.file.Size()
 	}
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -30,28 +29,39 @@ func (f tornWriteFile) WriteAt(_ []byte, offset int64) (int, error) {
 	return 0, errors.Join(errPowerLoss, err, f.Sync())
 }
 
-func TestKnownIssuePowerLossDuringOpenTearsTheLastAppend(t *testing.T) {
-	const entryCount = 3
-	checkSyncedEntries := func(isWriteTorn bool) error {
-		device, entries := simulation.NewDisk(1), makeEntries(1, 1, entryCount, 10)
-		log := openLog(t, device.Mount(), 0)
-		for index := range entries {
-			testkit.RequireNoError(t, log.Append(nil, entries[index:index+1], true))
-		}
-		device.Crash()
-		config := Config{FileSystem: device.Mount(), Directory: testDirectory}
-		if isWriteTorn {
-			config.FileSystem = tornWriteFileSystem{config.FileSystem}
-		}
-		if _, err := Open(config); !errors.Is(err, errPowerLoss) {
-			testkit.RequireNoError(t, err)
-		}
-		device.Crash()
-		if lastIndex := openLog(t, device.Mount(), 0).GetLastIndex(); lastIndex != entryCount {
-			return fmt.Errorf("%d of %d synced entries remain", lastIndex, entryCount)
-		}
-		return nil
+// tearLogDuringOpen syncs entryCount entries, and then loses power during two calls of Open.
+func tearLogDuringOpen(t *testing.T, entryCount int) *simulation.Disk {
+	device, entries := simulation.NewDisk(1), makeEntries(1, 1, entryCount, 10)
+	log := openLog(t, device.Mount(), 0)
+	for index := range entries {
+		testkit.RequireNoError(t, log.Append(nil, entries[index:index+1], true))
 	}
-	testkit.RequireNoError(t, checkSyncedEntries(false))
-	testkit.ExpectFailure(t, checkSyncedEntries(true))
+	for range 2 {
+		device.Crash()
+		if _, err := Open(Config{FileSystem: tornWriteFileSystem{device.Mount()}, Directory: testDirectory}); !errors.Is(err, errPowerLoss) {
+			t.Fatalf("Open returns %v, expected errPowerLoss", err)
+		}
+	}
+	device.Crash()
+	return device
+}
+
+func TestPowerLossDuringOpenKeepsTheLastAppend(t *testing.T) {
+	const entryCount = 3
+	if lastIndex := openLog(t, tearLogDuringOpen(t, entryCount).Mount(), 0).GetLastIndex(); lastIndex != entryCount {
+		t.Errorf("%d of %d synced entries remain", lastIndex, entryCount)
+	}
+}
+
+// An earlier release leaves the file in place, and appends at the position of the torn record.
+func TestObsoleteTailCopyReplacesNoRecord(t *testing.T) {
+	device := tearLogDuringOpen(t, 3)
+	fileSystem, copyPath := device.Mount(), testDirectory+"/"+tailCopyName
+	testkit.RequireNoError(t, fileSystem.Rename(copyPath, copyPath+".hidden"))
+	testkit.RequireNoError(t, openLog(t, fileSystem, 0).Append(nil, makeEntries(3, 3, 2, 10), true))
+	testkit.RequireNoError(t, fileSystem.Rename(copyPath+".hidden", copyPath))
+	device.Crash()
+	if lastIndex := openLog(t, device.Mount(), 0).GetLastIndex(); lastIndex != 4 {
+		t.Errorf("the last index is %d, expected 4", lastIndex)
+	}
 }

@@ -39,9 +39,14 @@ func (w *segmentWriter) getSyncedCount() int64 {
 	return w.sectorCount - int64(len(w.unsynced))/sectorBytes
 }
 
-// isFull also holds if the synced records end within a page, as after a torn write or in a log of an earlier release.
 func (w *segmentWriter) isFull() bool {
-	return w.getEndBytes() >= w.targetBytes || w.alignsToPages && w.getSyncedCount()*sectorBytes%pageBytes != 0
+	return w.getEndBytes() >= w.targetBytes || w.endsInSyncedPage()
+}
+
+// endsInSyncedPage reports whether a further record would modify a page with synced records, as after a torn write or
+// in a log of an earlier release.
+func (w *segmentWriter) endsInSyncedPage() bool {
+	return w.alignsToPages && w.getSyncedCount()*sectorBytes%pageBytes != 0
 }
 
 // appendRecord writes a record and returns the number of its first sector. After an error the record is
