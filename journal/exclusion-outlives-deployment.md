@@ -9,6 +9,4 @@
 
 **Fix.** The leader proposes the exclusion without its removed deployments.
 
-**Unchanged.** For an existing deployment, a new leader restarts the 10 minutes, because ignored dissents are not in the log.
-
 **Test.** `TestExclusionEndsWithItsDeployment`, which fails without the fix.

@@ -100,6 +100,7 @@ func (s *peerStatuses) countHistoryCopies(index uint64) int {
 func (s *peerStatuses) describeMember(slot int) attestation.Member {
 	peer, status := &s.peers[slot], s.getStatus(slot)
 	member := attestation.Member{RoundTrip: peer.roundTrip.minimum, SkipReason: attestation.SkipCatchingUp}
+	member.IsRebuilding = status != nil && !status.Voter
 	switch {
 	case slot == s.self.Slot:
 		return attestation.Member{}

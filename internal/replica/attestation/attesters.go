@@ -54,6 +54,8 @@ type Member struct {
 	SkipDetail string
 	// IgnoresTaskChecks is set if its release is too old for the FailureGate, and for heartbeats during replays.
 	IgnoresTaskChecks bool
+	// IsRebuilding is set while it replaces lost or discarded data, and is thus no voter.
+	IsRebuilding bool
 }
 
 func (m Member) isHealthy() bool { return m.SkipReason == NotSkipped }

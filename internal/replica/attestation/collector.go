@@ -327,7 +327,7 @@ func (c *Collector) HandleTick(now time.Duration) {
 	for c.retriedRounds.Len() > 0 && c.retriedRounds.Peek().dueTime <= now {
 		delete(c.rounds, c.retriedRounds.Pop().index)
 	}
-	c.exclusion.handleTick(now)
+	c.exclusion.handleTick(now, &c.attesters)
 }
 
 // retryRound requests the replay of the undecided candidates of r. That repeats no execution; see Replayer.

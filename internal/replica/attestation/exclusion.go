@@ -23,6 +23,8 @@ const (
 	minExclusionTime = time.Minute
 	// exclusionTimeout without a mismatch ends an exclusion, once the replica has agreed again.
 	exclusionTimeout = 10 * time.Minute
+	// renewalInterval is the age at which a mismatch renews the time of an exclusion, from which a new leader counts.
+	renewalInterval = 2 * minExclusionTime
 )
 
 // exclusionPolicy keeps one faulty machine from refusing every transaction. At most one replica of a group
@@ -61,9 +63,15 @@ func newExclusionPolicy(
 	loop platform.Loop, logger *slog.Logger, state *stateview.Summary,
 	reserveEntry func(done func(isApplied bool)) *enginepb.Entry,
 ) *exclusionPolicy {
+	lastMismatchTime := loop.Now()
+	if state.Exclusion != nil {
+		// Earlier releases renew nothing, so this leader still observes the replica for minExclusionTime.
+		age := loop.WallTime().Sub(time.UnixMicro(state.Exclusion.Time))
+		lastMismatchTime -= min(max(age, 0), exclusionTimeout-minExclusionTime)
+	}
 	return &exclusionPolicy{
 		loop: loop, logger: logger, state: state, reserveEntry: reserveEntry,
-		soleMismatches: map[uint32]*soleMismatchCount{}, countedTransactions: map[uint64]bool{}, lastMismatchTime: loop.Now(),
+		soleMismatches: map[uint32]*soleMismatchCount{}, countedTransactions: map[uint64]bool{}, lastMismatchTime: lastMismatchTime,
 	}
 }
 
@@ -109,6 +117,9 @@ func (e *exclusionPolicy) recordMismatch(r *attestationRound, position int, matc
 func (e *exclusionPolicy) recordSoleMismatch(slot int, deployment uint32, mismatch soleMismatch) {
 	if e.getExcluded(deployment).containsSlot(slot) {
 		e.lastMismatchTime, e.hasAgreed = e.loop.Now(), false
+		if present := e.state.Exclusion; e.state.Time-present.Time >= renewalInterval.Microseconds() {
+			e.proposeExclusion(&enginepb.Exclusion{Slot: present.Slot, Deployments: present.Deployments})
+		}
 		return
 	}
 	if e.countedTransactions[mismatch.transaction] {
@@ -175,10 +186,13 @@ func (e *exclusionPolicy) excludeReplica(slot int, deployment uint32) {
 	e.proposeExclusion(next)
 }
 
-func (e *exclusionPolicy) handleTick(now time.Duration) {
+func (e *exclusionPolicy) handleTick(now time.Duration, attesters *attesterSet) {
 	isRemoved := func(deployment uint32) bool { return e.state.GetDeployment(deployment).Number != deployment }
 	switch present := e.state.Exclusion; {
 	case present == nil:
+	case attesters.attesters[present.Slot].IsRebuilding:
+		// The machine may be new, so its first agreement suffices.
+		e.lastMismatchTime, e.hasAgreed = now-exclusionTimeout, false
 	case e.hasAgreed && now-e.lastMismatchTime >= exclusionTimeout:
 		e.proposeExclusion(&enginepb.Exclusion{})
 	case slices.ContainsFunc(present.Deployments, isRemoved):
