@@ -24,6 +24,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// UncertainKeyPolicy applies to the requests to idempotent endpoints that the source cluster of a restore may have sent
+// under another idempotency key.
+type UncertainKeyPolicy int32
+
+const (
+	// The requests wait.
+	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED UncertainKeyPolicy = 0
+	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND        UncertainKeyPolicy = 1
+	// They get an unknown outcome.
+	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNKNOWN UncertainKeyPolicy = 2
+)
+
+// Enum value maps for UncertainKeyPolicy.
+var (
+	UncertainKeyPolicy_name = map[int32]string{
+		0: "UNCERTAIN_KEY_POLICY_UNSPECIFIED",
+		1: "UNCERTAIN_KEY_POLICY_SEND",
+		2: "UNCERTAIN_KEY_POLICY_UNKNOWN",
+	}
+	UncertainKeyPolicy_value = map[string]int32{
+		"UNCERTAIN_KEY_POLICY_UNSPECIFIED": 0,
+		"UNCERTAIN_KEY_POLICY_SEND":        1,
+		"UNCERTAIN_KEY_POLICY_UNKNOWN":     2,
+	}
+)
+
+func (x UncertainKeyPolicy) Enum() *UncertainKeyPolicy {
+	p := new(UncertainKeyPolicy)
+	*p = x
+	return p
+}
+
+func (x UncertainKeyPolicy) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UncertainKeyPolicy) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_backup_proto_enumTypes[0].Descriptor()
+}
+
+func (UncertainKeyPolicy) Type() protoreflect.EnumType {
+	return &file_reprise_v1_backup_proto_enumTypes[0]
+}
+
+func (x UncertainKeyPolicy) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UncertainKeyPolicy.Descriptor instead.
+func (UncertainKeyPolicy) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_backup_proto_rawDescGZIP(), []int{0}
+}
+
 type GetBackupCutRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -794,14 +847,17 @@ type RestoreStatus struct {
 	OverdueTimeoutIds   []string `protobuf:"bytes,11,rep,name=overdue_timeout_ids,json=overdueTimeoutIds,proto3" json:"overdue_timeout_ids,omitempty"`
 	// While holds_timers is set: the messages and publications whose TTL has passed.
 	OverdueMessageCount uint64 `protobuf:"varint,12,opt,name=overdue_message_count,json=overdueMessageCount,proto3" json:"overdue_message_count,omitempty"`
-	// The group's active format version, which is the backup's until it is raised.
+	// The group's active format version.
 	FormatVersion uint32 `protobuf:"varint,13,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Unless is_paused is set: the repeat_requests that is in effect.
 	RepeatsRequests bool `protobuf:"varint,14,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
 	// The idempotent endpoints that have a key_retention.
-	KeyRetentionEndpoints []string `protobuf:"bytes,15,rep,name=key_retention_endpoints,json=keyRetentionEndpoints,proto3" json:"key_retention_endpoints,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	KeyRetentionEndpoints []string           `protobuf:"bytes,15,rep,name=key_retention_endpoints,json=keyRetentionEndpoints,proto3" json:"key_retention_endpoints,omitempty"`
+	UncertainKeyPolicy    UncertainKeyPolicy `protobuf:"varint,16,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
+	// The requests that wait because uncertain_key_policy is unspecified.
+	HeldRequestCount uint64 `protobuf:"varint,17,opt,name=held_request_count,json=heldRequestCount,proto3" json:"held_request_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -939,6 +995,20 @@ func (x *RestoreStatus) GetKeyRetentionEndpoints() []string {
 	return nil
 }
 
+func (x *RestoreStatus) GetUncertainKeyPolicy() UncertainKeyPolicy {
+	if x != nil {
+		return x.UncertainKeyPolicy
+	}
+	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
+}
+
+func (x *RestoreStatus) GetHeldRequestCount() uint64 {
+	if x != nil {
+		return x.HeldRequestCount
+	}
+	return 0
+}
+
 type ResumeRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Programs run again, but timers stay held until a further call.
@@ -946,8 +1016,10 @@ type ResumeRestoreRequest struct {
 	// Restored transactions send their requests to endpoints that are not idempotent, although the source cluster
 	// may have sent them. Otherwise they get an unknown outcome.
 	RepeatRequests bool `protobuf:"varint,2,opt,name=repeat_requests,json=repeatRequests,proto3" json:"repeat_requests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Replaces the present policy unless it is unspecified, also while the timers run.
+	UncertainKeyPolicy UncertainKeyPolicy `protobuf:"varint,3,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ResumeRestoreRequest) Reset() {
@@ -992,6 +1064,13 @@ func (x *ResumeRestoreRequest) GetRepeatRequests() bool {
 		return x.RepeatRequests
 	}
 	return false
+}
+
+func (x *ResumeRestoreRequest) GetUncertainKeyPolicy() UncertainKeyPolicy {
+	if x != nil {
+		return x.UncertainKeyPolicy
+	}
+	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
 }
 
 type ResumeRestoreResponse struct {
@@ -1087,7 +1166,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x18ReleaseCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x1b\n" +
 	"\x19ReleaseCheckpointResponse\"\x19\n" +
-	"\x17GetRestoreStatusRequest\"\xb6\x05\n" +
+	"\x17GetRestoreStatusRequest\"\xb6\x06\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12,\n" +
@@ -1104,12 +1183,19 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x15overdue_message_count\x18\f \x01(\x04R\x13overdueMessageCount\x12%\n" +
 	"\x0eformat_version\x18\r \x01(\rR\rformatVersion\x12)\n" +
 	"\x10repeats_requests\x18\x0e \x01(\bR\x0frepeatsRequests\x126\n" +
-	"\x17key_retention_endpoints\x18\x0f \x03(\tR\x15keyRetentionEndpoints\"`\n" +
+	"\x17key_retention_endpoints\x18\x0f \x03(\tR\x15keyRetentionEndpoints\x12P\n" +
+	"\x14uncertain_key_policy\x18\x10 \x01(\x0e2\x1e.reprise.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12,\n" +
+	"\x12held_request_count\x18\x11 \x01(\x04R\x10heldRequestCount\"\xb2\x01\n" +
 	"\x14ResumeRestoreRequest\x12\x1f\n" +
 	"\vhold_timers\x18\x01 \x01(\bR\n" +
 	"holdTimers\x12'\n" +
-	"\x0frepeat_requests\x18\x02 \x01(\bR\x0erepeatRequests\"\x17\n" +
-	"\x15ResumeRestoreResponse2\x9b\x05\n" +
+	"\x0frepeat_requests\x18\x02 \x01(\bR\x0erepeatRequests\x12P\n" +
+	"\x14uncertain_key_policy\x18\x03 \x01(\x0e2\x1e.reprise.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\"\x17\n" +
+	"\x15ResumeRestoreResponse*{\n" +
+	"\x12UncertainKeyPolicy\x12$\n" +
+	" UNCERTAIN_KEY_POLICY_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19UNCERTAIN_KEY_POLICY_SEND\x10\x01\x12 \n" +
+	"\x1cUNCERTAIN_KEY_POLICY_UNKNOWN\x10\x022\x9b\x05\n" +
 	"\rBackupService\x12F\n" +
 	"\fGetBackupCut\x12\x1f.reprise.v1.GetBackupCutRequest\x1a\x15.reprise.v1.BackupCut\x12D\n" +
 	"\vBeginBackup\x12\x1e.reprise.v1.BeginBackupRequest\x1a\x15.reprise.v1.BackupCut\x12T\n" +
@@ -1132,52 +1218,56 @@ func file_reprise_v1_backup_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_backup_proto_rawDescData
 }
 
+var file_reprise_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_reprise_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_reprise_v1_backup_proto_goTypes = []any{
-	(*GetBackupCutRequest)(nil),       // 0: reprise.v1.GetBackupCutRequest
-	(*BeginBackupRequest)(nil),        // 1: reprise.v1.BeginBackupRequest
-	(*BackupCut)(nil),                 // 2: reprise.v1.BackupCut
-	(*GetCheckpointRequest)(nil),      // 3: reprise.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),     // 4: reprise.v1.GetCheckpointResponse
-	(*Checkpoint)(nil),                // 5: reprise.v1.Checkpoint
-	(*StreamPosition)(nil),            // 6: reprise.v1.StreamPosition
-	(*CheckpointFile)(nil),            // 7: reprise.v1.CheckpointFile
-	(*DownloadFileRequest)(nil),       // 8: reprise.v1.DownloadFileRequest
-	(*DownloadHistoryRequest)(nil),    // 9: reprise.v1.DownloadHistoryRequest
-	(*BackupData)(nil),                // 10: reprise.v1.BackupData
-	(*ReleaseCheckpointRequest)(nil),  // 11: reprise.v1.ReleaseCheckpointRequest
-	(*ReleaseCheckpointResponse)(nil), // 12: reprise.v1.ReleaseCheckpointResponse
-	(*GetRestoreStatusRequest)(nil),   // 13: reprise.v1.GetRestoreStatusRequest
-	(*RestoreStatus)(nil),             // 14: reprise.v1.RestoreStatus
-	(*ResumeRestoreRequest)(nil),      // 15: reprise.v1.ResumeRestoreRequest
-	(*ResumeRestoreResponse)(nil),     // 16: reprise.v1.ResumeRestoreResponse
+	(UncertainKeyPolicy)(0),           // 0: reprise.v1.UncertainKeyPolicy
+	(*GetBackupCutRequest)(nil),       // 1: reprise.v1.GetBackupCutRequest
+	(*BeginBackupRequest)(nil),        // 2: reprise.v1.BeginBackupRequest
+	(*BackupCut)(nil),                 // 3: reprise.v1.BackupCut
+	(*GetCheckpointRequest)(nil),      // 4: reprise.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),     // 5: reprise.v1.GetCheckpointResponse
+	(*Checkpoint)(nil),                // 6: reprise.v1.Checkpoint
+	(*StreamPosition)(nil),            // 7: reprise.v1.StreamPosition
+	(*CheckpointFile)(nil),            // 8: reprise.v1.CheckpointFile
+	(*DownloadFileRequest)(nil),       // 9: reprise.v1.DownloadFileRequest
+	(*DownloadHistoryRequest)(nil),    // 10: reprise.v1.DownloadHistoryRequest
+	(*BackupData)(nil),                // 11: reprise.v1.BackupData
+	(*ReleaseCheckpointRequest)(nil),  // 12: reprise.v1.ReleaseCheckpointRequest
+	(*ReleaseCheckpointResponse)(nil), // 13: reprise.v1.ReleaseCheckpointResponse
+	(*GetRestoreStatusRequest)(nil),   // 14: reprise.v1.GetRestoreStatusRequest
+	(*RestoreStatus)(nil),             // 15: reprise.v1.RestoreStatus
+	(*ResumeRestoreRequest)(nil),      // 16: reprise.v1.ResumeRestoreRequest
+	(*ResumeRestoreResponse)(nil),     // 17: reprise.v1.ResumeRestoreResponse
 }
 var file_reprise_v1_backup_proto_depIdxs = []int32{
-	5,  // 0: reprise.v1.GetCheckpointResponse.checkpoint:type_name -> reprise.v1.Checkpoint
-	6,  // 1: reprise.v1.Checkpoint.streams:type_name -> reprise.v1.StreamPosition
-	7,  // 2: reprise.v1.Checkpoint.state_files:type_name -> reprise.v1.CheckpointFile
-	7,  // 3: reprise.v1.Checkpoint.executables:type_name -> reprise.v1.CheckpointFile
-	0,  // 4: reprise.v1.BackupService.GetBackupCut:input_type -> reprise.v1.GetBackupCutRequest
-	1,  // 5: reprise.v1.BackupService.BeginBackup:input_type -> reprise.v1.BeginBackupRequest
-	3,  // 6: reprise.v1.BackupService.GetCheckpoint:input_type -> reprise.v1.GetCheckpointRequest
-	8,  // 7: reprise.v1.BackupService.DownloadFile:input_type -> reprise.v1.DownloadFileRequest
-	9,  // 8: reprise.v1.BackupService.DownloadHistory:input_type -> reprise.v1.DownloadHistoryRequest
-	11, // 9: reprise.v1.BackupService.ReleaseCheckpoint:input_type -> reprise.v1.ReleaseCheckpointRequest
-	13, // 10: reprise.v1.BackupService.GetRestoreStatus:input_type -> reprise.v1.GetRestoreStatusRequest
-	15, // 11: reprise.v1.BackupService.ResumeRestore:input_type -> reprise.v1.ResumeRestoreRequest
-	2,  // 12: reprise.v1.BackupService.GetBackupCut:output_type -> reprise.v1.BackupCut
-	2,  // 13: reprise.v1.BackupService.BeginBackup:output_type -> reprise.v1.BackupCut
-	4,  // 14: reprise.v1.BackupService.GetCheckpoint:output_type -> reprise.v1.GetCheckpointResponse
-	10, // 15: reprise.v1.BackupService.DownloadFile:output_type -> reprise.v1.BackupData
-	10, // 16: reprise.v1.BackupService.DownloadHistory:output_type -> reprise.v1.BackupData
-	12, // 17: reprise.v1.BackupService.ReleaseCheckpoint:output_type -> reprise.v1.ReleaseCheckpointResponse
-	14, // 18: reprise.v1.BackupService.GetRestoreStatus:output_type -> reprise.v1.RestoreStatus
-	16, // 19: reprise.v1.BackupService.ResumeRestore:output_type -> reprise.v1.ResumeRestoreResponse
-	12, // [12:20] is the sub-list for method output_type
-	4,  // [4:12] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	6,  // 0: reprise.v1.GetCheckpointResponse.checkpoint:type_name -> reprise.v1.Checkpoint
+	7,  // 1: reprise.v1.Checkpoint.streams:type_name -> reprise.v1.StreamPosition
+	8,  // 2: reprise.v1.Checkpoint.state_files:type_name -> reprise.v1.CheckpointFile
+	8,  // 3: reprise.v1.Checkpoint.executables:type_name -> reprise.v1.CheckpointFile
+	0,  // 4: reprise.v1.RestoreStatus.uncertain_key_policy:type_name -> reprise.v1.UncertainKeyPolicy
+	0,  // 5: reprise.v1.ResumeRestoreRequest.uncertain_key_policy:type_name -> reprise.v1.UncertainKeyPolicy
+	1,  // 6: reprise.v1.BackupService.GetBackupCut:input_type -> reprise.v1.GetBackupCutRequest
+	2,  // 7: reprise.v1.BackupService.BeginBackup:input_type -> reprise.v1.BeginBackupRequest
+	4,  // 8: reprise.v1.BackupService.GetCheckpoint:input_type -> reprise.v1.GetCheckpointRequest
+	9,  // 9: reprise.v1.BackupService.DownloadFile:input_type -> reprise.v1.DownloadFileRequest
+	10, // 10: reprise.v1.BackupService.DownloadHistory:input_type -> reprise.v1.DownloadHistoryRequest
+	12, // 11: reprise.v1.BackupService.ReleaseCheckpoint:input_type -> reprise.v1.ReleaseCheckpointRequest
+	14, // 12: reprise.v1.BackupService.GetRestoreStatus:input_type -> reprise.v1.GetRestoreStatusRequest
+	16, // 13: reprise.v1.BackupService.ResumeRestore:input_type -> reprise.v1.ResumeRestoreRequest
+	3,  // 14: reprise.v1.BackupService.GetBackupCut:output_type -> reprise.v1.BackupCut
+	3,  // 15: reprise.v1.BackupService.BeginBackup:output_type -> reprise.v1.BackupCut
+	5,  // 16: reprise.v1.BackupService.GetCheckpoint:output_type -> reprise.v1.GetCheckpointResponse
+	11, // 17: reprise.v1.BackupService.DownloadFile:output_type -> reprise.v1.BackupData
+	11, // 18: reprise.v1.BackupService.DownloadHistory:output_type -> reprise.v1.BackupData
+	13, // 19: reprise.v1.BackupService.ReleaseCheckpoint:output_type -> reprise.v1.ReleaseCheckpointResponse
+	15, // 20: reprise.v1.BackupService.GetRestoreStatus:output_type -> reprise.v1.RestoreStatus
+	17, // 21: reprise.v1.BackupService.ResumeRestore:output_type -> reprise.v1.ResumeRestoreResponse
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_backup_proto_init() }
@@ -1190,13 +1280,14 @@ func file_reprise_v1_backup_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_backup_proto_rawDesc), len(file_reprise_v1_backup_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_reprise_v1_backup_proto_goTypes,
 		DependencyIndexes: file_reprise_v1_backup_proto_depIdxs,
+		EnumInfos:         file_reprise_v1_backup_proto_enumTypes,
 		MessageInfos:      file_reprise_v1_backup_proto_msgTypes,
 	}.Build()
 	File_reprise_v1_backup_proto = out.File

@@ -706,6 +706,20 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldRequestCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRequestCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.UncertainKeyPolicy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainKeyPolicy))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.KeyRetentionEndpoints) > 0 {
 		for iNdEx := len(m.KeyRetentionEndpoints) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.KeyRetentionEndpoints[iNdEx])
@@ -846,6 +860,11 @@ func (m *ResumeRestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UncertainKeyPolicy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainKeyPolicy))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.RepeatRequests {
 		i--
@@ -1207,6 +1226,12 @@ func (m *RestoreStatus) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.UncertainKeyPolicy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncertainKeyPolicy))
+	}
+	if m.HeldRequestCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldRequestCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1222,6 +1247,9 @@ func (m *ResumeRestoreRequest) SizeVT() (n int) {
 	}
 	if m.RepeatRequests {
 		n += 2
+	}
+	if m.UncertainKeyPolicy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncertainKeyPolicy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2972,6 +3000,44 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeyRetentionEndpoints = append(m.KeyRetentionEndpoints, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainKeyPolicy", wireType)
+			}
+			m.UncertainKeyPolicy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainKeyPolicy |= UncertainKeyPolicy(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRequestCount", wireType)
+			}
+			m.HeldRequestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRequestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3063,6 +3129,25 @@ func (m *ResumeRestoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RepeatRequests = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainKeyPolicy", wireType)
+			}
+			m.UncertainKeyPolicy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainKeyPolicy |= UncertainKeyPolicy(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4896,6 +4981,44 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeyRetentionEndpoints = append(m.KeyRetentionEndpoints, stringValue)
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainKeyPolicy", wireType)
+			}
+			m.UncertainKeyPolicy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainKeyPolicy |= UncertainKeyPolicy(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRequestCount", wireType)
+			}
+			m.HeldRequestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRequestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4987,6 +5110,25 @@ func (m *ResumeRestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RepeatRequests = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainKeyPolicy", wireType)
+			}
+			m.UncertainKeyPolicy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainKeyPolicy |= UncertainKeyPolicy(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,9 @@ const (
 	operationFetchIDTag   = 11*wire.TagStride + wire.Fixed64Tag
 	operationContinuedTag = 15*wire.TagStride + wire.VarintTag
 
+	operationFetchIDChoiceCountTag = 12*wire.TagStride + wire.VarintTag
+	operationFetchIDTimeoutTag     = 14*wire.TagStride + wire.VarintTag
+
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
 	caseAddressTag       = 2*wire.TagStride + wire.BytesTag
 	caseSenderTag        = 3*wire.TagStride + wire.BytesTag
@@ -55,6 +58,9 @@ type operation struct {
 	timeout            int64
 	endpoint, body     []byte
 	continuedOperation uint32
+
+	fetchIDChoiceCount      uint32
+	fetchIDDependsOnTimeout bool
 	// decodedCases is set by decodedStep.
 	decodedCases []selectCase
 }
@@ -89,6 +95,10 @@ func (o *operation) decodeFields(encoded []byte) bool {
 			o.body = reader.Bytes
 		case operationFetchIDTag:
 			o.fetchID = reader.Number
+		case operationFetchIDChoiceCountTag:
+			o.fetchIDChoiceCount = uint32(reader.Number)
+		case operationFetchIDTimeoutTag:
+			o.fetchIDDependsOnTimeout = reader.Number != 0
 		case operationContinuedTag:
 			o.continuedOperation = uint32(reader.Number)
 		}

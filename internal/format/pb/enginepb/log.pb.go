@@ -25,6 +25,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// UncertainKeyPolicy applies to the requests to idempotent endpoints that the source cluster of a restore may have sent
+// under another idempotency key.
+type UncertainKeyPolicy int32
+
+const (
+	// The requests wait.
+	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED UncertainKeyPolicy = 0
+	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND        UncertainKeyPolicy = 1
+	// They get an unknown outcome.
+	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNKNOWN UncertainKeyPolicy = 2
+)
+
+// Enum value maps for UncertainKeyPolicy.
+var (
+	UncertainKeyPolicy_name = map[int32]string{
+		0: "UNCERTAIN_KEY_POLICY_UNSPECIFIED",
+		1: "UNCERTAIN_KEY_POLICY_SEND",
+		2: "UNCERTAIN_KEY_POLICY_UNKNOWN",
+	}
+	UncertainKeyPolicy_value = map[string]int32{
+		"UNCERTAIN_KEY_POLICY_UNSPECIFIED": 0,
+		"UNCERTAIN_KEY_POLICY_SEND":        1,
+		"UNCERTAIN_KEY_POLICY_UNKNOWN":     2,
+	}
+)
+
+func (x UncertainKeyPolicy) Enum() *UncertainKeyPolicy {
+	p := new(UncertainKeyPolicy)
+	*p = x
+	return p
+}
+
+func (x UncertainKeyPolicy) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UncertainKeyPolicy) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_engine_v1_log_proto_enumTypes[0].Descriptor()
+}
+
+func (UncertainKeyPolicy) Type() protoreflect.EnumType {
+	return &file_reprise_engine_v1_log_proto_enumTypes[0]
+}
+
+func (x UncertainKeyPolicy) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UncertainKeyPolicy.Descriptor instead.
+func (UncertainKeyPolicy) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{0}
+}
+
 type DeploymentAction int32
 
 const (
@@ -62,11 +115,11 @@ func (x DeploymentAction) String() string {
 }
 
 func (DeploymentAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_engine_v1_log_proto_enumTypes[0].Descriptor()
+	return file_reprise_engine_v1_log_proto_enumTypes[1].Descriptor()
 }
 
 func (DeploymentAction) Type() protoreflect.EnumType {
-	return &file_reprise_engine_v1_log_proto_enumTypes[0]
+	return &file_reprise_engine_v1_log_proto_enumTypes[1]
 }
 
 func (x DeploymentAction) Number() protoreflect.EnumNumber {
@@ -75,7 +128,7 @@ func (x DeploymentAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeploymentAction.Descriptor instead.
 func (DeploymentAction) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{0}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
 }
 
 type GroupMessageKind int32
@@ -179,11 +232,11 @@ func (x GroupMessageKind) String() string {
 }
 
 func (GroupMessageKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_engine_v1_log_proto_enumTypes[1].Descriptor()
+	return file_reprise_engine_v1_log_proto_enumTypes[2].Descriptor()
 }
 
 func (GroupMessageKind) Type() protoreflect.EnumType {
-	return &file_reprise_engine_v1_log_proto_enumTypes[1]
+	return &file_reprise_engine_v1_log_proto_enumTypes[2]
 }
 
 func (x GroupMessageKind) Number() protoreflect.EnumNumber {
@@ -192,7 +245,7 @@ func (x GroupMessageKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupMessageKind.Descriptor instead.
 func (GroupMessageKind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
 }
 
 // Entry is one batch of commands. engine.State.Apply defines the order in which they are applied.
@@ -653,8 +706,10 @@ type Resumption struct {
 	HoldsTimers bool `protobuf:"varint,1,opt,name=holds_timers,json=holdsTimers,proto3" json:"holds_timers,omitempty"`
 	// Requests to endpoints that are not idempotent are sent, although the source cluster may have sent them.
 	RepeatsRequests bool `protobuf:"varint,2,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Replaces the present policy unless it is zero, also while the timers run. From format version 4.
+	UncertainKeyPolicy UncertainKeyPolicy `protobuf:"varint,3,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.engine.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Resumption) Reset() {
@@ -699,6 +754,13 @@ func (x *Resumption) GetRepeatsRequests() bool {
 		return x.RepeatsRequests
 	}
 	return false
+}
+
+func (x *Resumption) GetUncertainKeyPolicy() UncertainKeyPolicy {
+	if x != nil {
+		return x.UncertainKeyPolicy
+	}
+	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
 }
 
 // DeploymentChange registers an executable if manifest is set, and performs action otherwise.
@@ -2191,11 +2253,12 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"isComplete\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"Z\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xb3\x01\n" +
 	"\n" +
 	"Resumption\x12!\n" +
 	"\fholds_timers\x18\x01 \x01(\bR\vholdsTimers\x12)\n" +
-	"\x10repeats_requests\x18\x02 \x01(\bR\x0frepeatsRequests\"\xbd\x01\n" +
+	"\x10repeats_requests\x18\x02 \x01(\bR\x0frepeatsRequests\x12W\n" +
+	"\x14uncertain_key_policy\x18\x03 \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\"\xbd\x01\n" +
 	"\x10DeploymentChange\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.reprise.program.v1.ManifestR\bmanifest\x12;\n" +
@@ -2319,7 +2382,11 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +
 	"\bmismatch\x18\x03 \x01(\tR\bmismatch\x12,\n" +
 	"\x0ffetch_operation\x18\x04 \x01(\rH\x00R\x0efetchOperation\x88\x01\x01B\x12\n" +
-	"\x10_fetch_operation*\x8b\x01\n" +
+	"\x10_fetch_operation*{\n" +
+	"\x12UncertainKeyPolicy\x12$\n" +
+	" UNCERTAIN_KEY_POLICY_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19UNCERTAIN_KEY_POLICY_SEND\x10\x01\x12 \n" +
+	"\x1cUNCERTAIN_KEY_POLICY_UNKNOWN\x10\x02*\x8b\x01\n" +
 	"\x10DeploymentAction\x12\x1e\n" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
@@ -2362,86 +2429,88 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 	return file_reprise_engine_v1_log_proto_rawDescData
 }
 
-var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
-	(DeploymentAction)(0),       // 0: reprise.engine.v1.DeploymentAction
-	(GroupMessageKind)(0),       // 1: reprise.engine.v1.GroupMessageKind
-	(*Entry)(nil),               // 2: reprise.engine.v1.Entry
-	(*MessageRepair)(nil),       // 3: reprise.engine.v1.MessageRepair
-	(*BackupCut)(nil),           // 4: reprise.engine.v1.BackupCut
-	(*Resumption)(nil),          // 5: reprise.engine.v1.Resumption
-	(*DeploymentChange)(nil),    // 6: reprise.engine.v1.DeploymentChange
-	(*Migration)(nil),           // 7: reprise.engine.v1.Migration
-	(*Exclusion)(nil),           // 8: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),      // 9: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),               // 10: reprise.engine.v1.Start
-	(*Message)(nil),             // 11: reprise.engine.v1.Message
-	(*MessageContent)(nil),      // 12: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),               // 13: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),        // 14: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),        // 15: reprise.engine.v1.GroupMessage
-	(*DeadlockProbe)(nil),       // 16: reprise.engine.v1.DeadlockProbe
-	(*LockWait)(nil),            // 17: reprise.engine.v1.LockWait
-	(*RecipientQuery)(nil),      // 18: reprise.engine.v1.RecipientQuery
-	(*TopicMessage)(nil),        // 19: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 20: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 21: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 22: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 23: reprise.engine.v1.Step
-	(*Decision)(nil),            // 24: reprise.engine.v1.Decision
-	(*ShardMap)(nil),            // 25: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 26: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 27: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 28: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 29: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 30: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 31: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 32: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 33: reprise.program.v1.Choice
+	(UncertainKeyPolicy)(0),     // 0: reprise.engine.v1.UncertainKeyPolicy
+	(DeploymentAction)(0),       // 1: reprise.engine.v1.DeploymentAction
+	(GroupMessageKind)(0),       // 2: reprise.engine.v1.GroupMessageKind
+	(*Entry)(nil),               // 3: reprise.engine.v1.Entry
+	(*MessageRepair)(nil),       // 4: reprise.engine.v1.MessageRepair
+	(*BackupCut)(nil),           // 5: reprise.engine.v1.BackupCut
+	(*Resumption)(nil),          // 6: reprise.engine.v1.Resumption
+	(*DeploymentChange)(nil),    // 7: reprise.engine.v1.DeploymentChange
+	(*Migration)(nil),           // 8: reprise.engine.v1.Migration
+	(*Exclusion)(nil),           // 9: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),      // 10: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),               // 11: reprise.engine.v1.Start
+	(*Message)(nil),             // 12: reprise.engine.v1.Message
+	(*MessageContent)(nil),      // 13: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),               // 14: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),        // 15: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),        // 16: reprise.engine.v1.GroupMessage
+	(*DeadlockProbe)(nil),       // 17: reprise.engine.v1.DeadlockProbe
+	(*LockWait)(nil),            // 18: reprise.engine.v1.LockWait
+	(*RecipientQuery)(nil),      // 19: reprise.engine.v1.RecipientQuery
+	(*TopicMessage)(nil),        // 20: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 21: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 22: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 23: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 24: reprise.engine.v1.Step
+	(*Decision)(nil),            // 25: reprise.engine.v1.Decision
+	(*ShardMap)(nil),            // 26: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 27: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 28: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 29: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 30: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 31: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 32: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 33: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 34: reprise.program.v1.Choice
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	6,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
-	8,  // 1: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
-	9,  // 2: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
-	10, // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
-	11, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
-	13, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	21, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	23, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
-	7,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	22, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	24, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
-	4,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	5,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
-	25, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	26, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	27, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	28, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	3,  // 17: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
-	29, // 18: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 19: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	23, // 20: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	12, // 21: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	30, // 22: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	15, // 23: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 24: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	31, // 25: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	32, // 26: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	33, // 27: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	20, // 28: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	19, // 29: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	16, // 30: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	18, // 31: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	17, // 32: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	12, // 33: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	33, // 34: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	20, // 35: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	7,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
+	9,  // 1: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
+	10, // 2: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
+	11, // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
+	12, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
+	14, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
+	22, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	24, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	8,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
+	23, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	25, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	5,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	6,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
+	26, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	27, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	28, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	29, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	4,  // 17: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
+	0,  // 18: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	30, // 19: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	1,  // 20: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	24, // 21: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	13, // 22: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	31, // 23: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	16, // 24: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	2,  // 25: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	32, // 26: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	33, // 27: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	34, // 28: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	21, // 29: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	20, // 30: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	17, // 31: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	19, // 32: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	18, // 33: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	13, // 34: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	34, // 35: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	21, // 36: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2458,7 +2527,7 @@ func file_reprise_engine_v1_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -612,6 +612,11 @@ func (m *Resumption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncertainKeyPolicy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainKeyPolicy))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.RepeatsRequests {
 		i--
 		if m.RepeatsRequests {
@@ -2258,6 +2263,9 @@ func (m *Resumption) SizeVT() (n int) {
 	}
 	if m.RepeatsRequests {
 		n += 2
+	}
+	if m.UncertainKeyPolicy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncertainKeyPolicy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4468,6 +4476,25 @@ func (m *Resumption) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RepeatsRequests = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainKeyPolicy", wireType)
+			}
+			m.UncertainKeyPolicy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainKeyPolicy |= UncertainKeyPolicy(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9316,6 +9343,25 @@ func (m *Resumption) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RepeatsRequests = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainKeyPolicy", wireType)
+			}
+			m.UncertainKeyPolicy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainKeyPolicy |= UncertainKeyPolicy(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -351,9 +351,14 @@ type Restoration struct {
 	// The time at which holds_timers was cleared. From format version 4.
 	ResumptionTime int64 `protobuf:"varint,10,opt,name=resumption_time,json=resumptionTime,proto3" json:"resumption_time,omitempty"`
 	// The restorations of the source cluster, oldest first, without their own predecessors. From format version 4.
-	Predecessors  []*Restoration `protobuf:"bytes,11,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Predecessors []*Restoration `protobuf:"bytes,11,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// Requests with an uncertain idempotency key follow uncertain_key_policy. Restores by earlier releases lack it.
+	ChecksKeys         bool               `protobuf:"varint,12,opt,name=checks_keys,json=checksKeys,proto3" json:"checks_keys,omitempty"`
+	UncertainKeyPolicy UncertainKeyPolicy `protobuf:"varint,13,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.engine.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
+	// At the backup, the source cluster started transactions without uses_fetch_ids, whatever their SDK.
+	PredatesFetchIds bool `protobuf:"varint,14,opt,name=predates_fetch_ids,json=predatesFetchIds,proto3" json:"predates_fetch_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -461,6 +466,27 @@ func (x *Restoration) GetPredecessors() []*Restoration {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *Restoration) GetChecksKeys() bool {
+	if x != nil {
+		return x.ChecksKeys
+	}
+	return false
+}
+
+func (x *Restoration) GetUncertainKeyPolicy() UncertainKeyPolicy {
+	if x != nil {
+		return x.UncertainKeyPolicy
+	}
+	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
+}
+
+func (x *Restoration) GetPredatesFetchIds() bool {
+	if x != nil {
+		return x.PredatesFetchIds
+	}
+	return false
 }
 
 // Stream is the position of the chunk streams to and from one group.
@@ -714,6 +740,12 @@ type Transaction struct {
 	// Its idempotency keys derive from Operation.fetch_id. The first step decides this, so that no later migration or
 	// upgrade changes the keys between a backup and its restore. From format version 4.
 	UsesFetchIds bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
+	// Its further fetches get has_uncertain_key. From format version 4.
+	HasUncertainKeys bool `protobuf:"varint,36,opt,name=has_uncertain_keys,json=hasUncertainKeys,proto3" json:"has_uncertain_keys,omitempty"`
+	// The operations with a fetch_id that were cancelled while pending, with only id and fetch_id.
+	CancelledFetches []*PendingOperation `protobuf:"bytes,37,rep,name=cancelled_fetches,json=cancelledFetches,proto3" json:"cancelled_fetches,omitempty"`
+	// 1 plus the number of elements that the record had in the backup of a restore. Zero until a choice follows them.
+	FirstRestoredChoice uint32 `protobuf:"varint,38,opt,name=first_restored_choice,json=firstRestoredChoice,proto3" json:"first_restored_choice,omitempty"`
 	// The start named no deadline, so a longer wait extends duration. From format version 4.
 	HasDefaultDeadline bool `protobuf:"varint,40,opt,name=has_default_deadline,json=hasDefaultDeadline,proto3" json:"has_default_deadline,omitempty"`
 	// Outcome.start_digest, or zero if the leader has not computed it. From format version 4.
@@ -899,6 +931,27 @@ func (x *Transaction) GetUsesFetchIds() bool {
 		return x.UsesFetchIds
 	}
 	return false
+}
+
+func (x *Transaction) GetHasUncertainKeys() bool {
+	if x != nil {
+		return x.HasUncertainKeys
+	}
+	return false
+}
+
+func (x *Transaction) GetCancelledFetches() []*PendingOperation {
+	if x != nil {
+		return x.CancelledFetches
+	}
+	return nil
+}
+
+func (x *Transaction) GetFirstRestoredChoice() uint32 {
+	if x != nil {
+		return x.FirstRestoredChoice
+	}
+	return 0
 }
 
 func (x *Transaction) GetHasDefaultDeadline() bool {
@@ -1255,9 +1308,12 @@ type PendingOperation struct {
 	// After timeout_time: the groups that have not yet confirmed that they have no earlier answer.
 	UnconfirmedGroups []uint32 `protobuf:"varint,10,rep,packed,name=unconfirmed_groups,json=unconfirmedGroups,proto3" json:"unconfirmed_groups,omitempty"`
 	// Operation.fetch_id if the transaction has uses_fetch_ids.
-	FetchId       uint64 `protobuf:"fixed64,15,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FetchId uint64 `protobuf:"fixed64,15,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	// If the source cluster of a restore has run the transaction, it may have sent this request under another idempotency
+	// key. From format version 4.
+	HasUncertainKey bool `protobuf:"varint,16,opt,name=has_uncertain_key,json=hasUncertainKey,proto3" json:"has_uncertain_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PendingOperation) Reset() {
@@ -1365,6 +1421,13 @@ func (x *PendingOperation) GetFetchId() uint64 {
 		return x.FetchId
 	}
 	return 0
+}
+
+func (x *PendingOperation) GetHasUncertainKey() bool {
+	if x != nil {
+		return x.HasUncertainKey
+	}
+	return false
 }
 
 // Participation is what one transaction holds or waits for in one group.
@@ -1994,7 +2057,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x120\n" +
 	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
 	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
-	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\"\xc4\x03\n" +
+	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\"\xec\x04\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -2009,7 +2072,11 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"last_clock\x18\t \x01(\x03R\tlastClock\x12'\n" +
 	"\x0fresumption_time\x18\n" +
 	" \x01(\x03R\x0eresumptionTime\x12B\n" +
-	"\fpredecessors\x18\v \x03(\v2\x1e.reprise.engine.v1.RestorationR\fpredecessors\"\x8c\x02\n" +
+	"\fpredecessors\x18\v \x03(\v2\x1e.reprise.engine.v1.RestorationR\fpredecessors\x12\x1f\n" +
+	"\vchecks_keys\x18\f \x01(\bR\n" +
+	"checksKeys\x12W\n" +
+	"\x14uncertain_key_policy\x18\r \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12,\n" +
+	"\x12predates_fetch_ids\x18\x0e \x01(\bR\x10predatesFetchIds\"\x8c\x02\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -2032,7 +2099,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fstaging_time\x18\t \x01(\x03R\vstagingTime\x12\x1a\n" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x12)\n" +
-	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\"\xa4\b\n" +
+	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\"\xd8\t\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2058,7 +2125,10 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12G\n" +
 	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x122\n" +
 	"\x16may_have_run_in_source\x18\x18 \x01(\bR\x12mayHaveRunInSource\x12$\n" +
-	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x120\n" +
+	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x12,\n" +
+	"\x12has_uncertain_keys\x18$ \x01(\bR\x10hasUncertainKeys\x12P\n" +
+	"\x11cancelled_fetches\x18% \x03(\v2#.reprise.engine.v1.PendingOperationR\x10cancelledFetches\x122\n" +
+	"\x15first_restored_choice\x18& \x01(\rR\x13firstRestoredChoice\x120\n" +
 	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\x12!\n" +
 	"\fstart_digest\x18F \x01(\x06R\vstartDigest\x12U\n" +
 	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\"\\\n" +
@@ -2089,7 +2159,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
-	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xf5\x02\n" +
+	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xa1\x03\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2102,7 +2172,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x05fetch\x18\t \x01(\v2\x1d.reprise.engine.v1.FetchStateR\x05fetch\x12-\n" +
 	"\x12unconfirmed_groups\x18\n" +
 	" \x03(\rR\x11unconfirmedGroups\x12\x19\n" +
-	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\"\xa1\x01\n" +
+	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\x12*\n" +
+	"\x11has_uncertain_key\x18\x10 \x01(\bR\x0fhasUncertainKey\"\xa1\x01\n" +
 	"\rParticipation\x12-\n" +
 	"\x05holds\x18\x01 \x03(\v2\x17.reprise.engine.v1.HoldR\x05holds\x12+\n" +
 	"\x11prepare_timestamp\x18\x02 \x01(\x03R\x10prepareTimestamp\x124\n" +
@@ -2208,13 +2279,14 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*BackupCut)(nil),            // 19: reprise.engine.v1.BackupCut
 	(*ShardMap)(nil),             // 20: reprise.engine.v1.ShardMap
 	(*Configuration)(nil),        // 21: reprise.engine.v1.Configuration
-	(*programpb.Manifest)(nil),   // 22: reprise.program.v1.Manifest
-	(*Failure)(nil),              // 23: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 24: reprise.program.v1.OperationKind
-	(*FetchState)(nil),           // 25: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),     // 26: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 27: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 28: reprise.engine.v1.MessageContent
+	(UncertainKeyPolicy)(0),      // 22: reprise.engine.v1.UncertainKeyPolicy
+	(*programpb.Manifest)(nil),   // 23: reprise.program.v1.Manifest
+	(*Failure)(nil),              // 24: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0), // 25: reprise.program.v1.OperationKind
+	(*FetchState)(nil),           // 26: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),     // 27: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),  // 28: reprise.program.v1.Operation
+	(*MessageContent)(nil),       // 29: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2225,26 +2297,28 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	20, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
 	21, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
 	2,  // 7: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
-	22, // 8: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 9: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	10, // 10: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	9,  // 11: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	7,  // 12: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	8,  // 13: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	6,  // 14: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	23, // 15: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	24, // 16: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	25, // 17: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	12, // 18: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	26, // 19: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	27, // 20: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	28, // 21: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	17, // 22: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 8: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	23, // 9: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 10: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	10, // 11: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	9,  // 12: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	7,  // 13: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	8,  // 14: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	10, // 15: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	6,  // 16: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	24, // 17: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	25, // 18: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	26, // 19: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	12, // 20: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	27, // 21: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	28, // 22: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	29, // 23: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	17, // 24: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }

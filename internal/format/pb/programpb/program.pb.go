@@ -293,6 +293,11 @@ type Operation struct {
 	// Identifies a FETCH within its transaction independently of id, and so of the order of the choices. digest does not
 	// cover it. Zero if the executable's SDK predates Step.has_fetch_ids.
 	FetchId uint64 `protobuf:"fixed64,11,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	// Another execution gives this request the same fetch_id if the first fetch_id_choice_count elements of their records
+	// are equal, unless fetch_id_depends_on_timeout is set: the request can then time out, and be retried under another
+	// fetch_id. digest covers neither.
+	FetchIdChoiceCount      uint32 `protobuf:"varint,12,opt,name=fetch_id_choice_count,json=fetchIdChoiceCount,proto3" json:"fetch_id_choice_count,omitempty"`
+	FetchIdDependsOnTimeout bool   `protobuf:"varint,14,opt,name=fetch_id_depends_on_timeout,json=fetchIdDependsOnTimeout,proto3" json:"fetch_id_depends_on_timeout,omitempty"`
 	// For a SELECT that follows a Rejection: 1 plus the ID of the rejected operation, whose timeout time it keeps.
 	// digest does not cover it. From worker protocol 2.
 	ContinuedOperation uint32 `protobuf:"varint,15,opt,name=continued_operation,json=continuedOperation,proto3" json:"continued_operation,omitempty"`
@@ -405,6 +410,20 @@ func (x *Operation) GetFetchId() uint64 {
 		return x.FetchId
 	}
 	return 0
+}
+
+func (x *Operation) GetFetchIdChoiceCount() uint32 {
+	if x != nil {
+		return x.FetchIdChoiceCount
+	}
+	return 0
+}
+
+func (x *Operation) GetFetchIdDependsOnTimeout() bool {
+	if x != nil {
+		return x.FetchIdDependsOnTimeout
+	}
+	return false
 }
 
 func (x *Operation) GetContinuedOperation() uint32 {
@@ -1314,8 +1333,10 @@ type Reading struct {
 	IgnoredPaths []string `protobuf:"bytes,6,rep,name=ignored_paths,json=ignoredPaths,proto3" json:"ignored_paths,omitempty"`
 	// ignored_paths includes the fields that are parsed without an effect on the value. Earlier SDKs omit those.
 	ListsDiscardedPaths bool `protobuf:"varint,7,opt,name=lists_discarded_paths,json=listsDiscardedPaths,proto3" json:"lists_discarded_paths,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// ignored_paths may lack fields that a method MarshalJSON writes, because the value has too many to probe.
+	HasUnprobedPaths bool `protobuf:"varint,8,opt,name=has_unprobed_paths,json=hasUnprobedPaths,proto3" json:"has_unprobed_paths,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
@@ -1393,6 +1414,13 @@ func (x *Reading) GetIgnoredPaths() []string {
 func (x *Reading) GetListsDiscardedPaths() bool {
 	if x != nil {
 		return x.ListsDiscardedPaths
+	}
+	return false
+}
+
+func (x *Reading) GetHasUnprobedPaths() bool {
+	if x != nil {
+		return x.HasUnprobedPaths
 	}
 	return false
 }
@@ -1655,7 +1683,7 @@ var File_reprise_program_v1_program_proto protoreflect.FileDescriptor
 
 const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
-	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\x86\x03\n" +
+	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xf7\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1668,7 +1696,9 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\bendpoint\x18\t \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\n" +
 	" \x01(\fR\x04body\x12\x19\n" +
-	"\bfetch_id\x18\v \x01(\x06R\afetchId\x12/\n" +
+	"\bfetch_id\x18\v \x01(\x06R\afetchId\x121\n" +
+	"\x15fetch_id_choice_count\x18\f \x01(\rR\x12fetchIdChoiceCount\x12<\n" +
+	"\x1bfetch_id_depends_on_timeout\x18\x0e \x01(\bR\x17fetchIdDependsOnTimeout\x12/\n" +
 	"\x13continued_operation\x18\x0f \x01(\rR\x12continuedOperation\"\xba\x01\n" +
 	"\n" +
 	"SelectCase\x12\x14\n" +
@@ -1761,7 +1791,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"rejections\x18\x0f \x03(\v2\x1d.reprise.program.v1.RejectionR\n" +
 	"rejections\x127\n" +
 	"\breadings\x18\f \x03(\v2\x1b.reprise.program.v1.ReadingR\breadings\x12\"\n" +
-	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\xdf\x01\n" +
+	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\x8d\x02\n" +
 	"\aReading\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
@@ -1769,7 +1799,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1b\n" +
 	"\tgo_fields\x18\x05 \x01(\fR\bgoFields\x12#\n" +
 	"\rignored_paths\x18\x06 \x03(\tR\fignoredPaths\x122\n" +
-	"\x15lists_discarded_paths\x18\a \x01(\bR\x13listsDiscardedPaths\"\x8a\x01\n" +
+	"\x15lists_discarded_paths\x18\a \x01(\bR\x13listsDiscardedPaths\x12,\n" +
+	"\x12has_unprobed_paths\x18\b \x01(\bR\x10hasUnprobedPaths\"\x8a\x01\n" +
 	"\n" +
 	"TaskResult\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x1c\n" +
