@@ -20,8 +20,10 @@ The first version also refused an entry that had become equal to a deleted one. 
 quantities 1 and 2 then aborts.
 
 **What remains.** `Set` gets only the new value. Exchanging two structs with the quantities 1 and 2 gives the same value as moving one unit between
-them, so no merge is right for both, and a refusal aborts the second, ordinary update. Outside slices the fields therefore stay with their key, as
-before. See `TestKnownIssueExchangedObjectsKeepTheFieldsOfTheirKeys`.
+them, so no merge is right for both, and a refusal aborts the second, ordinary update. Objects that differ only in numbers and booleans therefore keep the
+fields of their keys; see `TestKnownIssueExchangedNumbersKeepTheFieldsOfTheirKeys`. Where strings change, an exchange, a rotation, or a move that
+clears its source is refused (`TestExchangedObjectsDoNotGetEachOthersFields`). That also refuses two otherwise equal objects that exchange a state
+such as `"active"`, which the previous release accepted. Refusing every object that takes another's former value would also refuse states that advance together.
 
 **Cost.** More work for a `Set` whose stored value has undeclared fields; not measured. A program that replaces an undecodable object must call `Delete` first.
 

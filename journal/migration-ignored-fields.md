@@ -14,6 +14,15 @@ accepted, and the contract paid 90,000 instead of 135,000. A second find was the
 The tester suggested a lenient parser for replies. Comparing Go fields needs no second parser, and also works with the reports of
 workers that are already deployed.
 
-**Cost:** more decodings per migrated value, not measured. Above 256 paths, `MarshalJSON` can still hide a field.
+**Cost:** more decodings per migrated value, not measured.
 
-**Test:** `TestFieldsOfRepliesAreCompared`.
+Above 256 paths, `MarshalJSON` could still hide a field, and probing them all takes quadratic time. The worker now reports that case, and the
+target must then keep every Go field with its value. Such a type cannot rename a Go field in a migration. Reporting the value as not analyzable was
+simpler, but would refuse an unchanged rebuild from protocol 1.
+
+**What remains.** A worker of protocol 1 reports only its requests. Take one source that reads `price` into `Price`, and one that reads it into
+`Rebate`, and let both use the field only after the present wait. Every replay of the record gives the same step on both, with any values. The target
+with swapped tags is the unchanged rebuild of the second, which must migrate, so no replay can refuse it for the first. Answering later operations
+would not help, because a target may change everything after the wait. See `TestKnownIssueSwappedTagsMigrateFromProtocol1`.
+
+**Tests:** `TestFieldsOfRepliesAreCompared`, `TestMarshalJSONHidesNoFieldOfALargeValue`.

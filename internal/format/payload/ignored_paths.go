@@ -53,6 +53,34 @@ func listCandidatePaths(root item, target any) []string {
 	return listPaths(known)
 }
 
+// HasUnprobedPaths reports whether ListIgnoredPaths relies on the output of a method MarshalJSON.
+func (r Recorded) HasUnprobedPaths(target any) bool {
+	root, _ := r.parseValue()
+	m := merger{fieldTypes: map[fieldKey]reflect.Type{}}
+	return m.findCustomContainer(location{valueType: reflect.TypeOf(target)}, root) && len(r.ListPaths()) > maxProbedPaths
+}
+
+// findCustomContainer reports whether value has fields below a type with its own encoding.
+func (m *merger) findCustomContainer(at location, value item) bool {
+	switch {
+	case at.getTargetType() == nil:
+		return false
+	case hasCustomEncoding(at.getTargetType()):
+		return hasFields(value)
+	case value.major == majorArray:
+		return slices.ContainsFunc(value.children, func(element item) bool {
+			return m.findCustomContainer(at.locateElement(), element)
+		})
+	case value.major == majorMap:
+		for name, member := range value.visitMembers {
+			if m.findCustomContainer(m.locateMember(at, name), member) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // appendMissingPaths appends the path of each field of stored, at any depth, that is not null and that known lacks.
 func appendMissingPaths(paths []string, path string, stored, known item) []string {
 	if known.major != stored.major {

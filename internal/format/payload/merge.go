@@ -174,6 +174,9 @@ func (m *merger) mergeRoots(stored, known, updated item) (item, error) {
 	root := location{valueType: m.valueType}
 	m.moves = moveSet{}
 	merged, err := m.mergeItems(root, stored, known, updated)
+	if err == nil && !m.mergesCBORPart {
+		err = m.checkExchanges()
+	}
 	if err != nil || !haveUnknownFields(m.moves.removed) {
 		return merged, err
 	}
@@ -195,7 +198,9 @@ func (m *merger) mergeItems(at location, stored, known, updated item) (item, err
 		m.addRemoved(at, stored, known, nil)
 		return m.mergeAdded(at, updated)
 	case updated.major == majorMap:
-		return m.mergeObjects(at, stored, known, updated)
+		merged, err := m.mergeObjects(at, stored, known, updated)
+		m.moves.addChanged(changedObject{at, stored, known, updated, merged})
+		return merged, err
 	case updated.major == majorArray:
 		return m.mergeArrays(at, stored, known, updated)
 	}

@@ -24,6 +24,7 @@ func haveUnknownFields(objects []*removedObject) bool {
 // moveSet matches the objects that an update removes with those that it adds anywhere else in the value.
 type moveSet struct {
 	removed []*removedObject
+	changed []changedObject
 	// isMatching is set in the second pass, in which removed is complete.
 	isMatching  bool
 	byKnownPart map[string][]*removedObject

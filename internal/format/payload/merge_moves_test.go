@@ -89,13 +89,40 @@ func TestUnknownFieldsAreKeptOrTheUpdateIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueExchangedObjectsKeepTheFieldsOfTheirKeys(t *testing.T) {
+func TestExchangedObjectsDoNotGetEachOthersFields(t *testing.T) {
+	type line struct {
+		Name  string `json:"n"`
+		Count int    `json:"c,omitempty"`
+	}
+	const stored = `{"k":{"n":"a","x":1},"l":{"n":"b","x":2},"m":{"n":"c","x":2}}`
 	require := requireBytes(t)
-	stored := require(FromJSON([]byte(`{"k":{"carrier":"a","x":1},"l":{"carrier":"b","x":2}}`)))
-	updated := require(FromJSON([]byte(`{"k":{"carrier":"b"},"l":{"carrier":"a"}}`)))
-	expected := require(FromJSON([]byte(`{"k":{"carrier":"b","x":2},"l":{"carrier":"a","x":1}}`)))
+	for name, test := range map[string]struct {
+		stored, updated string
+		isRefused       bool
+	}{
+		"exchange":             {stored, `{"k":{"n":"b"},"l":{"n":"a"},"m":{"n":"c"}}`, true},
+		"rotation":             {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"a"}}`, true},
+		"move and clear":       {stored, `{"k":{"n":"b"},"l":{"n":""},"m":{"n":"c"}}`, true},
+		"equal unknown fields": {stored, `{"k":{"n":"a"},"l":{"n":"c"},"m":{"n":"b"}}`, false},
+		"advancing states":     {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"d"}}`, false},
+		"transfer": {
+			`{"k":{"n":"a","c":1,"x":1},"l":{"n":"a","c":2,"x":2}}`, `{"k":{"n":"a","c":2},"l":{"n":"a","c":1}}`, false,
+		},
+	} {
+		_, err := KeepUnknownFields[map[string]line](require(FromJSON([]byte(test.stored))), require(FromJSON([]byte(test.updated))))
+		if (err != nil) != test.isRefused {
+			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
+		}
+	}
+}
+
+func TestKnownIssueExchangedNumbersKeepTheFieldsOfTheirKeys(t *testing.T) {
+	require := requireBytes(t)
+	stored := require(FromJSON([]byte(`{"k":{"ID":7,"x":1},"l":{"ID":8,"x":2}}`)))
+	updated := require(FromJSON([]byte(`{"k":{"ID":8},"l":{"ID":7}}`)))
+	expected := require(FromJSON([]byte(`{"k":{"ID":8,"x":2},"l":{"ID":7,"x":1}}`)))
 	var violation error
-	if merged, err := KeepUnknownFields[map[string]leg](stored, updated); err == nil && !Equal(merged, expected) {
+	if merged, err := KeepUnknownFields[map[string]struct{ ID int }](stored, updated); err == nil && !Equal(merged, expected) {
 		violation = fmt.Errorf("the exchange gives %s", require(ToJSON(merged)))
 	}
 	testkit.ExpectFailure(t, violation)

@@ -67,6 +67,7 @@ func (l *readingLog) addReading(subject string, recorded payload.Recorded, point
 	defer func() { _ = recover() }()
 	reading.Value, _ = payload.Marshal(pointer)
 	reading.IgnoredPaths, reading.ListsDiscardedPaths = recorded.ListIgnoredPaths(pointer), true
+	reading.HasUnprobedPaths = recorded.HasUnprobedPaths(pointer)
 	reading.GoFields = payload.MarshalGoFields(pointer)
 	l.byteCount += reading.SizeVT()
 }

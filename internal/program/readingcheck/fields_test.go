@@ -160,18 +160,19 @@ func TestSourceOfEarlierSDKMigratesToItsRebuild(t *testing.T) {
 	}
 }
 
-func TestKnownIssueMarshalJSONHidesAFieldAbove256Paths(t *testing.T) {
+func TestMarshalJSONHidesNoFieldOfALargeValue(t *testing.T) {
+	type renamedPrice struct {
+		Amount int `json:"price"`
+		DueAt  time.Time
+	}
 	reply := []byte(`{"price":450`)
 	for index := range 256 {
 		reply = fmt.Appendf(reply, `,"field%d":1`, index)
 	}
-	source, target := newRuntime[priceReply](true), newRuntime[aliasingReply](true)
-	task := newReplayTask(t, source, string(reply)+"}")
-	var violation error
-	Run(task, target.Execute(task), adaptRuntime(source, 2), adaptRuntime(target, 2), Status{}, func(reason string) {
-		if reason == "" {
-			violation = errors.New("the migration is accepted, and loses the price 450")
-		}
-	})
-	testkit.ExpectFailure(t, violation)
+	price, aliasing := newRuntime[priceReply](true), newRuntime[aliasingReply](true)
+	task := newReplayTask(t, price, string(reply)+"}")
+	checkReason(t, task, adaptRuntime(price, 2), aliasing, Status{}, `"Price": it had a value`)
+	checkReason(t, task, adaptRuntime(aliasing, 2), aliasing, Status{}, "")
+	checkReason(t, task, adaptRuntime(aliasing, 1), aliasing, Status{}, "")
+	checkReason(t, task, adaptRuntime(price, 2), newRuntime[renamedPrice](true), Status{}, "")
 }

@@ -184,6 +184,9 @@ func (c *check) compareIgnoredPaths(source, target *programpb.Reading) error {
 			return newIgnoredFieldError(path)
 		}
 	}
+	if target.HasUnprobedPaths {
+		return payload.CompareDeclaredFields(source.GoFields, target.GoFields, c.isHeld)
+	}
 	return nil
 }
 
