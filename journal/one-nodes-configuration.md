@@ -15,6 +15,8 @@ Found by independent checks of fetches and of suspected defects, by models, on r
   outvoted if more running nodes share another hash. It sends nothing to that endpoint, raises `configuration_differs` and hands over.
 - The scheduler sends only with secrets whose hash was compared. A flag from the state stage would leave a gap, because a reload
   reaches the fetch client first. Earlier, the wrong value was sent until the handover.
+- If the running nodes are split 2:2, nothing tells the wrong secret from the right one, so all raise the alarm and fetches wait. Nobody hands over,
+  because no successor could send (`TestFetchWaitsWhileTheSecretsAreSplitEvenly`).
 - A group without a configuration fetches nothing.
 - A leader whose file lacks the origin of an `https` endpoint sends nothing to it. Declaring `ca_file` in the replicated configuration
   was rejected: equal files would have different digests in two releases.
@@ -22,6 +24,8 @@ Found by independent checks of fetches and of suspected defects, by models, on r
 ## Cost and limits
 
 A credential that some nodes of a group share and others do not now raises an alarm on the smaller set. If each node has its own
-credential, or the running nodes are split evenly, nothing tells a wrong one from a right one. Fetches wait briefly during a rotation.
+credential, a wrong one still decides (`TestKnownIssueWrongSecretThatIsNotOutvotedDecidesOutcomes`). The leader sees the same hashes and the same 4xx as for a
+genuine refusal. Only a second request with another credential distinguishes them, and an endpoint that is not idempotent must not get one. For an
+idempotent endpoint that would need a handover per refusal, or requests from followers; neither was built. Fetches wait briefly during a rotation.
 
 Tests: `TestSecretsOfMoreNodesOutvoteThisNode`, `TestLeadersFileAlonePermitsNoRequest`, `TestDeclarationGetsTheCAFileOnlyForItsOrigin`.

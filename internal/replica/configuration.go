@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -68,7 +69,7 @@ func (c *configurationManager) setFile(
 func (c *configurationManager) updateConfiguration() {
 	c.votes.countVotes(c.statuses.listStatuses())
 	if serving := c.leadership.leader; serving != nil {
-		serving.SetSecretVotes(c.votes.secrets, c.votes.outvotedEndpoints)
+		serving.SetSecretVotes(c.votes.secrets, slices.Concat(c.votes.outvotedEndpoints, c.votes.tiedEndpoints))
 		if c.votes.agreed.content != nil {
 			serving.SetConfiguration(c.votes.agreed.content)
 		}

@@ -16,18 +16,23 @@ func (r *Replica) SetFileSecrets(secrets []*peerpb.EndpointSecrets) {
 
 // compareSecrets prefers the agreed configuration, so that its endpoints are compared before they take effect.
 func (v *configurationVotes) compareSecrets(statuses []*peerpb.Status) {
-	v.outvotedEndpoints = nil
+	v.outvotedEndpoints, v.tiedEndpoints = nil, nil
 	for _, declaration := range cmp.Or(v.agreed.content, v.replicated.content).GetEndpoints() {
-		if v.isOutvoted(declaration, statuses) {
+		// No majority is required, because two nodes may be down. One credential per node is no disagreement.
+		switch ownCount, otherCount := v.countSecretVotes(declaration, statuses); {
+		case ownCount < otherCount:
 			v.outvotedEndpoints = append(v.outvotedEndpoints, declaration.Name)
+		case ownCount == otherCount && ownCount > 1:
+			v.tiedEndpoints = append(v.tiedEndpoints, declaration.Name)
 		}
 	}
 }
 
-// isOutvoted reports whether more running nodes share other secrets for declaration than have this node's. It requires
-// no majority, because two nodes may be down. If each node has its own credential, none is outvoted.
-func (v *configurationVotes) isOutvoted(declaration *enginepb.EndpointDeclaration, statuses []*peerpb.Status) bool {
-	nodeCounts, maxNodeCount := map[uint32]int{}, 0
+// countSecretVotes returns how many nodes have this node's secrets for declaration, and the most frequent others.
+func (v *configurationVotes) countSecretVotes(
+	declaration *enginepb.EndpointDeclaration, statuses []*peerpb.Status,
+) (ownCount, otherCount int) {
+	nodeCounts := map[uint32]int{}
 	addVote := func(file *enginepb.Configuration, secrets []*peerpb.EndpointSecrets) (hash uint32) {
 		index := slices.IndexFunc(secrets, func(s *peerpb.EndpointSecrets) bool { return s.Name == declaration.Name })
 		if index < 0 || !hasSecrets(findDeclaration(file, declaration.Name), declaration) {
@@ -35,7 +40,6 @@ func (v *configurationVotes) isOutvoted(declaration *enginepb.EndpointDeclaratio
 		}
 		hash = secrets[index].Hash
 		nodeCounts[hash]++
-		maxNodeCount = max(maxNodeCount, nodeCounts[hash])
 		return hash
 	}
 	ownHash := addVote(v.file.content, v.secrets)
@@ -44,9 +48,11 @@ func (v *configurationVotes) isOutvoted(declaration *enginepb.EndpointDeclaratio
 		if status.FileConfigurationDigest == v.replicated.digest {
 			file = v.replicated.content
 		}
-		addVote(file, status.EndpointSecrets)
+		if hash := addVote(file, status.EndpointSecrets); hash != ownHash {
+			otherCount = max(otherCount, nodeCounts[hash])
+		}
 	}
-	return nodeCounts[ownHash] < maxNodeCount
+	return nodeCounts[ownHash], otherCount
 }
 
 func (v *configurationVotes) checkSecrets() error {
@@ -55,4 +61,13 @@ func (v *configurationVotes) checkSecrets() error {
 	}
 	return fmt.Errorf("the header values, the query or the ca_file of the endpoints %q differ from those of most "+
 		"running nodes of the group", v.outvotedEndpoints)
+}
+
+// checkTies is no reason to hand over, because no other node may send either.
+func (v *configurationVotes) checkTies() error {
+	if len(v.tiedEndpoints) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the running nodes of the group are split evenly on the header values, the query or the ca_file "+
+		"of the endpoints %q; their fetches wait", v.tiedEndpoints)
 }

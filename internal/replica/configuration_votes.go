@@ -43,6 +43,8 @@ type configurationVotes struct {
 	// secrets are this node's. outvotedEndpoints names those for which more nodes share others. Both are immutable.
 	secrets           []*peerpb.EndpointSecrets
 	outvotedEndpoints []string
+	// tiedEndpoints names those for which as many nodes share other secrets.
+	tiedEndpoints []string
 }
 
 func (v *configurationVotes) setReplicated(content *enginepb.Configuration) {
@@ -98,7 +100,7 @@ func (v *configurationVotes) checkFileInEffect() error {
 		return errors.New("no majority of the group has the same endpoints and settings in its topology files; " +
 			"until then, fetches wait and no result expires")
 	case effective.digest == v.file.digest:
-		return v.checkSecrets()
+		return errors.Join(v.checkSecrets(), v.checkTies())
 	}
 	return fmt.Errorf("the topology file differs from the group's configuration in %s; "+
 		"a change takes effect once a majority of the group has loaded it",

@@ -35,39 +35,52 @@ func (s *scenario) setSecretHashes(endpoint string, hashes map[platform.NodeID]u
 	})
 }
 
-func TestKnownIssueWrongSecretThatIsNotOutvotedDecidesOutcomes(t *testing.T) {
-	const wrongHash = 9
-	// Each list has one hash per running node, and begins with the leader's.
-	for name, test := range map[string]struct{ tiedHashes, outvotingHashes []uint32 }{
-		"one credential per node": {[]uint32{wrongHash, 1, 2, 3, 4}, []uint32{wrongHash, 1, 1, 1, 1}},
-		"even split":              {[]uint32{wrongHash, wrongHash, 1, 1}, []uint32{wrongHash, wrongHash, 1, 1, 1}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runKnownIssue(t, simulator.Options{}, func(s *scenario, isTied bool) error {
-				leader, hashes, nodeHashes := s.WaitForLeader(0), test.outvotingHashes, map[platform.NodeID]uint32{}
-				if isTied {
-					hashes = test.tiedHashes
-				}
-				nodes := append([]*simulator.Node{leader}, s.listPeers(leader)...)
-				for index, hash := range hashes {
-					nodeHashes[nodes[index].ID] = hash
-				}
-				stopNodes(nodes[len(hashes):]...)
-				s.setSecretHashes(script.OneShotEndpoint, nodeHashes)
-				s.Hooks.OnFetch = func(node *simulator.Node, _ simulator.FetchStage, _ platform.FetchRequest) {
-					s.FetchFaults.HTTPStatus = 0
-					if nodeHashes[node.ID] == wrongHash {
-						s.FetchFaults.HTTPStatus = http.StatusNotFound // A final refusal like 403, which the checker does not model.
-					}
-				}
-				s.World.RunFor(5 * time.Second)
-				choice := s.waitForFirstChoice(s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint}))
-				restartNodes(nodes[len(hashes):]...)
-				if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
-					return fmt.Errorf("the fetch ends with %v, although a running node has a valid secret", choice.Status)
-				}
-				return nil
-			})
-		})
+const wrongSecretHash = 9
+
+// assignSecrets gives hashes to the first nodes. The service refuses the requests of those with wrongSecretHash.
+func (s *scenario) assignSecrets(nodes []*simulator.Node, hashes ...uint32) {
+	nodeHashes := map[platform.NodeID]uint32{}
+	for index, hash := range hashes {
+		nodeHashes[nodes[index].ID] = hash
 	}
+	s.setSecretHashes(script.OneShotEndpoint, nodeHashes)
+	s.Hooks.OnFetch = func(node *simulator.Node, _ simulator.FetchStage, _ platform.FetchRequest) {
+		s.FetchFaults.HTTPStatus = 0
+		if nodeHashes[node.ID] == wrongSecretHash {
+			s.FetchFaults.HTTPStatus = http.StatusNotFound // A final refusal like 403, which the checker does not model.
+		}
+	}
+	s.World.RunFor(5 * time.Second)
+}
+
+func TestFetchWaitsWhileTheSecretsAreSplitEvenly(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		leader := s.WaitForLeader(0)
+		nodes := append([]*simulator.Node{leader}, s.listPeers(leader)...)
+		stopNodes(nodes[4])
+		s.assignSecrets(nodes, wrongSecretHash, wrongSecretHash, 1, 1)
+		id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+		s.World.RunFor(time.Second)
+		s.commitTransactions(0, 1)
+		s.require(s.WaitForLeader(0) == leader, "the leader has changed, although no node may send")
+		s.assignSecrets(nodes, wrongSecretHash, 1, 1, 1)
+		status := s.waitForFirstChoice(id).Status
+		s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v", status)
+		restartNodes(nodes[4])
+	})
+}
+
+func TestKnownIssueWrongSecretThatIsNotOutvotedDecidesOutcomes(t *testing.T) {
+	runKnownIssue(t, simulator.Options{}, func(s *scenario, hasCredentialPerNode bool) error {
+		leader, hashes := s.WaitForLeader(0), []uint32{wrongSecretHash, 1, 1, 1, 1}
+		if hasCredentialPerNode {
+			hashes = []uint32{wrongSecretHash, 1, 2, 3, 4}
+		}
+		s.assignSecrets(append([]*simulator.Node{leader}, s.listPeers(leader)...), hashes...)
+		choice := s.waitForFirstChoice(s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint}))
+		if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
+			return fmt.Errorf("the fetch ends with %v, although a running node has a valid secret", choice.Status)
+		}
+		return nil
+	})
 }
