@@ -2,7 +2,9 @@ package replica
 
 import (
 	"errors"
+	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
@@ -12,11 +14,16 @@ import (
 //
 // A stopping follower says so in its status, and stays while the leader's status requires it. The leader releases it
 // at once if a majority remains. Otherwise it first pauses its claims and logs their replies.
+//
+// A node of the previous release neither announces its stop nor requires a follower. So a leader does not count on such
+// a follower, and the follower of such a leader looks for claims in its own state.
 type shutdownCoordinator struct {
 	statuses   *peerStatuses
 	leadership *leadership
 
 	isStopping bool
+	// stopTime is when isStopping was set. Before nextScanTime, the state is assumed to have a claim.
+	stopTime, nextScanTime time.Duration
 	// pause is nil unless the present Leader's claims are paused.
 	pause *claimPause
 }
@@ -46,10 +53,18 @@ func (c *shutdownCoordinator) updatePause() {
 	}
 }
 
-// isMajorityEnding reports whether this replica has no majority without the peers that are stopping.
+// isMajorityEnding reports whether a peer is stopping, and this replica has no majority that is known to stay.
 func (c *shutdownCoordinator) isMajorityEnding() bool {
-	remainingCount := 1 + c.statuses.countPeers(func(status *peerpb.Status) bool { return status.Voter && !status.Stopping })
+	remainingCount := 1 + c.statuses.countPeers(func(status *peerpb.Status) bool {
+		return isRemainingVoter(status) && coordinatesShutdown(status)
+	})
 	return remainingCount < platform.Majority && c.statuses.countPeers((*peerpb.Status).GetStopping) > 0
+}
+
+func isRemainingVoter(status *peerpb.Status) bool { return status.Voter && !status.Stopping }
+
+func coordinatesShutdown(status *peerpb.Status) bool {
+	return status.MaxFormatVersion >= formatversion.Version4
 }
 
 func (c *shutdownCoordinator) fillStatus(status *peerpb.Status) {
@@ -78,12 +93,36 @@ func (c *shutdownCoordinator) checkEligibility() error {
 // a claimed request. Call it repeatedly.
 func (r *Replica) PrepareShutdown() (isPrepared bool) {
 	if shutdown := &r.handover.shutdown; !shutdown.isStopping && !r.isStopped {
-		shutdown.isStopping = true
+		shutdown.isStopping, shutdown.stopTime = true, r.config.Loop.Now()
+		shutdown.nextScanTime = shutdown.stopTime + statusInterval // The last claims may not be applied here yet.
 		r.broadcastStatus()
 	}
 	if r.IsLeading() {
 		return r.DrainFetches()
 	}
 	leaderSlot := r.consensus.GetStatus().LeaderSlot
-	return leaderSlot == platform.NoSlot || r.statuses.getStatus(leaderSlot).GetRequiredSlots()&(1<<r.config.Self.Slot) == 0
+	if leaderSlot == platform.NoSlot {
+		return true
+	}
+	status := r.statuses.getStatus(leaderSlot)
+	if status != nil && !coordinatesShutdown(status) {
+		return !r.isRequiredByOldLeader()
+	}
+	return status.GetRequiredSlots()&(1<<r.config.Self.Slot) == 0
+}
+
+// isRequiredByOldLeader reports whether a leader of the previous release may need this replica to log a reply.
+func (r *Replica) isRequiredByOldLeader() bool {
+	shutdown, now := &r.handover.shutdown, r.config.Loop.Now()
+	if now < shutdown.nextScanTime {
+		return true
+	}
+	// By then, the status of a peer that was stopped within statusTimeout after this replica has expired.
+	areStatusesCurrent := now-shutdown.stopTime > 2*statusTimeout
+	if areStatusesCurrent && r.statuses.countPeers(isRemainingVoter) >= platform.Majority ||
+		r.machine.state == nil || !r.machine.state.HasClaimedFetch() {
+		return false
+	}
+	shutdown.nextScanTime = r.config.Loop.Now() + statusInterval
+	return true
 }

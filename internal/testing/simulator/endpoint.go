@@ -42,6 +42,8 @@ type FetchFaults struct {
 	HTTPStatus int
 	// SurplusHTTPStatus, unless zero, is read from a shared connection in place of the reply.
 	SurplusHTTPStatus int
+	// ReplyDelay is added to the delay of every reply.
+	ReplyDelay time.Duration
 }
 
 // endpoints have few slots, so that requests queue.
@@ -102,7 +104,7 @@ func (f fetcher) writeRequest(request platform.FetchRequest, done func(platform.
 		if c.drawChance(c.FetchFaults.SlowProbability) {
 			delay = c.drawDuration(0, time.Second)
 		}
-		f.loop.After(delay, func() {
+		f.loop.After(delay+c.FetchFaults.ReplyDelay, func() {
 			done(result)
 			f.runHook(FetchDelivered, request)
 		})

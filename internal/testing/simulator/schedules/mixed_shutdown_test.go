@@ -1,0 +1,74 @@
+package schedules
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+)
+
+// sendStatusesOfVersion3 removes what the previous release does not know from the statuses of nodes.
+func (s *scenario) sendStatusesOfVersion3(nodes []*simulator.Node) {
+	s.World.SetMessageFilter(func(message simulation.Message) bool {
+		frame := decodeFrame(message)
+		if frame.Status == nil || !slices.ContainsFunc(nodes, func(node *simulator.Node) bool { return node.ID == message.From }) {
+			return true
+		}
+		frame.Status.MaxFormatVersion, frame.Status.Stopping, frame.Status.RequiredSlots = formatversion.MinActive, false, 0
+		message.Payload = wire.Encode(frame)
+		s.World.Deliver(message)
+		return false
+	})
+}
+
+// stopMixedGroup stops all nodes during a payment, and returns the status of its fetch.
+func (s *scenario) stopMixedGroup(hasOldLeader bool, oldFollowerCount int) programpb.ChoiceStatus {
+	leader := s.WaitForLeader(0)
+	oldNodes := s.listPeers(leader)[:oldFollowerCount]
+	if hasOldLeader {
+		oldNodes = append(oldNodes, leader)
+	}
+	s.sendStatusesOfVersion3(oldNodes)
+	s.World.RunFor(time.Second)
+	isServed := false
+	s.FetchFaults.ReplyDelay = 5 * time.Second
+	s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+		isServed = isServed || stage == simulator.FetchServed
+	}
+	id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+	s.WaitUntil("the request is processed", func() bool { return isServed })
+	running := slices.Clone(s.GetGroup(0))
+	for deadline := s.World.Now() + 12*time.Second; len(running) > 0; s.World.RunFor(10 * time.Millisecond) {
+		running = slices.DeleteFunc(running, func(node *simulator.Node) bool {
+			prepare := node.GetReplica().PrepareShutdown
+			if slices.Contains(oldNodes, node) {
+				prepare = node.GetReplica().DrainFetches
+			}
+			isPrepared := prepare() || s.World.Now() > deadline
+			if isPrepared {
+				stopNodes(node)
+			}
+			return isPrepared
+		})
+	}
+	restartNodes(s.listPeers(leader)...)
+	status := s.waitForFirstChoice(id).Status
+	restartNodes(leader)
+	return status
+}
+
+func TestShutdownOfAMixedGroupLosesNoReply(t *testing.T) {
+	for name, hasOldLeader := range map[string]bool{"old leader": true, "new leader": false} {
+		runSchedule(t, name, simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
+			status := s.stopMixedGroup(hasOldLeader, 2)
+			s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v", status)
+		})
+	}
+}
