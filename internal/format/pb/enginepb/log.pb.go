@@ -1425,11 +1425,11 @@ type GroupMessage struct {
 	Kind  GroupMessageKind       `protobuf:"varint,1,opt,name=kind,proto3,enum=reprise.engine.v1.GroupMessageKind" json:"kind,omitempty"`
 	// The transaction's number in its home group.
 	Transaction uint64 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// REQUEST. From format version 4 on, exclusive marks a SELECT that has further cases in another group, and the
-	// EXPIRE of a wait on topics has its cases, with Hold.timeout_time as timestamp.
+	// REQUEST. From format version 4 on, exclusive marks a SELECT that has further cases in another group or that a step
+	// may cancel, and the EXPIRE of a wait on topics has its cases.
 	Operation *programpb.Operation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
 	// RELEASE, REJECT, EXPIRE, EXPIRED, CONFIRM_GRANT, PROBE_LOCK and DEADLOCK. PROBE_HOLDER: zero, or 1 plus the wait
-	// that the probe must follow.
+	// that the probe must follow. ANSWER, from format version 4 on: 1 if the owner awaits CONFIRM_GRANT.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// PREPARE.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
@@ -1449,7 +1449,8 @@ type GroupMessage struct {
 	// For COMMIT: Transaction.may_have_run_in_source of the prepared starts. For the REQUEST of a SELECT, from format
 	// version 4: the wait counts as begun at the time of the backup.
 	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
-	// For a REQUEST with a short timeout, from format version 4 on: when the wait began.
+	// From format version 4 on: when the home group sent the REQUEST of a SELECT or a LOCK, a SUBSCRIBE, a PREPARE, or the
+	// EXPIRE of a wait on topics.
 	StartTime     int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1694,10 +1695,14 @@ func (x *LockWait) GetTimeoutTime() int64 {
 type RecipientQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The message's sequence in the group that asks.
-	Message       uint64 `protobuf:"varint,1,opt,name=message,proto3" json:"message,omitempty"`
-	KeyPartIndex  uint32 `protobuf:"varint,2,opt,name=key_part_index,json=keyPartIndex,proto3" json:"key_part_index,omitempty"`
-	KeyPart       string `protobuf:"bytes,3,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
-	IsOpen        bool   `protobuf:"varint,4,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	Message      uint64 `protobuf:"varint,1,opt,name=message,proto3" json:"message,omitempty"`
+	KeyPartIndex uint32 `protobuf:"varint,2,opt,name=key_part_index,json=keyPartIndex,proto3" json:"key_part_index,omitempty"`
+	KeyPart      string `protobuf:"bytes,3,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
+	IsOpen       bool   `protobuf:"varint,4,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	// From format version 4 on, these replace key_part to ask for any open transaction that has started before start_time
+	// and whose deployment declares the channel or topic of address.
+	Address       []byte `protobuf:"bytes,10,opt,name=address,proto3" json:"address,omitempty"`
+	StartTime     int64  `protobuf:"varint,11,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1760,6 +1765,20 @@ func (x *RecipientQuery) GetIsOpen() bool {
 	return false
 }
 
+func (x *RecipientQuery) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *RecipientQuery) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
 type TopicMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Tells the successive subscriptions of one group to one key apart.
@@ -1774,7 +1793,10 @@ type TopicMessage struct {
 	// Set if expiry_time includes a margin: the microseconds that remain of the TTL.
 	RemainingTtl int64 `protobuf:"varint,40,opt,name=remaining_ttl,json=remainingTtl,proto3" json:"remaining_ttl,omitempty"`
 	// The owner's log time when it sent a PUBLICATION, from format version 4 on.
-	SendTime      int64 `protobuf:"varint,41,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	SendTime int64 `protobuf:"varint,41,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// As in StoredMessage. Another PUBLICATION with the same sequence follows: the committed one, or one with is_discarded.
+	IsPrepared    bool `protobuf:"varint,50,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
+	IsDiscarded   bool `protobuf:"varint,51,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,6 +1885,20 @@ func (x *TopicMessage) GetSendTime() int64 {
 		return x.SendTime
 	}
 	return 0
+}
+
+func (x *TopicMessage) GetIsPrepared() bool {
+	if x != nil {
+		return x.IsPrepared
+	}
+	return false
+}
+
+func (x *TopicMessage) GetIsDiscarded() bool {
+	if x != nil {
+		return x.IsDiscarded
+	}
+	return false
 }
 
 // Failure is the cause of an abort.
@@ -2335,12 +2371,16 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x03 \x01(\rR\toperation\x12!\n" +
-	"\ftimeout_time\x18\x04 \x01(\x03R\vtimeoutTime\"\x84\x01\n" +
+	"\ftimeout_time\x18\x04 \x01(\x03R\vtimeoutTime\"\xbd\x01\n" +
 	"\x0eRecipientQuery\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x04R\amessage\x12$\n" +
 	"\x0ekey_part_index\x18\x02 \x01(\rR\fkeyPartIndex\x12\x19\n" +
 	"\bkey_part\x18\x03 \x01(\tR\akeyPart\x12\x17\n" +
-	"\ais_open\x18\x04 \x01(\bR\x06isOpen\"\xb3\x02\n" +
+	"\ais_open\x18\x04 \x01(\bR\x06isOpen\x12\x18\n" +
+	"\aaddress\x18\n" +
+	" \x01(\fR\aaddress\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\v \x01(\x03R\tstartTime\"\xf7\x02\n" +
 	"\fTopicMessage\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2353,7 +2393,10 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"acceptTime\x12&\n" +
 	"\x0fhas_default_ttl\x18\x06 \x01(\bR\rhasDefaultTtl\x12#\n" +
 	"\rremaining_ttl\x18( \x01(\x03R\fremainingTtl\x12\x1b\n" +
-	"\tsend_time\x18) \x01(\x03R\bsendTime\"7\n" +
+	"\tsend_time\x18) \x01(\x03R\bsendTime\x12\x1f\n" +
+	"\vis_prepared\x182 \x01(\bR\n" +
+	"isPrepared\x12!\n" +
+	"\fis_discarded\x183 \x01(\bR\visDiscarded\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"b\n" +

@@ -500,8 +500,14 @@ type Stream struct {
 	PendingBarrierTime int64 `protobuf:"varint,5,opt,name=pending_barrier_time,json=pendingBarrierTime,proto3" json:"pending_barrier_time,omitempty"`
 	// Everything that the group had sent before this group's log reached this time has arrived.
 	PassedBarrierTime int64 `protobuf:"varint,6,opt,name=passed_barrier_time,json=passedBarrierTime,proto3" json:"passed_barrier_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Root.clock when those two barriers were sent. A transaction of the group that is still prepared in this one commits
+	// above passed_barrier_clock.
+	PendingBarrierClock int64 `protobuf:"varint,20,opt,name=pending_barrier_clock,json=pendingBarrierClock,proto3" json:"pending_barrier_clock,omitempty"`
+	PassedBarrierClock  int64 `protobuf:"varint,21,opt,name=passed_barrier_clock,json=passedBarrierClock,proto3" json:"passed_barrier_clock,omitempty"`
+	// The group has sent a message with a start_time.
+	HasVersion4   bool `protobuf:"varint,22,opt,name=has_version4,json=hasVersion4,proto3" json:"has_version4,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -574,6 +580,27 @@ func (x *Stream) GetPassedBarrierTime() int64 {
 		return x.PassedBarrierTime
 	}
 	return 0
+}
+
+func (x *Stream) GetPendingBarrierClock() int64 {
+	if x != nil {
+		return x.PendingBarrierClock
+	}
+	return 0
+}
+
+func (x *Stream) GetPassedBarrierClock() int64 {
+	if x != nil {
+		return x.PassedBarrierClock
+	}
+	return 0
+}
+
+func (x *Stream) GetHasVersion4() bool {
+	if x != nil {
+		return x.HasVersion4
+	}
+	return false
 }
 
 type Deployment struct {
@@ -1007,8 +1034,10 @@ type StoppedTimer struct {
 	TimeoutTime int64                  `protobuf:"varint,2,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
 	// The due time of the monotonic timer, or zero.
 	MonotonicTime int64 `protobuf:"varint,3,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// 1 plus the group that awaits CONFIRM_GRANT after the next step, or zero. From format version 4.
+	UnconfirmedOwner uint32 `protobuf:"varint,10,opt,name=unconfirmed_owner,json=unconfirmedOwner,proto3" json:"unconfirmed_owner,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoppedTimer) Reset() {
@@ -1058,6 +1087,13 @@ func (x *StoppedTimer) GetTimeoutTime() int64 {
 func (x *StoppedTimer) GetMonotonicTime() int64 {
 	if x != nil {
 		return x.MonotonicTime
+	}
+	return 0
+}
+
+func (x *StoppedTimer) GetUnconfirmedOwner() uint32 {
+	if x != nil {
+		return x.UnconfirmedOwner
 	}
 	return 0
 }
@@ -1565,8 +1601,11 @@ type LockState struct {
 	FirstGrantTime int64 `protobuf:"varint,8,opt,name=first_grant_time,json=firstGrantTime,proto3" json:"first_grant_time,omitempty"`
 	IdleStartTime  int64 `protobuf:"varint,9,opt,name=idle_start_time,json=idleStartTime,proto3" json:"idle_start_time,omitempty"`
 	IdleEndTime    int64 `protobuf:"varint,10,opt,name=idle_end_time,json=idleEndTime,proto3" json:"idle_end_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since these times the lock has always had a holder or a waiter, and an exclusive one.
+	BusyTime          int64 `protobuf:"varint,11,opt,name=busy_time,json=busyTime,proto3" json:"busy_time,omitempty"`
+	ExclusiveBusyTime int64 `protobuf:"varint,12,opt,name=exclusive_busy_time,json=exclusiveBusyTime,proto3" json:"exclusive_busy_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LockState) Reset() {
@@ -1669,6 +1708,20 @@ func (x *LockState) GetIdleEndTime() int64 {
 	return 0
 }
 
+func (x *LockState) GetBusyTime() int64 {
+	if x != nil {
+		return x.BusyTime
+	}
+	return 0
+}
+
+func (x *LockState) GetExclusiveBusyTime() int64 {
+	if x != nil {
+		return x.ExclusiveBusyTime
+	}
+	return 0
+}
+
 // StoredMessage is a channel message, a publication retained by its owner, or a subscriber's copy.
 type StoredMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1694,8 +1747,10 @@ type StoredMessage struct {
 	FirstDeferredPosition uint64 `protobuf:"varint,10,opt,name=first_deferred_position,json=firstDeferredPosition,proto3" json:"first_deferred_position,omitempty"`
 	// For a publication at its owner: its sequence minus its number.
 	SequenceOffset uint64 `protobuf:"varint,11,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its sender is undecided, so it has neither a payload nor an expiry_time. From format version 4.
+	IsPrepared    bool `protobuf:"varint,50,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredMessage) Reset() {
@@ -1810,6 +1865,13 @@ func (x *StoredMessage) GetSequenceOffset() uint64 {
 		return x.SequenceOffset
 	}
 	return 0
+}
+
+func (x *StoredMessage) GetIsPrepared() bool {
+	if x != nil {
+		return x.IsPrepared
+	}
+	return false
 }
 
 // Subscription is this group's interest in a topic key.
@@ -2039,14 +2101,17 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\vchecks_keys\x18\f \x01(\bR\n" +
 	"checksKeys\x12W\n" +
 	"\x14uncertain_key_policy\x18\r \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12,\n" +
-	"\x12predates_fetch_ids\x18\x0e \x01(\bR\x10predatesFetchIds\"\x8c\x02\n" +
+	"\x12predates_fetch_ids\x18\x0e \x01(\bR\x10predatesFetchIds\"\x95\x03\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
 	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\x121\n" +
 	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\x120\n" +
 	"\x14pending_barrier_time\x18\x05 \x01(\x03R\x12pendingBarrierTime\x12.\n" +
-	"\x13passed_barrier_time\x18\x06 \x01(\x03R\x11passedBarrierTime\"\xad\x03\n" +
+	"\x13passed_barrier_time\x18\x06 \x01(\x03R\x11passedBarrierTime\x122\n" +
+	"\x15pending_barrier_clock\x18\x14 \x01(\x03R\x13pendingBarrierClock\x120\n" +
+	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12!\n" +
+	"\fhas_version4\x18\x16 \x01(\bR\vhasVersion4\"\xad\x03\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
@@ -2094,11 +2159,13 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\"\\\n" +
 	"\x11DeadlineExtension\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
-	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"v\n" +
+	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"\xa3\x01\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"c\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\x12+\n" +
+	"\x11unconfirmed_owner\x18\n" +
+	" \x01(\rR\x10unconfirmedOwner\"c\n" +
 	"\rDeadlockCheck\x12\x19\n" +
 	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1b\n" +
@@ -2144,7 +2211,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\x04R\amessage\x12!\n" +
 	"\ftimeout_time\x18\x05 \x01(\x03R\vtimeoutTime\x12\x1f\n" +
 	"\vis_rejected\x18\x06 \x01(\bR\n" +
-	"isRejected\"\x98\x03\n" +
+	"isRejected\"\xe5\x03\n" +
 	"\tLockState\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x01 \x01(\rR\tholdCount\x120\n" +
@@ -2159,7 +2226,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_grant_time\x18\b \x01(\x03R\x0efirstGrantTime\x12&\n" +
 	"\x0fidle_start_time\x18\t \x01(\x03R\ridleStartTime\x12\"\n" +
 	"\ridle_end_time\x18\n" +
-	" \x01(\x03R\vidleEndTime\"\xdf\x03\n" +
+	" \x01(\x03R\vidleEndTime\x12\x1b\n" +
+	"\tbusy_time\x18\v \x01(\x03R\bbusyTime\x12.\n" +
+	"\x13exclusive_busy_time\x18\f \x01(\x03R\x11exclusiveBusyTime\"\x80\x04\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -2176,7 +2245,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0econsumer_count\x18( \x01(\rR\rconsumerCount\x126\n" +
 	"\x17first_deferred_position\x18\n" +
 	" \x01(\x04R\x15firstDeferredPosition\x12'\n" +
-	"\x0fsequence_offset\x18\v \x01(\x04R\x0esequenceOffset\"}\n" +
+	"\x0fsequence_offset\x18\v \x01(\x04R\x0esequenceOffset\x12\x1f\n" +
+	"\vis_prepared\x182 \x01(\bR\n" +
+	"isPrepared\"}\n" +
 	"\fSubscription\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

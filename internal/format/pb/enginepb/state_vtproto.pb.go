@@ -413,6 +413,32 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasVersion4 {
+		i--
+		if m.HasVersion4 {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.PassedBarrierClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedBarrierClock))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.PendingBarrierClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingBarrierClock))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PassedBarrierTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedBarrierTime))
 		i--
@@ -897,6 +923,11 @@ func (m *StoppedTimer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedOwner != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedOwner))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.MonotonicTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MonotonicTime))
@@ -1434,6 +1465,16 @@ func (m *LockState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExclusiveBusyTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExclusiveBusyTime))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.BusyTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyTime))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IdleEndTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdleEndTime))
 		i--
@@ -1526,6 +1567,18 @@ func (m *StoredMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPrepared {
+		i--
+		if m.IsPrepared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ConsumerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConsumerCount))
@@ -2001,6 +2054,15 @@ func (m *Stream) SizeVT() (n int) {
 	if m.PassedBarrierTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedBarrierTime))
 	}
+	if m.PendingBarrierClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingBarrierClock))
+	}
+	if m.PassedBarrierClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedBarrierClock))
+	}
+	if m.HasVersion4 {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2191,6 +2253,9 @@ func (m *StoppedTimer) SizeVT() (n int) {
 	}
 	if m.MonotonicTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MonotonicTime))
+	}
+	if m.UnconfirmedOwner != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedOwner))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2429,6 +2494,12 @@ func (m *LockState) SizeVT() (n int) {
 	if m.IdleEndTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdleEndTime))
 	}
+	if m.BusyTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyTime))
+	}
+	if m.ExclusiveBusyTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExclusiveBusyTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2475,6 +2546,9 @@ func (m *StoredMessage) SizeVT() (n int) {
 	}
 	if m.ConsumerCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConsumerCount))
+	}
+	if m.IsPrepared {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3635,6 +3709,64 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingBarrierClock", wireType)
+			}
+			m.PendingBarrierClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingBarrierClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedBarrierClock", wireType)
+			}
+			m.PassedBarrierClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedBarrierClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVersion4", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVersion4 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4893,6 +5025,25 @@ func (m *StoppedTimer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MonotonicTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedOwner", wireType)
+			}
+			m.UnconfirmedOwner = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedOwner |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6441,6 +6592,44 @@ func (m *LockState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyTime", wireType)
+			}
+			m.BusyTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExclusiveBusyTime", wireType)
+			}
+			m.ExclusiveBusyTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExclusiveBusyTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6740,6 +6929,26 @@ func (m *StoredMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrepared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrepared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8184,6 +8393,64 @@ func (m *Stream) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingBarrierClock", wireType)
+			}
+			m.PendingBarrierClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingBarrierClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedBarrierClock", wireType)
+			}
+			m.PassedBarrierClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedBarrierClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVersion4", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVersion4 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9441,6 +9708,25 @@ func (m *StoppedTimer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MonotonicTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedOwner", wireType)
+			}
+			m.UnconfirmedOwner = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedOwner |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10988,6 +11274,44 @@ func (m *LockState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyTime", wireType)
+			}
+			m.BusyTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExclusiveBusyTime", wireType)
+			}
+			m.ExclusiveBusyTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExclusiveBusyTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11287,6 +11611,26 @@ func (m *StoredMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrepared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrepared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
