@@ -32,7 +32,9 @@ type FetchState struct {
 	FirstSendTime   int64            `protobuf:"varint,1,opt,name=first_send_time,json=firstSendTime,proto3" json:"first_send_time,omitempty"`
 	UnverifiedReply *UnverifiedReply `protobuf:"bytes,2,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
 	// The service has asked for no attempt before this time.
-	RetryTime     int64 `protobuf:"varint,3,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
+	RetryTime int64 `protobuf:"varint,3,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
+	// Operation.decodes_reply. From format version 4.
+	DecodesReply  *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,13 @@ func (x *FetchState) GetRetryTime() int64 {
 		return x.RetryTime
 	}
 	return 0
+}
+
+func (x *FetchState) GetDecodesReply() bool {
+	if x != nil && x.DecodesReply != nil {
+		return *x.DecodesReply
+	}
+	return false
 }
 
 // UnverifiedReply is a 2xx reply whose signature matched none of the endpoint's keys.
@@ -232,13 +241,15 @@ var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xa2\x01\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xde\x01\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
 	"\x10unverified_reply\x18\x02 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
-	"retry_time\x18\x03 \x01(\x03R\tretryTime\"d\n" +
+	"retry_time\x18\x03 \x01(\x03R\tretryTime\x12(\n" +
+	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01B\x10\n" +
+	"\x0e_decodes_reply\"d\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x12\n" +
@@ -285,6 +296,7 @@ func file_reprise_engine_v1_fetch_proto_init() {
 	if File_reprise_engine_v1_fetch_proto != nil {
 		return
 	}
+	file_reprise_engine_v1_fetch_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

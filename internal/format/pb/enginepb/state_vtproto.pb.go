@@ -502,6 +502,11 @@ func (m *Deployment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastOutcomeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOutcomeTime))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.FirstActivation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstActivation))
 		i--
@@ -2113,6 +2118,9 @@ func (m *Deployment) SizeVT() (n int) {
 	}
 	if m.FirstActivation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstActivation))
+	}
+	if m.LastOutcomeTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastOutcomeTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4064,6 +4072,25 @@ func (m *Deployment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstActivation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOutcomeTime", wireType)
+			}
+			m.LastOutcomeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOutcomeTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8745,6 +8772,25 @@ func (m *Deployment) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstActivation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOutcomeTime", wireType)
+			}
+			m.LastOutcomeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOutcomeTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

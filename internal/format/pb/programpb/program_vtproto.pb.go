@@ -65,6 +65,16 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.DecodesReply != nil {
+		i--
+		if *m.DecodesReply {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.FetchIdChoiceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FetchIdChoiceCount))
 		i--
@@ -1324,6 +1334,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.FetchIdChoiceCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FetchIdChoiceCount))
 	}
+	if m.DecodesReply != nil {
+		n += 2
+	}
 	if m.FetchIdDependsOnTimeout {
 		n += 2
 	}
@@ -2116,6 +2129,27 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecodesReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.DecodesReply = &b
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FetchIdDependsOnTimeout", wireType)
@@ -5522,6 +5556,27 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecodesReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.DecodesReply = &b
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FetchIdDependsOnTimeout", wireType)
