@@ -120,12 +120,14 @@ func TestKnownIssueUnrepeatedReleaseChangesIdempotencyKeys(t *testing.T) {
 	expectDifferentIDs(t, listIDs("added after the backup"), listIDs(""))
 }
 
-func TestKnownIssueRetryWithTwoTimesChangesItsIdempotencyKey(t *testing.T) {
+func TestRetryWithTwoTimesKeepsItsFetchID(t *testing.T) {
 	function := func(tx *reprise.Tx) {
 		orderTime := tx.Now().Unix()
 		for sendTime := orderTime; !tryPayment(tx, "a", []int64{orderTime, sendTime}); {
 			sendTime = tx.Now().Unix()
 		}
 	}
-	expectDifferentIDs(t, listPaymentIDs(t, function, 1, 0), listPaymentIDs(t, function, 0, 0))
+	if actual, expected := listPaymentIDs(t, function, 1, 0), listPaymentIDs(t, function, 0, 0); !maps.Equal(actual, expected) {
+		t.Errorf("the fetch IDs are %v after a retry, expected %v", actual, expected)
+	}
 }

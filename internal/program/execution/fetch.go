@@ -15,6 +15,9 @@ import (
 // A fetch ID determines an idempotency key, which must be the same when a restored cluster executes the transaction
 // with another order of choices. So it depends only on the endpoint, the position of the branch or the request ID, and
 // the earlier fetches from that endpoint. Records store fetch IDs, so their derivation must never change.
+//
+// Choices can still change a position or a count. Each fetch states on which choices its ID depends, and a restored
+// cluster holds it unless the backup has those.
 
 // The domains of deriveID.
 const (
@@ -31,6 +34,11 @@ type fetchSet struct {
 	namedSequences map[uint64]*fetchSequence
 	// unprocessed holds the fetches that have timed out before the service processed them.
 	unprocessed map[repetitionKey][]*unprocessedFetch
+	// timeTexts has the formats of the results of NOW, except for newTimes.
+	timeTexts map[string]bool
+	newTimes  []int64
+	// variableChoiceCount counts the choices up to the last one that another execution may not have got.
+	variableChoiceCount uint32
 	// legacyDigests maps an operation ID to the digest of its request with the legacy body.
 	legacyDigests map[uint32]uint64
 	// logged and issuedCount are Task.LoggedFetches and Task.IssuedOperationCount of the present step.
@@ -96,16 +104,46 @@ func (e *Execution) ensureFetchSequence(endpoint, requestID string) *fetchSequen
 	return e.fetches.namedSequences[id]
 }
 
+func hasOneAnswer(request *programpb.Operation) bool {
+	return request.Kind == programpb.OperationKind_OPERATION_KIND_SELECT && len(request.Cases) == 0 ||
+		request.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && request.Timeout == 0
+}
+
+// countVariableChoice is called for each delivered choice. Another pending operation could have been answered first.
+func (e *Execution) countVariableChoice(answered *operation) {
+	isFailedFetch := answered.kind == programpb.OperationKind_OPERATION_KIND_FETCH &&
+		e.workspace.choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK
+	if !answered.hasOneAnswer || isFailedFetch || e.pendingCount > 0 {
+		e.fetches.variableChoiceCount = uint32(e.deliveredCount)
+	}
+}
+
+// assignFetchID takes the first request of a sequence for the same request in every execution.
+func (e *Execution) assignFetchID(request *programpb.Operation, requestID string) {
+	isNamed := requestID != ""
+	request.FetchIdChoiceCount, request.FetchIdDependsOnTimeout = e.fetches.variableChoiceCount, !isNamed && request.Timeout != 0
+	if retried := e.takeUnprocessedFetch(request, requestID); retried.id != 0 {
+		request.FetchId = retried.id
+		if isNamed {
+			request.FetchIdChoiceCount = retried.choiceCount
+		}
+		return
+	}
+	sequence := e.ensureFetchSequence(request.Endpoint, requestID)
+	request.FetchId = deriveID(sequence.id, domainFetch, sequence.fetchCount)
+	if sequence.fetchCount == 0 && isNamed {
+		request.FetchIdChoiceCount = 0
+	} else if sequence.fetchCount == 0 {
+		request.FetchIdChoiceCount = e.current.positionChoiceCount
+	}
+	sequence.fetchCount++
+}
+
 // AwaitFetch is AwaitChoice for a FETCH, whose FetchId it sets. requestID may be empty. legacyBody is nil, or the body
 // that the SDKs of earlier releases encode for request, with which a migrated transaction may have issued it.
 func (e *Execution) AwaitFetch(request *programpb.Operation, requestID string, legacyBody []byte) *programpb.Choice {
 	e.requireActive()
-	request.FetchId = e.takeUnprocessedID(request, requestID)
-	if request.FetchId == 0 {
-		sequence := e.ensureFetchSequence(request.Endpoint, requestID)
-		request.FetchId = deriveID(sequence.id, domainFetch, sequence.fetchCount)
-		sequence.fetchCount++
-	}
+	e.assignFetchID(request, requestID)
 	if legacyBody != nil && !bytes.Equal(legacyBody, request.Body) && e.addLegacyDigest(request, legacyBody) {
 		// The body of request must remain, so that the fetch IDs do not depend on Task.LoggedFetches.
 		e.AwaitChoice(replaceBody(request, legacyBody))
@@ -123,6 +161,7 @@ func (e *Execution) AwaitFetch(request *programpb.Operation, requestID string, l
 func replaceBody(request *programpb.Operation, body []byte) *programpb.Operation {
 	return &programpb.Operation{
 		Kind: request.Kind, Endpoint: request.Endpoint, Timeout: request.Timeout, FetchId: request.FetchId, Body: body,
+		FetchIdChoiceCount: request.FetchIdChoiceCount, FetchIdDependsOnTimeout: request.FetchIdDependsOnTimeout,
 	}
 }
 

@@ -25,6 +25,8 @@ type operation struct {
 	kind      programpb.OperationKind
 	answered  bool
 	cancelled bool
+	// hasOneAnswer is set for a sleep, and for a fetch without a timeout.
+	hasOneAnswer bool
 }
 
 // AwaitChoice issues request and returns its answer, which is valid until the next call of the execution.
@@ -33,7 +35,7 @@ func (e *Execution) AwaitChoice(request *programpb.Operation) *programpb.Choice 
 	e.issueOperation(request, e.current)
 	e.blockBranch()
 	if request.Kind == programpb.OperationKind_OPERATION_KIND_NOW {
-		e.current.lastTime = e.workspace.choice.Number
+		e.fetches.newTimes = append(e.fetches.newTimes, e.workspace.choice.Number)
 	}
 	return &e.workspace.choice
 }
@@ -59,6 +61,7 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	w.scratch = appendRequest(w.scratch[:0], request)
 	digest := xxh3.Hash(w.scratch)
 	e.operations = append(e.operations, operation{digest: digest, fetchID: request.FetchId, waiter: waiter, kind: request.Kind})
+	e.operations[id].hasOneAnswer = hasOneAnswer(request)
 	e.pendingCount++
 	if e.requestLog != nil {
 		e.requestLog.retainRequest(uint32(id), w.scratch)
@@ -107,6 +110,7 @@ func (e *Execution) deliverChoice() *branch {
 		return nil
 	}
 	e.pendingCount--
+	e.countVariableChoice(answered)
 	if answered.kind == programpb.OperationKind_OPERATION_KIND_RANDOM {
 		e.random = rand.New(rand.NewChaCha8([randomSeedBytes]byte(e.workspace.choice.Value)))
 		e.ready = append(e.ready, e.randomWaiters...)

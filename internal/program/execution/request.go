@@ -29,8 +29,8 @@ const (
 )
 
 // appendRequest appends the input of an operation's digest: the protobuf encoding of request without Id and Digest,
-// and without ContinuedOperation and FetchId, which earlier records do not have. Every replay encodes every
-// operation, so this takes one pass instead of the generated encoder's two.
+// and without ContinuedOperation and the fields of the fetch ID, which earlier records do not have. Every replay
+// encodes every operation, so this takes one pass instead of the generated encoder's two.
 func appendRequest(buffer []byte, request *programpb.Operation) []byte {
 	buffer = wire.AppendNumber(buffer, operationKindTag, uint64(request.Kind))
 	buffer = appendUnlessEmpty(buffer, operationAddressTag, request.Address)
