@@ -43,6 +43,8 @@ type executedStep struct {
 	deployment uint32
 	recordSize int
 	result     stepResult
+	// originalRecord replaces Transaction.record once the engine has dropped rejected payloads from that.
+	originalRecord []byte
 }
 
 func (c *Cluster) decodeStep(result *programpb.TaskResult) stepResult {
@@ -95,8 +97,13 @@ func (x *Transaction) executeStep(task *programpb.Task) *enginepb.Step {
 	if result.rejection != "" {
 		return &enginepb.Step{Failure: &enginepb.Failure{Code: abortcode.InvalidArgument, Message: result.rejection}}
 	}
+	if !bytes.HasPrefix(task.Record, x.record) {
+		for index := len(x.steps) - 1; index >= 0 && x.steps[index].originalRecord == nil; index-- {
+			x.steps[index].originalRecord = x.record
+		}
+	}
 	x.record, task.Record = task.Record, nil
-	x.steps = append(x.steps, executedStep{task, x.deployment, len(x.record), result})
+	x.steps = append(x.steps, executedStep{task, x.deployment, len(x.record), result, nil})
 	for _, operation := range result.step.Operations {
 		x.operations[operation.Id] = operation
 	}
@@ -106,7 +113,11 @@ func (x *Transaction) executeStep(task *programpb.Task) *enginepb.Step {
 // findDifference executes a step up to replayCount times, and describes the first replay that differs.
 func (x *Transaction) findDifference(stepIndex, replayCount int) string {
 	logged := x.steps[stepIndex]
-	logged.task.Record = x.record[:logged.recordSize]
+	record := logged.originalRecord
+	if record == nil {
+		record = x.record
+	}
+	logged.task.Record = record[:logged.recordSize]
 	defer func() { logged.task.Record = nil }()
 	for range replayCount {
 		replayed := x.cluster.decodeStep(x.cluster.runtimes[logged.deployment-1].Execute(logged.task))

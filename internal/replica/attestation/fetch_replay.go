@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -33,6 +35,9 @@ type fetchReplay struct {
 	operations []uint32
 	// prefixLengths holds the record lengths that a binary search has left. It is empty before the search.
 	prefixLengths []int
+	// fullLength and fullHash describe the transaction's record when the running task was added.
+	fullLength int
+	fullHash   uint64
 }
 
 func newFetchBatch(index uint64, keys []stateview.FetchKey) *fetchBatch {
@@ -117,6 +122,7 @@ func (p *Replayer) continueReplay(replay *fetchReplay) {
 		task.Record = t.Record[:lengths[len(lengths)/2]]
 	}
 	recordLength := len(task.Record)
+	replay.fullLength, replay.fullHash = len(t.Record), xxh3.Hash(t.Record)
 	options := taskqueue.Options{IsNeeded: func(time.Duration) bool {
 		_, hasOperations := p.findTransaction(replay)
 		return hasOperations
@@ -153,7 +159,7 @@ func (p *Replayer) handleResult(replay *fetchReplay, recordLength int, result *p
 			p.attestNextFetch(replay, issued)
 		}
 	}
-	if len(replay.operations) < previousCount {
+	if len(replay.operations) < previousCount || replay.isRecordCompacted(t.Record) {
 		replay.prefixLengths = nil
 	} else {
 		replay.narrowSearch(t.Record[:recordLength], &step, result.FailureCode != "")
@@ -162,6 +168,11 @@ func (p *Replayer) handleResult(replay *fetchReplay, recordLength int, result *p
 		}
 	}
 	p.continueReplay(replay)
+}
+
+// isRecordCompacted reports whether Apply has dropped rejected payloads during the task, which invalidates all lengths.
+func (r *fetchReplay) isRecordCompacted(record []byte) bool {
+	return len(record) < r.fullLength || xxh3.Hash(record[:r.fullLength]) != r.fullHash
 }
 
 // narrowSearch follows a step on record that lacks the fetch. The record may have grown since the fetch was issued,

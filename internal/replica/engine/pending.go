@@ -202,6 +202,9 @@ func (s *State) recordAnswer(source int, t *Transaction, choice *programpb.Choic
 func (s *State) extendRecord(t *Transaction, encoded []byte) {
 	size := len(t.Record) + len(encoded)
 	if size > limits.MaxRecordBytes {
+		if s.compactRecord(t, encoded) {
+			return
+		}
 		s.abortTransaction(t, abortcode.LimitExceeded,
 			fmt.Sprintf("the choice record has %d bytes; the limit MaxRecordBytes is %d", size, limits.MaxRecordBytes))
 		return

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
@@ -47,4 +50,29 @@ func (s *State) releaseRejections(t *Transaction) {
 		s.sendReleases(t, id, t.Participants, noGroup)
 	}
 	t.RejectedOperations = nil
+}
+
+// compactRecord appends encoded to a record that has no room for it, by dropping the payloads and attributes of the
+// rejected messages. No execution reads those once they have a marker. It reports whether the result is within the
+// limit, and otherwise changes nothing.
+func (s *State) compactRecord(t *Transaction, encoded []byte) bool {
+	if !s.HasVersion4() {
+		return false
+	}
+	var record programpb.Record
+	decodeMessage(slices.Concat(t.Record, encoded), &record)
+	isRejected := map[uint32]bool{}
+	// A marker follows the choice that it concerns.
+	for _, choice := range slices.Backward(record.Choices) {
+		if choice.Rejection != nil {
+			isRejected[choice.Rejection.Operation] = true
+		} else if choice.Kind == operationSelect && isRejected[choice.Operation] {
+			choice.Value, choice.Attributes = nil, nil
+		}
+	}
+	if record.SizeVT() > limits.MaxRecordBytes {
+		return false
+	}
+	t.Record, t.recordBuffer = slices.Clip(wire.Encode(&record)), nil
+	return true
 }

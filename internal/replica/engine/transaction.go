@@ -31,7 +31,8 @@ const (
 	recordChoicesField = 1
 )
 
-// Transaction is an open transaction in its home group. Its record only ever grows, and only in Apply.
+// Transaction is an open transaction in its home group. Its record changes only in Apply, and only grows, except in
+// compactRecord.
 type Transaction struct {
 	recordHeader
 	enginepb.Transaction
