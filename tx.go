@@ -64,7 +64,7 @@ type StartRequest struct {
 
 // Start starts another transaction when this one commits. This one aborts instead, with the code invalid_argument,
 // if the program is unknown or rejects the input, and with start_conflict if the ID belongs to another program or
-// input, or to a transaction past the retention period.
+// input, or to a transaction that ended before format version 4 and is past the retention period.
 func (tx *Tx) Start(request StartRequest) {
 	e := tx.execution
 	e.RequireNoError(execution.CheckRequiredText("transaction ID", request.ID))

@@ -6,11 +6,12 @@ Found by an independent check of recent fixes, by a model. The [extension of def
 
 **Cause.** A scan stopped at the highest deadline that existed when it began, and an extension moved unvisited transactions beyond that.
 
-**Fix.** From format version 4 a scan runs to the end of the deadline index. Deadlines only increase, so it misses none.
+**First fix.** A scan ran to the end of the deadline index. It missed none, but visited a transaction again whose deadline was extended after its visit.
 
-**Cost.** The scan also reads and skips the index entries of later starts, so it ends only if it reads faster than transactions start. Not measured.
+**Fix.** A transaction keeps each previous deadline with the sequence of its extension. A scan visits it at the deadline that it had when the scan began,
+and again stops at the highest deadline of that moment. A scan by transaction number was rejected, because a listing is ordered by deadline.
 
-**Test.** `TestScanVisitsTransactionsWithExtendedDeadlines`.
+**Cost.** One item in the transaction and two index entries per extension. Not measured.
 
-**Still open.** A transaction whose deadline is extended after its visit is visited again (`TestKnownIssueScanRepeatsExtendedDeadline`).
-A scan by transaction number would avoid that for migrations, and was not attempted.
+**Tests.** `TestScanVisitsTransactionsWithExtendedDeadlines`, `TestScanDoesNotRepeatTransactionWithExtendedDeadline`, which failed before as a known issue,
+and `TestScansBetweenExtensionsVisitTransactionOnce`.

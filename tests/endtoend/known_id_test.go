@@ -154,17 +154,21 @@ func TestKnownIDAfterRetention(t *testing.T) {
 	h.postJSON("Send", fmt.Sprintf(message, 1), http.StatusOK)
 	h.depositFunds("payee", 1)
 
-	other := newChildDeposit("deposit-payee", "payee", 700)
+	same, other := newChildDeposit("deposit-payee", "payee", 1), newChildDeposit("deposit-payee", "payee", 700)
 	attemptCount := 0
 	h.waitUntil("the deposit has expired", func() bool {
 		// Retention is determined by the time of the latest outcome.
 		attemptCount++
 		h.depositFunds(fmt.Sprint("account-", attemptCount), 1)
-		result, err := h.client.Start(h.ctx, client.StartRequest{ID: other.ID, Program: other.Program, Input: other.Input})
-		if !errors.Is(err, client.ErrConflict) && (!result.Duplicate || !result.Expired) {
-			t.Fatalf("the result is %+v and the error %v, expected a conflict or an expired duplicate", result, err)
+		result, err := h.client.Start(h.ctx, client.StartRequest{ID: same.ID, Program: same.Program, Input: same.Input})
+		if err != nil || !result.Duplicate {
+			t.Fatalf("the result is %+v and the error %v, expected a duplicate", result, err)
 		}
-		return err == nil
+		_, err = h.client.Start(h.ctx, client.StartRequest{ID: other.ID, Program: other.Program, Input: other.Input})
+		if !errors.Is(err, client.ErrConflict) {
+			t.Fatalf("after the duplicate %+v, another input has the error %v, expected a conflict", result, err)
+		}
+		return result.Expired
 	})
 	h.startParent("parent", other)
 	h.requireOutcome("parent", abortcode.StartConflict)

@@ -44,7 +44,11 @@ func HashOutcome(hash uint64, outcome *historypb.Outcome) uint64 {
 	encoded := binary.LittleEndian.AppendUint64(buffer[:0], hash)
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(outcome.Timestamp))
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(outcome.Id)))
-	return xxh3.Hash(append(append(encoded, outcome.Id...), outcome.ErrorCode...))
+	encoded = append(append(encoded, outcome.Id...), outcome.ErrorCode...)
+	if outcome.StartDigest != 0 {
+		encoded = binary.LittleEndian.AppendUint64(encoded, outcome.StartDigest)
+	}
+	return xxh3.Hash(encoded)
 }
 
 // HashHeader completes the hash of a block.

@@ -62,6 +62,6 @@ type WriteResult struct {
 	Error *Error
 	// Duplicate means that the ID was already known or, for a cancellation, that the transaction had already ended.
 	Duplicate bool
-	// Expired means that the first use of a duplicate ID is past the retention period, and was not compared.
+	// Expired means that the first use of a duplicate ID is past the retention period.
 	Expired bool
 }

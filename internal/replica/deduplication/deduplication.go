@@ -23,6 +23,8 @@ const conflictCode = request.Conflict
 type Original struct {
 	Program string
 	Input   []byte
+	// Digest is the result of HashStart if Program and Input have expired, and otherwise zero.
+	Digest uint64
 }
 
 // CompareStart returns the conflict between start and original, or nil. The error repeats nothing of original,
@@ -30,6 +32,8 @@ type Original struct {
 func CompareStart(start *enginepb.Start, original Original) *request.Error {
 	const format = "id: %q belongs to a transaction with another %s"
 	switch {
+	case original.Digest != 0:
+		return compareStartDigest(start, original.Digest)
 	case start.Program != original.Program:
 		return request.NewError(conflictCode, format, start.Id, "program")
 	case !payload.Equal(start.Input, original.Input):
@@ -38,7 +42,7 @@ func CompareStart(start *enginepb.Start, original Original) *request.Error {
 	return nil
 }
 
-// NewExpiredError returns the conflict of a program's start whose original can no longer be compared. A client is
+// NewExpiredError returns the conflict of a program's start whose original has expired without a digest. A client is
 // told that with the duplicate, but a parent would commit without knowing whether its child's work was done.
 func NewExpiredError(id string) *request.Error {
 	return request.NewError(conflictCode,

@@ -15,6 +15,7 @@ const (
 	transactionHasExtension
 	transactionUsesFetchIDs
 	transactionHasDefaultDeadline
+	transactionHasStartDigest
 )
 
 // The flags of a pending operation.
@@ -27,12 +28,13 @@ const (
 
 // appendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
 func (t *Transaction) appendCell(buffer []byte) []byte {
-	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations) > 0 || t.DeadlockCheck != nil
+	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil
 	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
 		encodeFlag(transactionUsesFetchIDs, t.UsesFetchIds) |
 		encodeFlag(transactionHasDefaultDeadline, t.HasDefaultDeadline) |
+		encodeFlag(transactionHasStartDigest, t.StartDigest != 0) |
 		encodeFlag(transactionHasEnding, t.Ending != nil) |
 		encodeFlag(transactionHasExtension, hasExtension)
 	buffer = appendWord(appendWord(append(buffer, flags, byte(t.Phase)), t.StartTime), t.Duration)
@@ -44,12 +46,16 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 	for _, pending := range t.Pending {
 		buffer = appendPending(buffer, pending)
 	}
+	if t.StartDigest != 0 {
+		buffer = appendNumber(buffer, t.StartDigest)
+	}
 	if t.Ending != nil {
 		buffer = appendMessage(buffer, t.Ending)
 	}
 	if hasExtension {
 		buffer = appendMessage(buffer, &enginepb.Transaction{
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
+			DeadlineExtensions: t.DeadlineExtensions,
 		})
 	}
 	return t.local.appendFields(appendNumber(buffer, t.local.home))
@@ -73,6 +79,9 @@ func (t *Transaction) decodeCell(content []byte) {
 		readPending(r, pending)
 		t.Pending = append(t.Pending, pending)
 	}
+	if flags&transactionHasStartDigest != 0 {
+		t.StartDigest = r.readNumber()
+	}
 	if flags&transactionHasEnding != 0 {
 		t.Ending = t.resetEnding()
 		decodeMessage(r.readBytes(), t.Ending)
@@ -80,7 +89,7 @@ func (t *Transaction) decodeCell(content []byte) {
 	if flags&transactionHasExtension != 0 {
 		extension := readMessage[enginepb.Transaction](r)
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
-		t.DeadlockCheck = extension.DeadlockCheck
+		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions
 	}
 	t.local.home = int(r.readNumber())
 	t.local.readFields(r)

@@ -145,7 +145,7 @@ func (s *State) commitIfReady(t *Transaction) {
 	s.applyEffects(&t.local, commit.timestamp, commit.mayHaveRunInSource)
 	s.releaseHolds(&t.local, true)
 	s.unmarkUndecided(t)
-	s.deleteDeadline(t)
+	s.deleteAllDeadlines(t)
 	outcome := s.scratch.outcomes.allocateElement()
 	outcome.Timestamp, outcome.Result = commit.timestamp, findResult(t.Ending.Completion)
 	s.recordOutcome(t, outcome)
@@ -160,7 +160,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	for len(t.Pending) > 0 {
 		s.removePending(t, t.Pending[0])
 	}
-	s.deleteDeadline(t)
+	s.deleteAllDeadlines(t)
 	if t.IsHeld() {
 		s.GetDeployment(t.Deployment).HeldTransactionCount--
 		message += "; the transaction was held after " + t.Ending.Diagnostic
@@ -221,7 +221,7 @@ func (s *State) reportAbort(t *Transaction) {
 // recordOutcome moves a transaction from memory to the history. It sets the ID of outcome.
 func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	audit := &s.scratch.audit
-	outcome.Id = t.Id
+	outcome.Id, outcome.StartDigest = t.Id, s.getStartDigest(t)
 	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime
 	audit.Completion, audit.Attesters, audit.Deployment = t.Ending.Completion, t.Ending.Attesters, nil
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {

@@ -113,6 +113,7 @@ func copyTransactionFields(t, source *enginepb.Transaction) {
 	t.StoppedTimers, t.RejectedOperations = source.StoppedTimers, source.RejectedOperations
 	t.DeadlockCheck, t.UsesFetchIds = source.DeadlockCheck, source.UsesFetchIds
 	t.HasDefaultDeadline = source.HasDefaultDeadline
+	t.StartDigest, t.DeadlineExtensions = source.StartDigest, source.DeadlineExtensions
 }
 
 // AddParticipation adds the encoded participation of a transaction of another group.

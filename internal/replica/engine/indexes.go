@@ -5,14 +5,15 @@ import (
 )
 
 // recordIndexes is derived from the records. It is in no snapshot: Load rebuilds it. The state hash covers all of it
-// except transactionNumbers, whose keys differ between processes and whose entries have a parity instead.
+// except extensions, and transactionNumbers, whose keys differ between processes and whose entries have a parity instead.
 type recordIndexes struct {
 	// transactionNumbers holds (hashID, number) for each open transaction.
 	transactionNumbers memory.Index
 	// deadlines holds (deadline, number) for each transaction that is not aborting.
-	deadlines memory.Timeline
-	waiters   waiterIndex
-	messages  messageIndex
+	deadlines  memory.Timeline
+	extensions extensionIndex
+	waiters    waiterIndex
+	messages   messageIndex
 }
 
 func (x *recordIndexes) setHasher(hasher addressHasher) {
@@ -23,6 +24,9 @@ func (x *recordIndexes) addTransaction(t *Transaction) {
 	x.transactionNumbers.Insert(hashID(t.Id), t.Number)
 	if t.Phase != phaseAborting {
 		x.deadlines.Insert(t.getDeadlineEvent())
+	}
+	for _, extension := range t.DeadlineExtensions {
+		x.extensions.addExtension(t.Number, extension)
 	}
 	x.addParticipation(&t.local)
 }

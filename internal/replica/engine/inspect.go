@@ -35,13 +35,13 @@ func (s *State) CopyScannedTransactions(
 	cursor *ScanCursor, timerLimit, byteLimit int,
 ) (scanned []ScannedTransaction, isComplete bool) {
 	for ; ; timerLimit-- {
-		timer, exists := s.seekDeadline(cursor.Next)
-		isComplete = !exists || timer.Key > cursor.LastTime
+		timer, exists := s.seekScanPosition(cursor)
+		isComplete = !exists
 		if isComplete || timerLimit <= 0 {
 			break
 		}
 		cursor.Next = getSuccessor(timer)
-		if timer.Value <= cursor.LastNumber {
+		if s.isScanned(cursor, timer) {
 			scanned = append(scanned, ScannedTransaction{Timer: timer})
 		}
 	}

@@ -3,7 +3,6 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -17,8 +16,8 @@ import (
 )
 
 // ScanCursor is the position of a scan over the undecided transactions, in order of deadline. It is valid on
-// every replica of the group. The scan omits transactions that start after it began. It repeats a transaction
-// whose default deadline is extended after its visit.
+// every replica of the group. The scan omits transactions that start after it began. It visits each other one
+// once, at the deadline that it had then.
 type ScanCursor struct {
 	// Next is the first deadline that the scan has not visited.
 	Next memory.Item
@@ -28,10 +27,6 @@ type ScanCursor struct {
 
 // BeginScan returns the cursor of a new scan.
 func (s *State) BeginScan() ScanCursor {
-	if s.HasVersion4() {
-		// extendDefaultDeadline can move an unvisited transaction beyond the highest present deadline.
-		return ScanCursor{LastTime: math.MaxInt64, LastNumber: s.root.Sequence}
-	}
 	return ScanCursor{LastTime: s.indexes.deadlines.GetLast().Time, LastNumber: s.root.Sequence}
 }
 
@@ -39,12 +34,12 @@ func (s *State) BeginScan() ScanCursor {
 // returns false. It reports whether the scan is complete.
 func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
 	for range timerLimit {
-		timer, exists := s.seekDeadline(cursor.Next)
-		if !exists || timer.Key > cursor.LastTime {
+		timer, exists := s.seekScanPosition(cursor)
+		if !exists {
 			return true
 		}
 		cursor.Next = getSuccessor(timer)
-		if timer.Value <= cursor.LastNumber && !visit(s.FindTransaction(timer.Value)) {
+		if s.isScanned(cursor, timer) && !visit(s.FindTransaction(timer.Value)) {
 			break
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise"
 )
 
 // scanDuringExtension scans transactionCount transactions, whose default deadlines are extended after the first visit.
@@ -37,10 +37,45 @@ func TestScanVisitsTransactionsWithExtendedDeadlines(t *testing.T) {
 	}
 }
 
-func TestKnownIssueScanRepeatsExtendedDeadline(t *testing.T) {
-	var violation error
-	if visitCount := scanDuringExtension(t, 3)["contract-0"]; visitCount != 1 {
-		violation = fmt.Errorf("the scan visits contract-0 %d times, expected once", visitCount)
+func TestScanDoesNotRepeatTransactionWithExtendedDeadline(t *testing.T) {
+	for id, visitCount := range scanDuringExtension(t, 3) {
+		if visitCount != 1 {
+			t.Errorf("the scan visits %s %d times, expected once", id, visitCount)
+		}
 	}
-	testkit.ExpectFailure(t, violation)
+}
+
+func TestScansBetweenExtensionsVisitTransactionOnce(t *testing.T) {
+	const day = 24 * time.Hour
+	c := newCluster(t, 1)
+	c.checksInvariants, c.runtime = true, newRuntime(func(tx *reprise.Tx) {
+		for _, duration := range []time.Duration{day, 30 * day, 60 * day} {
+			tx.Select(reprise.After(duration))
+		}
+	})
+	c.startTransaction("contract", "program", 0, 0)
+	c.runUntilIdle()
+	var cursors []ScanCursor
+	for _, duration := range []time.Duration{0, 2 * day, 31 * day} {
+		c.advanceTime(duration)
+		cursors = append(cursors, c.states[0].BeginScan())
+	}
+	requireVisitCount := func(expected int) {
+		t.Helper()
+		for extensionCount, cursor := range cursors {
+			if scanned, _ := c.states[0].CopyScannedTransactions(&cursor, 10, 1<<20); len(scanned) != expected {
+				t.Errorf("the scan after %d extensions has %d visits, expected %d", extensionCount, len(scanned), expected)
+			}
+		}
+	}
+	requireVisitCount(1)
+	// Loading a snapshot rebuilds the indexes.
+	state := c.states[0]
+	state.flushRecords()
+	state.indexes = recordIndexes{}
+	state.buildIndexes(&state.indexes)
+	requireVisitCount(1)
+	c.advanceTime(61 * day)
+	c.requireOutcome("contract", "committed")
+	requireVisitCount(0)
 }

@@ -36,6 +36,9 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 	t := s.createTransaction(s.takeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
 	t.MayHaveRunInSource = start.MayHaveRunInSource
+	if s.HasVersion4() {
+		t.StartDigest = start.StartDigest
+	}
 	t.StartTime, t.HasDefaultDeadline = s.root.Time, start.Duration <= 0 && s.HasVersion4()
 	t.Duration = s.addMargin(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, 0, t.Number)
 	s.indexes.addTransaction(t)

@@ -53,11 +53,15 @@ func getDuration(microseconds int64, fallback time.Duration) int64 {
 
 // seekDeadline returns the first deadline that is not less than pivot, as a timer.
 func (s *State) seekDeadline(pivot memory.Item) (timer memory.Item, exists bool) {
+	return seekTimeline(&s.indexes.deadlines, pivot)
+}
+
+func seekTimeline(deadlines *memory.Timeline, pivot memory.Item) (timer memory.Item, exists bool) {
 	first := memory.Event{Time: pivot.Key, Subject: pivot.Value}
 	if pivot.Rank > 0 {
 		first = memory.Event{Time: pivot.Key + 1}
 	}
-	event, exists := s.indexes.deadlines.Seek(first)
+	event, exists := deadlines.Seek(first)
 	return newTimer(int64(event.Time), timerDeadline, 0, event.Subject), exists
 }
 

@@ -14,7 +14,8 @@ import (
 type part int
 
 const (
-	// partTombstones is kept forever. An item has id, error_code and the result of encodeTimestamp.
+	// partTombstones is kept forever. An item has id, error_code, the result of encodeTimestamp, and start_digest unless
+	// that is zero.
 	partTombstones part = iota
 	// partReceipts is kept for the retention period, and until the receipts have expired. An item has digest,
 	// expiry_time and content_digest.

@@ -70,6 +70,9 @@ func (b *pageBuilder) addOutcome(_ int, outcome *historypb.Outcome) bool {
 	row.AddField(id, columnar.Text)
 	row.AddField(aliasBytes(outcome.ErrorCode), columnar.Text)
 	row.AddNumber(encodeTimestamp(outcome.Timestamp, row.GetRowCount()))
+	if outcome.StartDigest != 0 {
+		row.AddNumber(outcome.StartDigest)
+	}
 	row.EndRow()
 
 	row = &b.items[partResults]

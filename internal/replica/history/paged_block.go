@@ -98,6 +98,10 @@ func (b pagedBlock) readTombstone(tombstones *itemRange, index int, outcome *his
 	outcome.Id = string(b.readField(&row))
 	outcome.ErrorCode = string(b.readField(&row))
 	outcome.Timestamp = decodeTimestamp(row.ReadNumber(), tombstones.start+index)
+	outcome.StartDigest = 0
+	if row.HasField() {
+		outcome.StartDigest = row.ReadNumber()
+	}
 }
 
 func (b pagedBlock) readOutcome(ranges *outcomeRanges, index int, outcome *historypb.Outcome) {

@@ -215,6 +215,9 @@ func (a *admission) compareWithOutcome(w *write, entry history.Entry) {
 		panic(fmt.Sprintf("leader: the history has the ID %q, but no outcome for it", w.getTransactionID()))
 	case w.start != nil:
 		start := deduplication.Original{Program: entry.Audit.GetProgram(), Input: entry.Audit.GetInput()}
+		if entry.Audit == nil {
+			start.Digest = entry.Outcome.StartDigest
+		}
 		a.handleDuplicateStart(w, &originalWrite{start: start, isExpired: entry.Audit == nil})
 	default:
 		a.handleLateCancellation(w, entry.Outcome.ErrorCode != "")

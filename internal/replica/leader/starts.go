@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -46,13 +47,30 @@ func (a *admission) admitStart(w *write) {
 	if !w.hasReservation {
 		start.Deployment = a.state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
 	}
+	if w.scheduledSequence != 0 {
+		a.hashChildStart(w)
+	}
 	a.executeFirstStep(w)
+}
+
+// hashChildStart adds a check that computes the digest off the loop, as NewRequest does for a client's start.
+func (a *admission) hashChildStart(w *write) {
+	w.checkCount++
+	a.loop.Submit(platform.QueueQuery, func() func() {
+		digest := deduplication.HashStart(w.start.Program, w.start.Input)
+		return func() {
+			w.start.StartDigest = digest
+			if !a.term.hasEnded() {
+				a.completeCheck(w)
+			}
+		}
+	})
 }
 
 // handleDuplicateStart compares w with the start that has taken its ID, and completes one check of w.
 func (a *admission) handleDuplicateStart(w *write, original *originalWrite) {
 	w.isDuplicate, w.original = true, original
-	if !original.isExpired {
+	if !original.isExpired || original.start.Digest != 0 {
 		a.compareStart(w, original.start)
 	} else if w.checkSequence != 0 {
 		w.conflict = deduplication.NewExpiredError(w.start.Id)
@@ -63,7 +81,7 @@ func (a *admission) handleDuplicateStart(w *write, original *originalWrite) {
 // compareStart adds a check that sets w.conflict if the starts differ. It runs off the loop, because a small
 // request can name many transactions with large inputs.
 func (a *admission) compareStart(w *write, known deduplication.Original) {
-	if w.start.Program == known.Program && bytes.Equal(w.start.Input, known.Input) {
+	if known.Digest == 0 && w.start.Program == known.Program && bytes.Equal(w.start.Input, known.Input) {
 		return
 	}
 	w.checkCount++
@@ -171,6 +189,9 @@ func (a *admission) proposeStart(w *write) {
 }
 
 func (a *admission) queueStart(w *write) {
+	if a.term.getFormatVersion() < formatversion.Version4 {
+		w.start.StartDigest = 0
+	}
 	byteCount := w.byteCount + len(w.start.Step.Progress)
 	for _, step := range w.predictedSteps {
 		byteCount += len(step.Progress) + commandOverheadBytes

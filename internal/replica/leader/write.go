@@ -77,7 +77,7 @@ type write struct {
 
 // originalWrite describes the applied write that has taken an ID. It is not modified.
 type originalWrite struct {
-	// start is empty if isExpired is set.
+	// If isExpired is set, start has only Digest. That is zero for a transaction that ended before format version 4.
 	start     deduplication.Original
 	isExpired bool
 	// contentDigest belongs to a message.
@@ -105,6 +105,7 @@ func NewRequest(writes []request.Write) *Request {
 			start := &starts[0]
 			start.Id, start.Program, start.Duration = source.ID, source.Name, source.DurationMs*1000
 			start.Input, start.Step = source.EncodePayload(), &steps[0]
+			start.StartDigest = deduplication.HashStart(start.Program, start.Input)
 			w.start, starts, steps = start, starts[1:], steps[1:]
 		case request.Send, request.Publication:
 			messages[0].Content = &contents[0]

@@ -20,6 +20,9 @@ type Row struct {
 	columnIndex  int
 }
 
+// HasField reports whether the row has an unread field.
+func (r *Row) HasField() bool { return len(r.instructions) > 0 }
+
 // ReadNumber reads a field of Encoder.AddNumber.
 func (r *Row) ReadNumber() uint64 {
 	if len(r.instructions) == 0 || opcode(r.instructions[0]) != opNumber {

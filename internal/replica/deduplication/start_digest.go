@@ -1,0 +1,50 @@
+package deduplication
+
+import (
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+)
+
+// A start digest covers both forms that payload.Equal compares. Its low half is a hash of the exact value, with
+// digestIsJSON as its lowest bit. Its high half is the XOR of that hash and the hash of the rounded value. That is
+// usually zero, so the history stores four bytes.
+const (
+	digestIsJSON   = 1
+	digestHalfBits = 32
+	digestHashMask = math.MaxUint32 &^ digestIsJSON
+)
+
+// HashStart returns the digest of a start, which is never zero. The history stores it forever, so it must never change.
+func HashStart(program string, input []byte) uint64 {
+	parts, digest := payload.Split(input), hashInput(program, input)
+	if len(parts.JSON) > 0 {
+		digest |= (digest ^ hashInput(program, parts.CBOR)) << digestHalfBits
+	}
+	if parts.Encoding == payload.EncodingJSON {
+		digest |= digestIsJSON
+	}
+	return digest
+}
+
+func hashInput(program string, input []byte) uint64 {
+	canonical, err := payload.Canonicalize(input)
+	if err != nil {
+		canonical = input
+	}
+	return max(xxh3.HashSeed(canonical, xxh3.HashString(program))&digestHashMask, digestIsJSON+1)
+}
+
+// compareStartDigest is CompareStart for an original of which only the result of HashStart remains.
+func compareStartDigest(start *enginepb.Start, originalDigest uint64) *request.Error {
+	digest := HashStart(start.Program, start.Input)
+	difference, areExact := digest^originalDigest, digest&originalDigest&digestIsJSON != 0
+	if difference&digestHashMask == 0 || !areExact && difference&digestHashMask == difference>>digestHalfBits {
+		return nil
+	}
+	return request.NewError(conflictCode, "id: %q belongs to a transaction with another program or input", start.Id)
+}
