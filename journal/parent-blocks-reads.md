@@ -13,8 +13,6 @@ was rejected, because one that is long enough for an operator also aborts reader
 **Cost:** nothing is removed while a group is unreachable. While only other groups use an expired deployment, a leader sends one
 request per group and second. The simulator has no such request, and removes by the group's own use.
 
-**Open:** a parent aborts if the previous release has already removed its deployment from the child's group
-(`TestKnownIssueDeploymentRemovedFromChildGroupAbortsParent`). The lists are not one snapshot, so by reading they can miss a last parent
-that ends while its child begins on the same deployment.
+A missing deployment is now [copied](removed-parent-deployment.md), and aborts no parent.
 
 **Tests:** `TestDeploymentIsRetainedWhileAnotherGroupUsesIt`, `TestRollbackAbortsNoParent`.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/reprisetest"
 )
 
@@ -359,7 +358,7 @@ func BenchmarkSkipOneDay(b *testing.B) {
 	}
 }
 
-func TestKnownIssueReleaseOfChildExecutableAbortsParent(t *testing.T) {
+func TestReleaseOfChildExecutableAbortsNoParent(t *testing.T) {
 	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
 		tx.Sleep(time.Hour)
 		tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
@@ -368,9 +367,20 @@ func TestKnownIssueReleaseOfChildExecutableAbortsParent(t *testing.T) {
 	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, string) (int, error) { return 0, nil }))
 	parent := c.Start("parent", "p", nil)
 	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, int) (int, error) { return 0, nil }))
-	var violation error
-	if outcome := parent.Wait(); outcome.ErrorCode != "" {
-		violation = fmt.Errorf("the parent %v", outcome)
+	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, bool) (int, error) { return 1, nil }))
+	parent.RequireCommit("")
+	c.GetTransaction("child").RequireCommit(0)
+}
+
+func TestChildNeverStartsOnAReleaseThatWasReplacedBeforeItsParents(t *testing.T) {
+	c := newCluster(t, receiveOrder)
+	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, string) (int, error) { return 0, nil }))
+	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, int) (int, error) { return 0, nil }))
+	c.Deploy(reprise.NewProgram("parent", func(tx *reprise.Tx, _ int) (int, error) {
+		tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
+		return 0, nil
+	}))
+	if outcome := c.Start("parent", "parent", 0).Wait(); outcome.ErrorCode != "invalid_argument" {
+		t.Errorf("the parent %v", outcome)
 	}
-	testkit.ExpectFailure(t, violation)
 }

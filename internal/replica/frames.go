@@ -14,9 +14,9 @@ func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payloa
 		r.receiveSchedulingFrame(from, payload)
 	case channel.GetStage() == platform.StageLog:
 		r.consensus.Receive(from, channel, payload)
-	case from.Group != r.config.Self.Group:
 	case channel == platform.ChannelTransfer:
 		r.transfer.Receive(from, payload)
+	case from.Group != r.config.Self.Group:
 	case channel == platform.ChannelHistory:
 		r.history.Receive(from, payload)
 	}

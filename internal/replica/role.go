@@ -75,7 +75,7 @@ func (r *Replica) startLeading(term uint64) {
 		Stage: config.Stages[platform.StageState], Scheduling: r.scheduling,
 		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock, Peers: r.peers,
 		Tasks: r.newTaskQueue(), ReadIndex: r.consensus.ReadIndex, DescribeGroup: r.describeGroup,
-		ListUnusedDeployments: config.ListUnusedDeployments,
+		ListUnusedDeployments: config.ListUnusedDeployments, EnsureDeployment: r.Deployments.ensureDeployment,
 	})
 	// The Leader needs the agreed configuration before it proposes its first entry.
 	r.configuration.updateConfiguration()

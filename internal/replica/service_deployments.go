@@ -31,13 +31,14 @@ type DeploymentService struct {
 	stages     platform.Stages
 	// fetcher is confined to the scheduling stage.
 	fetcher platform.Fetcher
+	copying deploymentCopy
 }
 
 func newDeploymentService(
 	env environment, leadership *leadership, machine *stateMachine, replicator *executableReplicator,
 	stages platform.Stages, fetcher platform.Fetcher,
 ) *DeploymentService {
-	return &DeploymentService{env, leadership, machine, replicator, stages, fetcher}
+	return &DeploymentService{env, leadership, machine, replicator, stages, fetcher, deploymentCopy{}}
 }
 
 // Deployment identifies a deployment. ID is the hexadecimal SHA-256 of its executable.

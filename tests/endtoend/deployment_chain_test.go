@@ -14,7 +14,7 @@ import (
 )
 
 // The groups report their open transactions at different times, so all can report none while a chain moves among them.
-func TestKnownIssueChainOfChildrenLosesItsDeployment(t *testing.T) {
+func TestChainOfChildrenKeepsItsDeployment(t *testing.T) {
 	t.Parallel()
 	const groupCount, maxPauseCount = 3, 4
 	path := filepath.Join(t.TempDir(), "chain")
@@ -54,5 +54,5 @@ func TestKnownIssueChainOfChildrenLosesItsDeployment(t *testing.T) {
 		}
 		cancel()
 	}
-	testkit.AllowFailure(t, violation)
+	testkit.RequireNoError(t, violation)
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // findParentID returns the ID of a parent in group 0 whose invoice has the home childGroup.
@@ -50,11 +50,12 @@ func TestRollbackAbortsNoParent(t *testing.T) {
 	h.requireDeployment(second, "paused, 2 open, 0 held")
 	h.requireCommand(true, "Resumed", "deployment", "resume", second.id)
 
-	// A parent does not stay prepared if the child's group lacks its deployment, because that would block reads.
+	// Nodes of the previous release remove a deployment although another group uses it. The child's group copies it.
 	h.removeFromChildGroup(second.id)
+	h.requireNoError(h.cluster.Terminate(platform.NodeID{Group: 0, Slot: 0})) // The first source of the copy.
 	h.requireNoError(h.sendApproval(unavailable, ""))
-	h.requireOutcome(unavailable, abortcode.InvalidArgument)
-	h.requireCommand(true, "Would migrate", "deploy", second.path, "--migrate", "--dry-run")
+	h.requireVersion(unavailable, "2")
+	h.waitForChild("invoice-" + unavailable)
 	h.requireNoError(h.sendApproval(late, ""))
 	h.requireVersion(late, "2")
 	h.waitForChild("invoice-" + late)
@@ -97,23 +98,4 @@ func TestDeploymentIsRetainedWhileAnotherGroupUsesIt(t *testing.T) {
 	h.requireVersion(parent, "1")
 	h.waitUntil("the parent's release is removed", func() bool { return h.countExecutables(first) == 0 })
 	h.requireVersion("invoice-"+parent, "1")
-}
-
-// Nodes of the previous release remove a deployment from their group although another group uses it.
-func TestKnownIssueDeploymentRemovedFromChildGroupAbortsParent(t *testing.T) {
-	t.Parallel()
-	first, second := buildVersion(t, "1"), buildVersion(t, "2")
-	h, _ := startVersionedCluster(t, first)
-	parent := findParentID("parent", 1)
-	h.startTransaction(parent, "parent", "")
-	h.requireCommand(true, second.id, "deploy", second.path)
-	h.removeFromChildGroup(first.id)
-	h.requireNoError(h.sendApproval(parent, ""))
-	transaction, err := h.client.Wait(h.ctx, parent)
-	h.requireNoError(err)
-	var violation error
-	if transaction.ErrorCode != "" {
-		violation = fmt.Errorf("the parent has aborted with %s", transaction.ErrorCode)
-	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -60,23 +60,32 @@ func NewReservedIDError(id string) *request.Error {
 		"id: %q is reserved by a transaction that is committing; retry with the same ID", id)
 }
 
-// proposeStartCheck aborts a parent for its child's input only if the parent's own deployment rejects it too, lacks the
-// program, or is not stored in this group. The check must not wait for it, because the parent's prepares block reads.
+// proposeStartCheck aborts a parent for its child's input only if every fallback rejects it too. The parent's prepares
+// block reads, so the check waits for no operator, but only for a copy of the parent's deployment.
 func (a *admission) proposeStartCheck(w *write) {
 	if w.rejection == nil || w.isDuplicate || w.conflict != nil {
 		a.queueStartCheck(w)
 		return
 	}
-	sequence := w.checkSequence
-	queryState(a.link, func(copier *stateview.Copier) uint32 {
-		return copier.GetState().FindParentDeployment(sequence)
-	}, func(parentDeployment uint32) {
-		if parentDeployment == 0 || parentDeployment == w.start.Deployment {
-			a.queueStartCheck(w)
-			return
+	sequence, refusingDeployment := w.checkSequence, w.start.Deployment
+	queryState(a.link, func(copier *stateview.Copier) *uint32 {
+		state := copier.GetState()
+		digest, home := state.GetParentDeployment(sequence)
+		if len(digest) > 0 && !a.link.ensureDeployment(digest, home) {
+			return nil
 		}
-		w.rejection, w.start.Deployment, w.start.Step = nil, parentDeployment, &enginepb.Step{}
-		a.executeFirstStep(w)
+		return new(state.FindNextChildDeployment(sequence, refusingDeployment))
+	}, func(nextDeployment *uint32) {
+		switch {
+		case nextDeployment == nil:
+			w.refusal = request.NewError(request.Unavailable, "the parent's deployment is being copied")
+			a.finishWrite(w)
+		case *nextDeployment == 0:
+			a.queueStartCheck(w)
+		default:
+			w.rejection, w.start.Deployment, w.start.Step = nil, *nextDeployment, &enginepb.Step{}
+			a.executeFirstStep(w)
+		}
 	})
 }
 

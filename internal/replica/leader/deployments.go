@@ -70,7 +70,8 @@ func (l *Leader) removeExpiredDeployments() {
 		return
 	}
 	l.nextExpiryCheckTime = now + expiryCheckInterval
-	expired := l.config.State.ListExpiredDeployments()
+	state := l.config.State
+	expired := state.ExcludeFallbacks(state.ListExpiredDeployments())
 	if len(expired) == 0 || l.config.GroupCount == 1 || l.config.ListUnusedDeployments == nil {
 		l.removeDeployments(expired)
 		return
@@ -83,7 +84,7 @@ func (l *Leader) removeExpiredDeployments() {
 			return
 		}
 		isUsed := func(d *enginepb.Deployment) bool { return !slices.Contains(ids, hex.EncodeToString(d.Digest)) }
-		l.removeDeployments(slices.DeleteFunc(l.config.State.ListExpiredDeployments(), isUsed))
+		l.removeDeployments(state.ExcludeFallbacks(slices.DeleteFunc(state.ListExpiredDeployments(), isUsed)))
 	})
 }
 

@@ -67,6 +67,8 @@ type Config struct {
 	// ListUnusedDeployments calls done with the IDs of the deployments that no group uses, or with none if a group does
 	// not answer. If it is nil, only this group's use prevents an automatic removal.
 	ListUnusedDeployments func(done func(ids []string))
+	// EnsureDeployment reports whether this group stores a deployment, and otherwise copies it from sourceGroup.
+	EnsureDeployment func(digest []byte, sourceGroup int) bool
 }
 
 // SchedulerConfig holds the dependencies that are constant, or confined to the scheduling stage.
@@ -144,6 +146,7 @@ func (l *Leader) newLink() stateLink {
 			})
 		},
 		postToScheduling: func(callback func()) { l.postToScheduler(func(*scheduler) { callback() }) },
+		ensureDeployment: l.config.EnsureDeployment,
 	}
 }
 

@@ -9,6 +9,8 @@ type stateLink struct {
 	// if the term has ended on the other stage.
 	postToState      func(callback func(*stateview.Copier))
 	postToScheduling func(callback func())
+	// ensureDeployment is Config.EnsureDeployment. It is called on the state stage.
+	ensureDeployment func(digest []byte, sourceGroup int) bool
 }
 
 // queryState runs read on the state stage, and passes its answer to done, unless the term ends first. read must use
