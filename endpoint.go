@@ -23,6 +23,8 @@ type Endpoint[Request, Reply any] struct {
 	timeout time.Duration
 	// requestID is empty unless WithRequestID has set it.
 	requestID string
+	// decodesReply is false for the reply type struct{}.
+	decodesReply *bool
 
 	requestCodec payload.Codec[Request]
 	replyCodec   execution.Codec[Reply]
@@ -33,6 +35,7 @@ func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 	execution.DeclareName(execution.EndpointKind, name)
 	return Endpoint[Request, Reply]{
 		name: name, requestCodec: payload.NewCodec[Request](), replyCodec: execution.NewCodec[Reply](),
+		decodesReply: new(!isEmptyStruct(reflect.TypeFor[Reply]())),
 	}
 }
 
@@ -80,6 +83,7 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 	}
 	e.RequireNoError(execution.CheckPayloadSize("request", body))
 	operation := programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_FETCH, Endpoint: p.name, Body: body}
+	operation.DecodesReply = p.decodesReply
 	if p.timeout != 0 {
 		operation.Timeout, err = execution.ConvertDuration("the fetch timeout", p.timeout)
 		e.RequireNoError(err)
@@ -104,7 +108,7 @@ func (p *Endpoint[Request, Reply]) decodeReply(e *execution.Execution, choice *p
 	body := choice.Value
 	switch replyType := reflect.TypeFor[Reply](); {
 	case !choice.StrictBody:
-	case replyType.Kind() == reflect.Struct && replyType.NumField() == 0:
+	case isEmptyStruct(replyType):
 		body = nil
 	case len(body) == 0:
 		return errors.New("the body is empty; only the reply type struct{} accepts that")
@@ -113,6 +117,8 @@ func (p *Endpoint[Request, Reply]) decodeReply(e *execution.Execution, choice *p
 	}
 	return p.replyCodec.Decode(body, payload.JSONText, reply, e.GetStringArena())
 }
+
+func isEmptyStruct(t reflect.Type) bool { return t.Kind() == reflect.Struct && t.NumField() == 0 }
 
 var nullableKinds = []reflect.Kind{reflect.Pointer, reflect.Interface, reflect.Map, reflect.Slice}
 

@@ -49,8 +49,11 @@ or answers the probe with 3xx or a 5xx other than 501, still needs the retry (`T
 ## What remains
 
 On a shared connection, a surplus 401, 429 or 5xx after a valid reply is taken for the next request's, which is then sent again with its key. The
-body of an error without a length is passed on although it may be truncated; its status is certain. A 2xx reply without a length that is cut before
-its first byte looks like an empty one, and gives `ErrUndecodableReply` instead of a retry. The leader does not know the reply type.
+body of an error without a length is passed on although it may be truncated; its status is certain.
+
+A 2xx reply without a length that is cut before its first byte looks like an empty one. Its `Content-Type` does not tell them apart, because webhooks send that
+with empty bodies too. So each fetch now states whether the program decodes the body. If it does, a blank body is lost; if not, every body is complete. An earlier
+SDK or format version 3 does not state it, and still gives `ErrUndecodableReply`.
 
 ## Cost
 

@@ -54,6 +54,8 @@ type FetchRequest struct {
 	MaySend func() bool
 	// NeedsOwnConnection excludes FetchResult.IsConnectionShared.
 	NeedsOwnConnection bool
+	// DecodesReply, unless nil, is whether the program needs a JSON value as the body of a 2xx reply.
+	DecodesReply *bool
 }
 
 // FetchStatus classifies the end of one attempt.

@@ -101,17 +101,20 @@ func TestRequestThatNeedsItsOwnConnectionGetsANewOne(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReplyWithoutALengthCanLoseItsWholeBody(t *testing.T) {
-	url, requests := startScriptedServer(t)
-	results := startFetch(newClient(t, Config{}, topology.Endpoint{URL: url, Idempotent: true}), "key")
-	request := testkit.Receive(t, requests)
-	request.sendReply("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n")
-	request.socket.Close()
-	var violation error
-	if result := testkit.Receive(t, results); result.Status != platform.FetchLost {
-		violation = fmt.Errorf("the reply counts as complete with the body %q", result.Body)
+func TestBodyWithoutALengthIsLostOnlyIfTheProgramDecodesIt(t *testing.T) {
+	for decodesReply, expected := range map[bool]platform.FetchStatus{true: platform.FetchLost, false: platform.FetchReplied} {
+		for _, body := range []string{"", "\n", "1"} {
+			url, requests := startScriptedServer(t)
+			results := make(chan platform.FetchResult, 1)
+			newClient(t, Config{}, topology.Endpoint{URL: url, Idempotent: true}).Fetch(
+				platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: "key", DecodesReply: &decodesReply},
+				func(result platform.FetchResult) { results <- result })
+			request := testkit.Receive(t, requests)
+			request.sendReply("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n" + body)
+			request.socket.Close()
+			expectStatus(t, results, expected)
+		}
 	}
-	testkit.ExpectFailure(t, violation)
 }
 
 func TestBodyWithoutALengthIsLostIfItMayBeTruncatedJSON(t *testing.T) {

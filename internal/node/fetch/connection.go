@@ -37,8 +37,8 @@ type connection struct {
 	requestCount int
 	// hasInvalidSignature is set by the verification of any reply on socket. Later replies may then be out of step.
 	hasInvalidSignature *atomic.Bool
-	// mayBeTruncated is set if the last body had no length, and can be the beginning of a longer value.
-	mayBeTruncated bool
+	// lacksLength is set if the end of the connection has ended the last body.
+	lacksLength bool
 
 	requestBuffer []byte
 	response      fasthttp.Response

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -242,8 +243,11 @@ func (e *endpoint) runPipeline(w *worker, connection *connection) {
 
 func (e *endpoint) receiveReply(connection *connection, call *inFlightRequest) {
 	call.result = connection.readReply()
-	call.mayBeTruncated, call.result.IsConnectionShared = connection.mayBeTruncated, connection.requestCount > 1
-	if call.mayBeTruncated && e.verifier == nil && httpstatus.IsSuccess(call.result.HTTPStatus) {
+	call.result.IsConnectionShared = connection.requestCount > 1
+	body, decodesReply := call.result.Body, call.request.DecodesReply
+	needsValue, ignoresBody := decodesReply != nil && *decodesReply, decodesReply != nil && !*decodesReply
+	call.mayBeTruncated = connection.lacksLength && (isJSONPrefix(body) || needsValue && len(bytes.TrimSpace(body)) == 0)
+	if call.mayBeTruncated && !ignoresBody && e.verifier == nil && httpstatus.IsSuccess(call.result.HTTPStatus) {
 		call.result = truncatedResult
 	}
 }

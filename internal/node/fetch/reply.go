@@ -65,7 +65,7 @@ var errHeadersTooLarge = fmt.Errorf("reply headers exceed the limit of %d bytes"
 // The status is also valid after errHeadersTooLarge and fasthttp.ErrBodyTooLarge.
 func (c *connection) readResponse() error {
 	header := &c.response.Header
-	c.response.SkipBody, c.mayBeTruncated = true, false
+	c.response.SkipBody, c.lacksLength = true, false
 	err := c.response.Read(c.reader)
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge && c.parseBufferedStatusLine() {
 		return errHeadersTooLarge
@@ -83,7 +83,7 @@ func (c *connection) readResponse() error {
 	if contentLength == chunkedContentLength {
 		return header.ReadTrailer(c.reader)
 	}
-	c.mayBeTruncated = contentLength < 0 && isJSONPrefix(c.response.Body())
+	c.lacksLength = contentLength < 0
 	return nil
 }
 

@@ -21,6 +21,9 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 	}
 	if s.GetConfiguration() != nil {
 		pending.Fetch = s.fetchStates.New()
+		if s.HasVersion4() {
+			pending.Fetch.DecodesReply = issued.decodesReply
+		}
 		if s.isIdempotent(pending.Endpoint) {
 			pending.Fetch.FirstSendTime = s.getSendTime() // The first attempt then needs no claim.
 		}

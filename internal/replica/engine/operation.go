@@ -27,6 +27,7 @@ const (
 	operationContinuedTag = 15*wire.TagStride + wire.VarintTag
 
 	operationFetchIDChoiceCountTag = 12*wire.TagStride + wire.VarintTag
+	operationDecodesReplyTag       = 13*wire.TagStride + wire.VarintTag
 	operationFetchIDTimeoutTag     = 14*wire.TagStride + wire.VarintTag
 
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
@@ -51,6 +52,9 @@ type request struct {
 	cases []byte
 }
 
+// booleans saves an allocation for each optional field. It is immutable.
+var booleans = [2]bool{false, true}
+
 // operation is a programpb.Operation.
 type operation struct {
 	request
@@ -58,6 +62,7 @@ type operation struct {
 	timeout            int64
 	endpoint, body     []byte
 	continuedOperation uint32
+	decodesReply       *bool
 
 	fetchIDChoiceCount      uint32
 	fetchIDDependsOnTimeout bool
@@ -99,6 +104,8 @@ func (o *operation) decodeFields(encoded []byte) bool {
 			o.fetchIDChoiceCount = uint32(reader.Number)
 		case operationFetchIDTimeoutTag:
 			o.fetchIDDependsOnTimeout = reader.Number != 0
+		case operationDecodesReplyTag:
+			o.decodesReply = &booleans[min(reader.Number, 1)]
 		case operationContinuedTag:
 			o.continuedOperation = uint32(reader.Number)
 		}

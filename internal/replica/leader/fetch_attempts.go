@@ -41,6 +41,7 @@ func (f *fetchScheduler) newRequest(job *fetchJob) platform.FetchRequest {
 		Endpoint:       job.queue.name,
 		IdempotencyKey: signing.NewIdempotencyKey(f.clusterID, job.Transaction.ID, job.Operation, job.FetchID),
 		Body:           job.Body,
+		DecodesReply:   job.DecodesReply,
 	}
 }
 

@@ -37,12 +37,16 @@ func viewTransaction(t *engine.Transaction) Transaction {
 
 func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetch {
 	state := operation.Fetch
+	var decodesReply *bool
+	if state != nil {
+		decodesReply = state.DecodesReply
+	}
 	return Fetch{
 		Transaction: viewTransaction(t), Endpoint: operation.Endpoint, Body: operation.Body, Digest: operation.Digest,
 		Operation: operation.Id, IsClaimed: operation.Claimed, HasTimeout: operation.TimeoutTime != 0,
 		HasState: state != nil, FirstSendTime: state.GetFirstSendTime(), RetryTime: state.GetRetryTime(),
 		UnverifiedReply: state.GetUnverifiedReply(), SourceSendTime: r.state.GetSourceSendTime(t.Number),
-		FetchID: operation.FetchId,
+		FetchID: operation.FetchId, DecodesReply: decodesReply,
 	}
 }
 

@@ -100,6 +100,8 @@ type Fetch struct {
 	HasState                 bool
 	FirstSendTime, RetryTime int64
 	UnverifiedReply          *enginepb.UnverifiedReply
+	// DecodesReply is that of the enginepb.FetchState. It is immutable.
+	DecodesReply *bool
 	// SourceSendTime is engine.State.GetSourceSendTime.
 	SourceSendTime int64
 }
