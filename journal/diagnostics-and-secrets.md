@@ -13,4 +13,6 @@ Only an administrator can now verify an audit with such a panic. A program's err
 
 Still open: a 2xx reply that quotes a credential below 16 bytes, or an inline header under an unlisted name, is recorded
 (`TestKnownIssueShortOrUnlistedSecretInASuccessfulReplyIsRecorded`). A signed reply cannot be masked, and discarding every reply that
-contains a short value or a tenant's name would turn processed payments into unknown outcomes. No other fix was tried.
+contains a short value or a tenant's name would turn processed payments into unknown outcomes.
+No node can tell `X-Access: VALUE` from `X-Tenant: VALUE`, or a quoted short value from the same bytes in an order number, yet one reply must be discarded and
+the other delivered. By calculation, six given hexadecimal digits occur in 0.4% of 64 KiB hexadecimal replies. `header_files` states that a value is secret.

@@ -52,9 +52,6 @@ type request struct {
 	cases []byte
 }
 
-// booleans saves an allocation for each optional field. It is immutable.
-var booleans = [2]bool{false, true}
-
 // operation is a programpb.Operation.
 type operation struct {
 	request
@@ -105,7 +102,7 @@ func (o *operation) decodeFields(encoded []byte) bool {
 		case operationFetchIDTimeoutTag:
 			o.fetchIDDependsOnTimeout = reader.Number != 0
 		case operationDecodesReplyTag:
-			o.decodesReply = &booleans[min(reader.Number, 1)]
+			o.decodesReply = new(reader.Number != 0)
 		case operationContinuedTag:
 			o.continuedOperation = uint32(reader.Number)
 		}
