@@ -16,7 +16,8 @@ an invalid input.
 **A child in another executable** at first still aborted its parent. Its fallbacks are now the deployments that have had the program since the parent's
 deployment was first activated. The parent's start time was rejected as the bound: an unchanged program would then abort for every start after the release.
 Retaining all of them would be unbounded for an executable that is never deployed again, so only the two earliest are retained for this purpose. One of those
-was released with the parent. A parent that relies on a later one can still abort once that has expired or was removed by an operator.
+was released with the parent. A parent that relies on a later one can still abort once that has expired or was removed by an operator
+(`TestKnownIssueLaterFallbackOfAParentExpires`).
 A stricter `Validate` in the child therefore binds such parents only after they are deployed anew, or after the old release is removed.
 
 **Tests:** `TestRollbackAbortsNoParent`, `TestChildStartsOnItsParentsDeploymentIfTheNewestRejectsIt`, `TestReleaseOfChildExecutableAbortsNoParent`,

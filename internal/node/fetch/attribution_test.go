@@ -175,3 +175,16 @@ func TestReplyWithOversizedHeadersCountsByItsStatus(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueEarlierSDKGetsAReplyThatLostItsWholeBody(t *testing.T) {
+	url, requests := startScriptedServer(t)
+	results := startFetch(newClient(t, Config{}, topology.Endpoint{URL: url, Idempotent: true}), "key")
+	request := testkit.Receive(t, requests)
+	request.sendReply("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n")
+	request.socket.Close()
+	var violation error
+	if result := testkit.Receive(t, results); result.Status != platform.FetchLost {
+		violation = fmt.Errorf("the reply counts as complete with the body %q", result.Body)
+	}
+	testkit.ExpectFailure(t, violation)
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func (c *cluster) releaseManifest(digest string, manifest *programpb.Manifest) {
@@ -14,7 +15,7 @@ func (c *cluster) releaseManifest(digest string, manifest *programpb.Manifest) {
 	c.runUntilIdle()
 }
 
-func TestFallbacksOfARetainedParentDoNotExpire(t *testing.T) {
+func listExpiredChildReleases(t *testing.T) (digests []string) {
 	c := newCluster(t, 1)
 	c.runUntilIdle()
 	for index := range retainedDeploymentCount + 5 {
@@ -23,12 +24,23 @@ func TestFallbacksOfARetainedParentDoNotExpire(t *testing.T) {
 			c.releaseManifest("parent", &programpb.Manifest{Programs: []string{"parent"}})
 		}
 	}
-	var digests []string
 	for _, deployment := range c.states[0].ExcludeFallbacks(c.states[0].ListExpiredDeployments()) {
 		digests = append(digests, string(deployment.Digest))
 	}
+	return digests
+}
+
+func TestFallbacksOfARetainedParentDoNotExpire(t *testing.T) {
 	// The cluster's first deployment retains child0 and child1, and parent retains child1 and child2.
-	if !slices.Equal(digests, []string{"child3"}) {
+	if digests := listExpiredChildReleases(t); !slices.Equal(digests, []string{"child3"}) {
 		t.Errorf("%q have expired, expected child3", digests)
 	}
+}
+
+func TestKnownIssueLaterFallbackOfAParentExpires(t *testing.T) {
+	var violation error
+	if digests := listExpiredChildReleases(t); len(digests) > 0 {
+		violation = fmt.Errorf("%q have expired, although only they may accept the input of a parent", digests)
+	}
+	testkit.ExpectFailure(t, violation)
 }

@@ -57,7 +57,7 @@ func trimToRequest(operation *programpb.Operation) *programpb.Operation {
 		operation = &programpb.Operation{}
 	}
 	operation.Digest, operation.Timeout, operation.Endpoint, operation.Body = 0, 0, "", nil
-	operation.ContinuedOperation, operation.FetchId = 0, 0
+	operation.ContinuedOperation, operation.FetchId, operation.DecodesReply = 0, 0, nil
 	operation.FetchIdChoiceCount, operation.FetchIdDependsOnTimeout = 0, false
 	return operation
 }
@@ -85,6 +85,7 @@ func convertDecodedStep(view *decodedStep) (*programpb.Step, *programpb.Completi
 			Id: o.id, Kind: o.kind, Digest: o.digest, Address: o.address, Amount: o.amount, Exclusive: o.exclusive,
 			Timeout: o.timeout, Endpoint: string(o.endpoint), Body: o.body, ContinuedOperation: o.continuedOperation,
 			FetchId: o.fetchID, FetchIdChoiceCount: o.fetchIDChoiceCount, FetchIdDependsOnTimeout: o.fetchIDDependsOnTimeout,
+			DecodesReply: o.decodesReply,
 		}
 		for c := range o.visitCases {
 			convertedCase := &programpb.SelectCase{Index: c.index, Address: c.address, Sender: string(c.sender),

@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -71,4 +72,14 @@ func TestShutdownOfAMixedGroupLosesNoReply(t *testing.T) {
 			s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v", status)
 		})
 	}
+}
+
+func TestKnownIssueShutdownOfThreeOldFollowersLosesReplies(t *testing.T) {
+	runKnownIssue(t, simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario, hasOldMajority bool) error {
+		status := s.stopMixedGroup(false, map[bool]int{false: 1, true: 3}[hasOldMajority])
+		if status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
+			return fmt.Errorf("the fetch ends with %v", status)
+		}
+		return nil
+	})
 }
