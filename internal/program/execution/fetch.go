@@ -161,7 +161,7 @@ func (e *Execution) AwaitFetch(request *programpb.Operation, requestID string, l
 func replaceBody(request *programpb.Operation, body []byte) *programpb.Operation {
 	return &programpb.Operation{
 		Kind: request.Kind, Endpoint: request.Endpoint, Timeout: request.Timeout, FetchId: request.FetchId, Body: body,
-		DecodesReply: request.DecodesReply,
+		DecodesReply:       request.DecodesReply,
 		FetchIdChoiceCount: request.FetchIdChoiceCount, FetchIdDependsOnTimeout: request.FetchIdDependsOnTimeout,
 	}
 }
