@@ -21,6 +21,10 @@ func (r *Replica) Apply(index, term uint64, data []byte) {
 		return
 	}
 	r.appliedIndex = index
+	if attestation.IsConfirmationEntry(data) {
+		r.applyConfirmation(index, attestation.DecodeConfirmationEntry(data))
+		data = nil
+	}
 	if r.config.Observer != nil {
 		r.config.Observer.ObserveEntry(index, data)
 	}
@@ -54,6 +58,22 @@ func (r *Replica) Apply(index, term uint64, data []byte) {
 	r.handleOwnershipError(index, result.OwnershipError)
 	if !r.isStopped {
 		r.distributeResult(index, entry, result)
+	}
+}
+
+// applyConfirmation handles the confirmation entry at index. A replica with another hash may have damaged memory, so it
+// is rebuilt or reloaded as after a panic in Apply.
+func (r *Replica) applyConfirmation(index uint64, confirmation attestation.Confirmation) {
+	if r.divergence.isDiverged {
+		return
+	}
+	switch err := r.replayCheck.checkLoggedHash(indexedHash(confirmation)); {
+	case errors.Is(err, platform.ErrIrreproducibleState):
+		r.stopForReplacement(err)
+	case err != nil:
+		r.divergence.recordApplyFailure(index, err)
+	case r.IsLeading() && r.replayCheck.confirmed == indexedHash(confirmation):
+		r.leadership.leader.HandleConfirmationEntry(confirmation.Index)
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
@@ -13,7 +14,8 @@ type Observer interface {
 	ObserveState(state *engine.State, data engine.Data, history *history.Store)
 	// ObserveProposal is called on the scheduling stage when consensus has accepted an entry of this leader.
 	ObserveProposal(data []byte)
-	// ObserveEntry is called before a committed entry is applied. data is empty for Raft's own entries.
+	// ObserveEntry is called before a committed entry is applied. data is empty for Raft's own entries and for
+	// confirmation entries, which ObserveProposal omits.
 	ObserveEntry(index uint64, data []byte)
 	// ObserveApplied is called when the state includes the entry at index, before anything acts on it.
 	ObserveApplied(index uint64)
@@ -34,7 +36,7 @@ type observedLog struct {
 
 func (l observedLog) Propose(data []byte) error {
 	err := l.Log.Propose(data)
-	if err == nil {
+	if err == nil && !attestation.IsConfirmationEntry(data) {
 		l.observer.ObserveProposal(data)
 	}
 	return err

@@ -44,6 +44,9 @@ func (s confirmedState) encodeRecord() []byte {
 //
 // It stores the latest state hash that a peer has had too. That hash includes a chain over all earlier entries. One
 // that no peer has confirmed may come from damaged memory, which a restart is meant to repair.
+//
+// From format version 4 on, those hashes come from the confirmation entries, which cover every output of the group.
+// Before, they come from the statuses of the peers.
 type replayCheck struct {
 	environment
 	fileSystem platform.FileSystem
@@ -111,6 +114,7 @@ func (c *replayCheck) isPending() bool { return c.expected.Index != 0 }
 
 // handleSnapshot is called when the state is replaced by that after the entry at index, which a peer has confirmed.
 func (c *replayCheck) handleSnapshot(index uint64) {
+	clear(c.recentHashes[:])
 	if index >= c.expected.Index {
 		c.expected = indexedHash{}
 	}
@@ -129,6 +133,28 @@ func (c *replayCheck) checkEntry(index, hash uint64) error {
 	}
 	c.expected = indexedHash{}
 	return nil
+}
+
+// checkLoggedHash takes the content of a confirmation entry. The error matches platform.ErrIrreproducibleState if an
+// earlier process has had the logged hash. After any error, isPending is true.
+func (c *replayCheck) checkLoggedHash(logged indexedHash) error {
+	own := c.recentHashes[logged.Index%recentHashCount]
+	if own.Index != logged.Index {
+		return nil // The entry precedes the snapshot, or is so old that its confirmation releases no output.
+	}
+	if own == logged {
+		if logged.Index > c.confirmed.Index {
+			c.confirmed = logged
+		}
+		return nil
+	}
+	err := fmt.Errorf("the state hash at log index %d is %016x, but the majority's is %016x according to the log",
+		own.Index, own.Hash, logged.Hash)
+	if c.isPending() {
+		return newReplayError(err)
+	}
+	c.expected = logged
+	return fmt.Errorf("%w; if a majority reports this, start the release that wrote the log, and see docs/recovery.md", err)
 }
 
 func newReplayError(difference error) error {

@@ -149,6 +149,9 @@ func (r *Replica) checkStoredLog() error {
 		if isVersion2Entry(payload) {
 			continue // Its replay checks it, and writes nothing.
 		}
+		if attestation.IsConfirmationEntry(payload) {
+			continue
+		}
 		entry := &enginepb.Entry{}
 		if err := entry.UnmarshalVTUnsafe(payload); err != nil {
 			break
@@ -198,7 +201,9 @@ func (r *Replica) createComponents(env environment) {
 		r.leadership.stopLeading()
 		r.consensus.StepDown()
 	})
-	r.confirmation = newSnapshotConfirmation(r.divergence.hasPeerHash)
+	r.confirmation = newSnapshotConfirmation(func(index, hash uint64) bool {
+		return !r.replayCheck.isPending() && r.divergence.hasPeerHash(index, hash)
+	})
 	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
 	r.configuration = newConfigurationManager(env, r.machine, r.history, r.statuses, r.leadership)
 	r.configuration.setFile(config.Endpoints, config.Settings, config.InlineSecretsHash)

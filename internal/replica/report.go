@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxReadyLag is the number of log entries by which a ready replica may be behind: about 1.5 s of a busy group.
+	// maxReadyLag is the number of log entries by which a ready replica may be behind: about 0.75 s of a busy group.
 	maxReadyLag = 256
 	// comparedHashCount state hashes span at least 1.6 s, so that the reports of ready replicas overlap.
 	comparedHashCount = 16

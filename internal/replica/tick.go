@@ -97,7 +97,9 @@ func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
 	r.clock.ReceiveStatus(slot, status)
 	r.statuses.recordStatus(slot, status, r.appliedIndex)
 	r.divergence.recordPeerHashes(slot, status.StateHashes)
-	r.replayCheck.recordPeerHash(status.AppliedHash)
+	if r.machine.state != nil && !r.machine.state.HasVersion4() {
+		r.replayCheck.recordPeerHash(status.AppliedHash)
+	}
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
 	if !r.IsLeading() {
 		// An elected replica may be waiting for this peer's clock.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 )
 
@@ -38,7 +39,7 @@ func (l *valueLoader) needsPreload() bool {
 // preloadEntry implements consensus.Config.Preload. The entry need not be committed.
 func (l *valueLoader) preloadEntry(index uint64, data []byte) {
 	l.followStore()
-	if l.needsPreload() && len(l.loads) < maxPreloadedEntries {
+	if l.needsPreload() && len(l.loads) < maxPreloadedEntries && !attestation.IsConfirmationEntry(data) {
 		l.findOrStartLoad(index, data)
 	}
 }
@@ -53,7 +54,7 @@ func (l *valueLoader) prepareEntry(index uint64, data []byte, resume func()) (is
 		}
 		return load.index < index
 	})
-	if !l.needsPreload() {
+	if !l.needsPreload() || attestation.IsConfirmationEntry(data) {
 		return true
 	}
 	load := l.findOrStartLoad(index, data)

@@ -11,6 +11,8 @@ import (
 // OutputGate holds back whatever the leader derives from applied state, until a peer has had the same state hash
 // after that entry or a later one. The hash includes a chain over the outputs of all earlier entries. One peer
 // suffices, because two replicas are damaged only independently, and then differently.
+//
+// After RequireLoggedConfirmations, the log must also have that hash, so that every later replay is compared with it.
 type OutputGate struct {
 	getDataHash func() uint64
 	// maxBufferedCount covers every follower at every unapplied entry.
@@ -24,6 +26,9 @@ type OutputGate struct {
 	// dataHash is the hash of the data store at appliedIndex.
 	dataHash uint64
 	waiters  fifo.Queue[outputWaiter]
+	// unlogged is the latest confirmation that ProposeConfirmation has not passed on, or zero.
+	unlogged    Confirmation
+	requiresLog bool
 }
 
 type indexedHash struct{ index, hash uint64 }
@@ -96,8 +101,29 @@ func (g *OutputGate) ReceiveConfirmation(index, stateHash uint64) {
 	if !exists || g.unconfirmed[position] != confirmation {
 		return
 	}
-	g.unconfirmed, g.confirmedIndex = slices.Delete(g.unconfirmed, 0, position+1), confirmation.index
-	for g.waiters.Len() > 0 && g.waiters.Peek().index <= confirmation.index {
+	g.unconfirmed = slices.Delete(g.unconfirmed, 0, position+1)
+	if g.requiresLog {
+		g.unlogged = Confirmation{index, stateHash}
+	} else {
+		g.ReleaseOutputs(index)
+	}
+}
+
+// RequireLoggedConfirmations makes the caller responsible for ProposeConfirmation, and for ReleaseOutputs at each
+// applied confirmation entry.
+func (g *OutputGate) RequireLoggedConfirmations() { g.requiresLog = true }
+
+// ProposeConfirmation passes the entry of a new confirmation to propose. After an error, the next call tries again.
+func (g *OutputGate) ProposeConfirmation(propose func(data []byte) error) {
+	if g.unlogged.Index != 0 && propose(g.unlogged.EncodeEntry()) == nil {
+		g.unlogged = Confirmation{}
+	}
+}
+
+// ReleaseOutputs marks the state after the entry at index as confirmed.
+func (g *OutputGate) ReleaseOutputs(index uint64) {
+	g.confirmedIndex = index
+	for g.waiters.Len() > 0 && g.waiters.Peek().index <= index {
 		g.waiters.Pop().done(true)
 	}
 }

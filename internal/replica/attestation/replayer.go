@@ -23,7 +23,7 @@ import (
 // A replica that is further behind than these limits skips replays: the decisions will not wait for it, and
 // catching up must not wait for user code. If its attestation is needed after all, the leader asks again.
 const (
-	MaxEntryLag    = 64
+	MaxEntryLag    = 128
 	maxReplayTasks = 32_768
 	maxReplayBytes = 64 << 20
 )

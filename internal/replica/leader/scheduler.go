@@ -43,6 +43,7 @@ type initialState struct {
 type scheduler struct {
 	self           platform.NodeID
 	stage          platform.Stage
+	log            Log
 	link           stateLink
 	confirmOutputs func(index, stateHash uint64)
 	peers          *peers.Directory
@@ -81,7 +82,7 @@ type scheduler struct {
 func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState) *scheduler {
 	s := &scheduler{
 		self: c.Self, stage: stage, link: initial.link, confirmOutputs: initial.confirmOutputs, peers: initial.peers,
-		state: new(initial.summary), clock: initial.clock, status: initial.status,
+		log: c.Log, state: new(initial.summary), clock: initial.clock, status: initial.status,
 		term: newTerm(stage, c.FormatVersion), background: newBackgroundBudget(stage.Now()),
 		proposals: newProposalQueue(stage, time.Duration(c.Settings.BatchInterval)),
 	}
@@ -245,6 +246,7 @@ func (s *scheduler) flushOutputs() {
 	s.fetches.startQueuedFetches()
 	s.tasks.Flush()
 	s.streams.flushStreams()
+	s.outputs.ProposeConfirmation(s.log.Propose)
 	s.proposer.proposeEntries()
 	s.peers.Flush()
 }
@@ -255,6 +257,9 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	s.clock.ObserveEntry(s.state.Time)
 	// The fetches are revoked before any answer can tell that they have ended.
 	s.fetches.endOperations(applied.EndedFetches)
+	if s.state.HasVersion4 {
+		s.outputs.RequireLoggedConfirmations()
+	}
 	// The gate is next, so that the outputs of the other components wait for the confirmation of this entry.
 	s.outputs.HandleApplied(index, stateHash)
 	s.outputs.RunIfConfirmed(func() {
@@ -274,6 +279,11 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	s.fetches.handleApplied(entry, applied)
 	s.collector.HandleApplied(entry, applied)
 	s.streams.handleApplied(applied)
+}
+
+// HandleConfirmationEntry releases the outputs of the entries up to confirmedIndex.
+func (l *Leader) HandleConfirmationEntry(confirmedIndex uint64) {
+	l.postToScheduler(func(s *scheduler) { s.outputs.ReleaseOutputs(confirmedIndex) })
 }
 
 func (s *scheduler) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {

@@ -21,6 +21,7 @@ type Summary struct {
 	Exclusion     *enginepb.Exclusion
 	Restoration   *enginepb.Restoration
 	HasWakeUps    bool
+	HasVersion4   bool
 
 	nextTimerTime, monotonicTimerDelay int64
 	deployments                        []Deployment

@@ -1,28 +1,23 @@
 package schedules
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 )
 
-func TestKnownIssueReplayCheckMissesTheLastEntries(t *testing.T) {
-	runKnownIssue(t, rareSnapshots, func(s *scenario, isCrashImmediate bool) error {
-		accounts := s.commitAfterSnapshots()
-		if !isCrashImmediate {
-			s.World.RunFor(500 * time.Millisecond)
-		}
-		s.plantDefect(simulator.StorageDefect{LostAccount: accounts[0]})
-		for _, node := range s.ListNodes() {
-			node.Crash()
-		}
-		hasLeader := s.World.RunUntil(func() bool { return s.FindLeader(0) != nil }, 10*time.Second)
-		s.removeDefect()
-		if hasLeader {
-			return fmt.Errorf("a leader serves a state whose replay has lost account %q", accounts[0])
-		}
-		return nil
-	})
+func TestReplayCheckCoversTheLastAcknowledgment(t *testing.T) {
+	for name, stopNode := range map[string]func(*simulator.Node){"crash": (*simulator.Node).Crash, "power loss": (*simulator.Node).LosePower} {
+		runSchedule(t, name, rareSnapshots, func(s *scenario) {
+			accounts := s.commitAfterSnapshots()
+			s.plantDefect(simulator.StorageDefect{LostAccount: accounts[0]})
+			for _, node := range s.ListNodes() {
+				stopNode(node)
+			}
+			s.require(!s.World.RunUntil(func() bool { return s.FindLeader(0) != nil }, 70*time.Second), "a leader serves another state")
+			s.removeDefect()
+			s.requireBalances(accounts, 70, 30)
+		})
+	}
 }
