@@ -173,7 +173,7 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 		if r.IsLeading() && attestation.HasExecuted(entry) {
 			r.replayer.RecordExecutions(count, replays)
 		} else {
-			r.replayer.ReplayTransactions(index, stateHash, count, replays)
+			r.replayer.ReplayTransactions(index, stateHash, count, r.revertMisreadsOfOldLeader(replays))
 		}
 	}
 	r.replayTasks.Flush()

@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/maprepair"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -171,7 +172,7 @@ func TestVoidStepsAndLeaderChangesDoNotStopIntactLog(t *testing.T) {
 }
 
 func TestMisreadsAmongManyIntactValuesAreDerived(t *testing.T) {
-	for _, lostIndexes := range [][]int{{0}, {29}, {0, 15}, {0, 15, 29}} {
+	for _, lostIndexes := range [][]int{{0}, {29}, {0, 15}, {0, 15, 29}, {0, 7, 15, 22, 29}, {1, 2, 3, 5, 8, 9, 11, 13, 17, 19, 21, 23}} {
 		g := newLossyGroup(t)
 		number := g.startReader(g.writeLargeValues(30, lostIndexes...))
 		g.finishTransaction(number)
@@ -180,9 +181,19 @@ func TestMisreadsAmongManyIntactValuesAreDerived(t *testing.T) {
 	}
 }
 
+// regrowValues creates keyCount entries whose values all grow. Only those at lostIndexes are lost.
+func (g *lossyGroup) regrowValues(keyCount int, lostIndexes ...int) (keys []string) {
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprint("key-", index))
+		g.data.isIntact = !slices.Contains(lostIndexes, index)
+		g.writeValues(keys[index], 10, 200+index)
+	}
+	return keys
+}
+
 func TestKnownIssueManyMisreadsInOneStepStopReplay(t *testing.T) {
 	g := newLossyGroup(t)
-	number := g.startReader(g.writeLargeValues(30, 0, 7, 15, 22, 29))
+	number := g.startReader(g.regrowValues(30, 0, 7, 15, 22, 29))
 	g.finishTransaction(number)
 	g.decideTransaction(number)
 	var violation error
@@ -193,41 +204,101 @@ func TestKnownIssueManyMisreadsInOneStepStopReplay(t *testing.T) {
 	testkit.ExpectFailure(t, violation)
 }
 
-// A step with a Failure aborts without a Decision, which is the evidence that a void step was once accepted.
-func TestKnownIssueFailureAfterUnderivableMisreadIsUndone(t *testing.T) {
+func (g *lossyGroup) logFailure(number uint64, record []byte) {
+	g.applyEntry(&enginepb.Entry{Steps: []*enginepb.Step{{
+		Transaction: number, RecordHash: g.state.FindTransaction(number).HashRecord(record),
+		Failure: &enginepb.Failure{Code: abortcode.WorkerCrash},
+	}}})
+}
+
+func TestFailureAfterManyMisreadsIsKept(t *testing.T) {
 	g := newLossyGroup(t)
 	number := g.startReader(g.writeLargeValues(30, 0, 7, 15, 22, 29))
-	machine, reader := g.loadReplica(""), g.state.FindTransaction(number)
-	if failure := g.replayEntries(machine, 0, len(g.log)); failure != nil {
-		t.Fatal(failure)
-	}
-	g.applyEntry(&enginepb.Entry{Steps: []*enginepb.Step{{
-		Transaction: number, RecordHash: reader.HashRecord(reader.Record), Failure: &enginepb.Failure{Code: abortcode.WorkerCrash},
-	}}})
-	testkit.ExpectFailure(t, g.compareOutcomes(machine.state, len(g.log)-1))
+	g.logFailure(number, g.state.FindTransaction(number).Record)
+	g.requireEqualReplay(g.loadReplica(""), 0, len(g.log))
 }
 
-// A snapshot has no record of the accepted steps.
-func TestKnownIssueSnapshotKeepsOutvotedStep(t *testing.T) {
-	g := newLossyGroup(t)
-	g.data.isIntact = true
-	number := g.startReader(g.writeLargeValues(1, 0))
-	g.logLastStep(number, newLockRecord(1, 0))
-	machine, snapshotIndex := g.loadReplica(""), len(g.log)
-	if failure := g.replayEntries(machine, 0, snapshotIndex); failure != nil {
-		t.Fatal(failure)
+// A step with a Failure aborts without a Decision, which would be the evidence that a void step was once accepted.
+func TestFailureAfterUnderivableMisreadGetsNoOtherOutcome(t *testing.T) {
+	for _, isCancelled := range []bool{false, true} {
+		g := newLossyGroup(t)
+		number := g.startReader(g.regrowValues(30, 0, 7, 15, 22, 29))
+		reader := g.state.FindTransaction(number)
+		next := &enginepb.Entry{Steps: []*enginepb.Step{{Transaction: number, RecordHash: reader.HashRecord(newLockRecord(30))}}}
+		if isCancelled {
+			next = &enginepb.Entry{Cancellations: []string{strings.Clone(reader.Id)}}
+		}
+		g.logFailure(number, reader.Record)
+		g.blocks[len(g.blocks)-1] = nil // The replica cannot derive the abort.
+		g.term++
+		g.applyEntry(next)
+		g.requireStop("may have aborted")
 	}
-	machine = g.loadReplica(g.writeSnapshot(machine.state, machine.data))
-	g.term++
-	g.finishTransaction(number)
-	g.decideTransaction(number)
-	testkit.ExpectFailure(t, g.compareOutcomes(machine.state, snapshotIndex))
 }
 
+func TestMispredictedFailureDoesNotStopIntactLog(t *testing.T) {
+	for keyCount, termIncrement := range map[int]uint64{3: 1, 30: 0} {
+		g := newLossyGroup(t)
+		number := g.startReader(g.regrowValues(keyCount))
+		g.logFailure(number, engine.AppendChoice(newLockRecord(keyCount), &programpb.Choice{Operation: uint32(keyCount)}))
+		g.term += termIncrement
+		g.finishTransaction(number)
+		g.term++
+		g.decideTransaction(number)
+		g.requireEqualReplay(g.loadReplica(""), 0, len(g.log))
+	}
+}
+
+func TestSnapshotWithOutvotedStepStopsReplay(t *testing.T) {
+	for _, isMajorityIntact := range []bool{false, true} {
+		g, outvotedRecord := newLossyGroup(t), newLockRecord(1)
+		g.data.isIntact = isMajorityIntact
+		if isMajorityIntact {
+			outvotedRecord = newLockRecord(1, 0)
+		}
+		number := g.startReader(g.writeLargeValues(1, 0))
+		g.logLastStep(number, outvotedRecord)
+		g.term++
+		g.applyEntry(&enginepb.Entry{})
+		machine, snapshotIndex := g.loadReplica(""), len(g.log)
+		if failure := g.replayEntries(machine, 0, snapshotIndex); failure != nil {
+			t.Fatal(failure)
+		}
+		directory := g.writeSnapshot(machine.state, machine.data)
+		g.finishTransaction(number)
+		g.decideTransaction(number)
+		for _, expected := range []string{"the log repeats a step", "restore a backup"} {
+			if message := fmt.Sprint(g.replayEntries(g.loadReplica(directory), snapshotIndex, len(g.log))); !strings.Contains(message, expected) {
+				t.Errorf("the replay ends with %q, expected %q", message, expected)
+			}
+		}
+	}
+}
+
+func TestRestoreDerivesOverwrittenCounterFromHistory(t *testing.T) {
+	for _, isHistoryComplete := range []bool{true, false} {
+		g := newLossyGroup(t)
+		number := g.lockEntry("payer")
+		g.finishTransaction(number, &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_ADD, Address: payerAddress, Delta: 7})
+		g.decideTransaction(number)
+		firstIndex, expectedAmount, expectedStatus := 0, int64(57), maprepair.StatusCounterRestored
+		if !isHistoryComplete {
+			firstIndex, expectedAmount, expectedStatus = len(g.blocks), 5, maprepair.StatusCounterLost
+		}
+		g.startTransaction(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_RESERVE, Address: payerAddress, Amount: 5})
+		g.fundPayer()
+		machine, statuses := g.restoreBackup(g.blocks[firstIndex:]...)
+		if amount := engine.DecodeCounter(machine.state.GetValue(payerAddress)); amount != expectedAmount || statuses["payer"] != expectedStatus {
+			t.Errorf("the counter has amount=%d and status=%s, expected %d and %s", amount, statuses["payer"], expectedAmount, expectedStatus)
+		}
+	}
+}
+
+// The backup has no history, as after its expiry.
 func TestKnownIssueOverwrittenCounterLosesItsBalance(t *testing.T) {
 	g := newLossyGroup(t)
 	g.fundPayer()
-	machine, _ := g.restoreBackup(g.blocks...)
+	machine, _ := g.restoreBackup()
 	var violation error
 	if amount := engine.DecodeCounter(machine.state.GetValue(payerAddress)); amount != 50 {
 		violation = fmt.Errorf("the restored counter has amount=%d, expected 50", amount)

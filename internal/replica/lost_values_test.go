@@ -166,6 +166,7 @@ func (g *lossyGroup) writeSnapshot(state *engine.State, data *datastore.Store) (
 	frozen := state.Freeze()
 	defer frozen.Release()
 	testkit.RequireNoError(g, newStateLoader(g.config).dumpMemory(frozen, directory))
+	testkit.RequireNoError(g, newStateLoader(g.config).writeStepHistories(state.EncodeStepHistories(), directory))
 	return directory
 }
 

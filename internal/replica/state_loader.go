@@ -75,6 +75,9 @@ func (l *stateLoader) loadAndRepairState(
 	lostValues.supersededSteps, err = readSupersededSteps(l.storeConfig.FileSystem, l.dataDirectory)
 	if err == nil && directory != "" {
 		err = l.loadMemory(&machine, directory)
+		if err == nil {
+			err = l.loadStepHistories(state, directory)
+		}
 	}
 	if err == nil {
 		err = acceptRepair(lostValues)

@@ -6,12 +6,15 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // orderAccess mirrors the input of testdata/orders.
@@ -122,4 +125,24 @@ func TestUpgradeFromVersion2KeepsRegrownMapValue(t *testing.T) {
 			t.Errorf("transaction %d has read %d bytes, expected %d", index+1, readLength, expected)
 		}
 	}
+}
+
+func TestUpgradedFollowerRefusesMisreadOfOldLeader(t *testing.T) {
+	t.Parallel()
+	config := localcluster.Config{GroupCount: 1}
+	config.Settings.AttestationTimeout = topology.Duration(5 * time.Second)
+	h, _ := startUpgradableCluster(t, config, buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s"))
+	h.requireCommand(true, "", "deploy", buildReleasePackage(t, previousrelease.Version3, "tests/endtoend/testdata/orders"))
+	// With three upgraded followers, every majority includes one.
+	followers := slices.DeleteFunc(h.cluster.GetTopology().ListNodeIDs(), func(id platform.NodeID) bool { return h.getStatus(id).Serving })
+	for _, id := range followers[:3] {
+		h.requireNoError(h.cluster.Kill(id))
+		h.restartWith(filepath.Join(binaryDirectory, "reprise"), id)
+	}
+	for index, length := range []int{300, 10, 200} {
+		h.startTransaction(fmt.Sprint("write-", index), "access", orderAccess{Key: "key", Length: length})
+		h.requireOutcome(fmt.Sprint("write-", index), "")
+	}
+	h.startTransaction("misread", "access", orderAccess{Key: "key", Length: 20})
+	h.requireOutcome("misread", abortcode.ReplayMismatch)
 }

@@ -105,47 +105,68 @@ type variantSearch struct {
 	record  []byte
 	choices []suspectChoice
 	isMatch func(variant []byte) bool
-	// order has the indexes of choices, regrown values first. selected has an alternative or nil per choice.
-	order          []int
+	// selected has an alternative or nil per choice.
 	selected       []*programpb.Choice
 	remainingCount int
+	isTruncated    bool
 	variant        []byte
 }
 
-// findVariant returns the first variant of record that isMatch accepts, or nil, and whether it refuses a reservation. It
-// tries the absence of all values, and then 1, 2, ... misreads. searchCount searches share the bounds.
+// findVariant returns the first variant of record that isMatch accepts, or nil, and whether it refuses a reservation.
+// isTruncated means that there is none within the bounds, which searchCount searches share, but that more variants exist.
+//
+// It tries the absence of all values. It then tries 1, 2, ... misreads among the regrown values, and then among all.
 func findVariant(
 	record []byte, choices []suspectChoice, searchCount int, isMatch func(variant []byte) bool,
-) (variant []byte, hasRefusal bool) {
+) (variant []byte, hasRefusal, isTruncated bool) {
 	if len(choices) == 0 {
-		return nil, false
+		return nil, false, false
 	}
 	v := &variantSearch{record: record, choices: choices, isMatch: isMatch}
-	var otherIndexes []int
+	var regrownIndexes, otherIndexes []int
 	for index, choice := range choices {
 		v.selected = append(v.selected, choice.alternatives[0])
 		if choice.isRegrown {
-			v.order = append(v.order, index)
+			regrownIndexes = append(regrownIndexes, index)
 		} else {
 			otherIndexes = append(otherIndexes, index)
 		}
 	}
-	v.order = append(v.order, otherIndexes...)
-	isFound := v.testSelection()
-	for count := 1; count <= len(choices) && !isFound; count++ {
+	isFound := v.testSelection() || v.searchChoices(regrownIndexes, searchCount) ||
+		len(otherIndexes) > 0 && v.searchChoices(append(regrownIndexes, otherIndexes...), searchCount)
+	if !isFound {
+		return nil, false, v.isTruncated
+	}
+	return v.variant, slices.ContainsFunc(v.selected, func(c *programpb.Choice) bool { return c.GetKind() == operationReserve }), false
+}
+
+// searchChoices replaces only the choices at indexes. It begins with all of them absent, and with all of them older.
+func (v *variantSearch) searchChoices(indexes []int, searchCount int) (isFound bool) {
+	if len(indexes) == 0 {
+		return false
+	}
+	clear(v.selected)
+	for alternativeIndex := range 2 {
+		for _, index := range indexes {
+			alternatives := v.choices[index].alternatives
+			v.selected[index] = alternatives[min(alternativeIndex, len(alternatives)-1)]
+		}
+		if v.testSelection() {
+			return true
+		}
+	}
+	for count := 1; count <= len(indexes) && !isFound; count++ {
 		clear(v.selected)
 		switch count {
 		case 1:
-			v.remainingCount = maxSingleVariantBytes / len(record) / searchCount
+			v.remainingCount = maxSingleVariantBytes / len(v.record) / searchCount
 		case 2:
-			v.remainingCount = min(maxVariantCount, maxVariantBytes/len(record)) / searchCount
+			v.remainingCount = min(maxVariantCount, maxVariantBytes/len(v.record)) / searchCount
 		}
-		isFound = v.selectAlternatives(v.order, count)
+		isFound = v.selectAlternatives(indexes, count)
+		v.isTruncated = v.isTruncated || v.remainingCount <= 0
 	}
-	if !isFound {
-		return nil, false
-	}
-	return v.variant, slices.ContainsFunc(v.selected, func(c *programpb.Choice) bool { return c.GetKind() == operationReserve })
+	return isFound
 }
 
 // selectAlternatives tests each way to replace count more of the choices at indexes, and stops at the first match.

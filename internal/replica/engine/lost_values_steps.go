@@ -32,6 +32,9 @@ type stepHistory struct {
 	hasUnverifiableGrant bool
 	// supersededTerm is the latest term whose leader was outvoted, or zero. All its further steps are void.
 	supersededTerm uint64
+	// unverifiedFailureTerm is the term of a void step with a Failure whose variants exceeded the search, or zero. Such a
+	// step needs no Decision, so only a further step of the same leader proves that it was void there too.
+	unverifiedFailureTerm uint64
 }
 
 type acceptedStep struct {
@@ -73,9 +76,18 @@ func (l *lostValueTracker) findOrCreateHistory(number uint64) *stepHistory {
 
 // deleteStepHistory is called for a transaction with an outcome. It keeps what checkDecision needs.
 func (s *State) deleteStepHistory(number uint64) {
-	if history := s.findStepHistory(number); history != nil && !history.isContradicted {
+	history := s.findStepHistory(number)
+	if history != nil && history.unverifiedFailureTerm != 0 {
+		s.failForUnverifiedFailure(number)
+	}
+	if history != nil && !history.isContradicted {
 		delete(s.accounts.lostValues.stepHistories, number)
 	}
+}
+
+func (s *State) failForUnverifiedFailure(number uint64) {
+	s.failAssertion("the log may have aborted transaction number %d, but this replica cannot derive the values that it "+
+		"has read; restore a backup, and %s", number, LostMapValuesRemedy)
 }
 
 // observeReservation is called when the RESERVE h of p is granted.
@@ -107,10 +119,14 @@ func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted
 		if history.supersededTerm != 0 && history.supersededTerm == tracker.term {
 			return false
 		}
+		if history.unverifiedFailureTerm != 0 && history.unverifiedFailureTerm != tracker.term {
+			s.failForUnverifiedFailure(t.Number)
+		}
+		history.unverifiedFailureTerm = 0
 		accepted.start, reservationIDs = history.coveredLength, history.reservationIDs
 	}
 	isSuspect := hasSuspectChoice(t.Record[accepted.start:], reservationIDs)
-	if !isMatch && (!isSuspect || !tracker.adoptMisreadRecord(t, &accepted, reservationIDs)) {
+	if !isMatch && (!isSuspect || !tracker.adoptMisreadRecord(t, &accepted, reservationIDs, step.Failure != nil)) {
 		return false
 	}
 	if isSuspect {
@@ -131,17 +147,20 @@ func (s *State) observeCancellation(t *Transaction) {
 }
 
 // adoptMisreadRecord reports whether it has replaced the record of t by a variant with the hash of step.
-func (l *lostValueTracker) adoptMisreadRecord(t *Transaction, step *acceptedStep, reservationIDs []uint32) bool {
+func (l *lostValueTracker) adoptMisreadRecord(t *Transaction, step *acceptedStep, reservationIDs []uint32, hasFailure bool) bool {
 	// Most void steps ran before the latest answers.
 	if findRecordPrefix(t.Record, step.start, step.removeCounts(step.id.RecordHash)) > 0 {
 		return false
 	}
 	choices := l.listSuspectChoices(t.Record, step.start, reservationIDs)
-	variant, hasRefusal := findVariant(t.Record, choices, 1, func(variant []byte) bool {
+	variant, hasRefusal, isTruncated := findVariant(t.Record, choices, 1, func(variant []byte) bool {
 		return t.HashRecord(variant) == step.id.RecordHash
 	})
 	if hasRefusal {
 		l.failForOverwrittenCounter(t)
+	}
+	if isTruncated && hasFailure && l.isSuspect {
+		l.findOrCreateHistory(t.Number).unverifiedFailureTerm = l.term
 	}
 	if variant == nil || hasRefusal {
 		return false
@@ -176,6 +195,10 @@ func (s *State) checkRepeatedStep(t *Transaction, recordHash uint64) {
 		if !tracker.isStepRepeated(t, history, index, recordHash) {
 			continue
 		}
+		if tracker.handler.IsStepSuperseded(history.steps[index].id) {
+			s.failAssertion("the snapshot has the first of two competing steps of transaction %q, so this replica cannot "+
+				"derive the values that it has read; restore a backup, and %s", t.Id, LostMapValuesRemedy)
+		}
 		if err := tracker.handler.RecordSupersededStep(history.steps[index].id); err != nil {
 			panic(fmt.Errorf("%w: recording a superseded step of transaction %q: %w", platform.ErrDamagedMemory, t.Id, err))
 		}
@@ -195,7 +218,7 @@ func (l *lostValueTracker) isStepRepeated(t *Transaction, history *stepHistory, 
 	if !isMatch(record) {
 		var hasRefusal bool
 		choices := l.listSuspectChoices(record, step.start, history.reservationIDs)
-		record, hasRefusal = findVariant(record, choices, len(history.steps), isMatch)
+		record, hasRefusal, _ = findVariant(record, choices, len(history.steps), isMatch)
 		if hasRefusal {
 			l.failForOverwrittenCounter(t)
 			return false
@@ -207,11 +230,7 @@ func (l *lostValueTracker) isStepRepeated(t *Transaction, history *stepHistory, 
 // restoreRecord returns record as if h.steps[index] and all later steps had been void: without their misreads, and
 // without the answers to their operations.
 func (h *stepHistory) restoreRecord(record []byte, index int) []byte {
-	for _, step := range slices.Backward(h.steps[index:]) {
-		if step.originalChoices != nil {
-			record = slices.Concat(record[:step.start], step.originalChoices, record[step.end:])
-		}
-	}
+	record = revertMisreads(record, h.steps[index:])
 	first := &h.steps[index]
 	restored, choices := slices.Clip(record[:first.start]), record[first.start:]
 	for reader := wire.NewReader(choices); reader.Next(); {
@@ -220,6 +239,24 @@ func (h *stepHistory) restoreRecord(record []byte, index int) []byte {
 		}
 	}
 	return restored
+}
+
+func revertMisreads(record []byte, steps []acceptedStep) []byte {
+	for _, step := range slices.Backward(steps) {
+		if step.originalChoices != nil {
+			record = slices.Concat(record[:step.start], step.originalChoices, record[step.end:])
+		}
+	}
+	return record
+}
+
+// RevertMisreads returns record, which is that of the open transaction with the given number, with the committed values
+// in place of those that it has misread.
+func (s *State) RevertMisreads(number uint64, record []byte) []byte {
+	if history := s.findStepHistory(number); history != nil {
+		return revertMisreads(record, history.steps)
+	}
+	return record
 }
 
 // checkDecision stops the replica if a Decision may concern another execution than the one that it has accepted. Of

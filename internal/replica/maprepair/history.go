@@ -2,6 +2,7 @@ package maprepair
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
@@ -20,6 +21,8 @@ type committedWrite struct {
 // writeCollector finds the last committed write to some addresses. The writes to one address have rising timestamps.
 type writeCollector struct {
 	lastWrites map[string]*committedWrite
+	// counterSums has the sum of the committed deltas of each overwritten counter.
+	counterSums map[string]int64
 	// expiredTimestamp is the highest of a commit whose effects have expired.
 	expiredTimestamp int64
 }
@@ -27,8 +30,11 @@ type writeCollector struct {
 // ApplyHistory gives each damaged map entry the value of its last committed write, unless a later one may have expired.
 // Only a backup allows that, because a write is in the history of its transaction's home group.
 func (r *Report) ApplyHistory(store *datastore.Store, readHistories HistoryReader) error {
-	collector := writeCollector{lastWrites: map[string]*committedWrite{}}
+	collector := writeCollector{lastWrites: map[string]*committedWrite{}, counterSums: map[string]int64{}}
 	for _, f := range r.Findings {
+		if f.Status == StatusCounterLost {
+			collector.counterSums[string(f.Address)] = 0
+		}
 		collector.lastWrites[string(f.Address)] = &committedWrite{}
 	}
 	if err := readHistories(collector.addBlock); err != nil {
@@ -50,7 +56,35 @@ func (r *Report) ApplyHistory(store *datastore.Store, readHistories HistoryReade
 		}
 		store.Put(f.Address, f.Value)
 	}
+	r.restoreCounters(store, collector.counterSums)
 	return store.Err()
+}
+
+// restoreCounters has no effect unless the hash confirms all of sums, since the history may be incomplete.
+func (r *Report) restoreCounters(store *datastore.Store, sums map[string]int64) {
+	var hashChange uint64
+	var counters []*Finding
+	var values [][]byte
+	for i := range r.Findings {
+		f := &r.Findings[i]
+		if f.Status != StatusCounterLost {
+			continue
+		}
+		var value []byte
+		if sum := sums[string(f.Address)]; sum > 0 {
+			_, amountLength := binary.Uvarint(f.Value) // The reserved amount follows.
+			value = append(binary.AppendUvarint(nil, uint64(sum)), f.Value[amountLength:]...)
+		}
+		hashChange += datastore.HashItem(f.Address, value) - datastore.HashItem(f.Address, f.Value)
+		counters, values = append(counters, f), append(values, value)
+	}
+	if len(counters) == 0 || !r.verifyCounters(hashChange) {
+		return
+	}
+	for i, f := range counters {
+		f.Status, f.Value = StatusCounterRestored, values[i]
+		store.Put(f.Address, f.Value)
+	}
 }
 
 func (c *writeCollector) addBlock(encoded []byte) error {
@@ -80,6 +114,9 @@ func (c *writeCollector) addCommit(timestamp int64, encodedAudit []byte) error {
 		return err
 	}
 	for _, effect := range completion.Effects {
+		if _, isLost := c.counterSums[string(effect.Address)]; isLost && effect.Kind == programpb.EffectKind_EFFECT_KIND_ADD {
+			c.counterSums[string(effect.Address)] += effect.Delta
+		}
 		write := c.lastWrites[string(effect.Address)]
 		if effect.Kind == programpb.EffectKind_EFFECT_KIND_WRITE && write != nil && timestamp >= write.timestamp {
 			*write = committedWrite{timestamp, bytes.Clone(effect.Value)}

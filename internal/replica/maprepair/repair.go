@@ -64,8 +64,12 @@ func Repair(store *datastore.Store, memory Memory, isExpectedHash func(uint64) b
 	for _, entry := range entries {
 		entry.addHypotheses(store)
 	}
-	hash, isVerified := selectHypotheses(entries, store.GetHash(), isExpectedHash)
-	report := &Report{IsVerified: isVerified}
+	storedHash := store.GetHash()
+	hash, isVerified := selectHypotheses(entries, storedHash, isExpectedHash)
+	report := &Report{IsVerified: isVerified, verifyCounters: func(hashChange uint64) bool {
+		_, isVerified := selectHypotheses(entries, storedHash+hashChange, isExpectedHash)
+		return isVerified
+	}}
 	for _, entry := range entries {
 		report.Findings = append(report.Findings, entry.applySelection(store, memory, isVerified))
 	}

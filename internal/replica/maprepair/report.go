@@ -27,6 +27,8 @@ const (
 	StatusNameLost Status = "name_lost"
 	// StatusCounterLost means that a map value may have overwritten the counter, which has only its reserved amount.
 	StatusCounterLost Status = "counter_lost"
+	// StatusCounterRestored means that the counter has the sum of its effects in the history, which the hash confirms.
+	StatusCounterRestored Status = "counter_restored"
 )
 
 // Finding describes one damaged map entry or counter.
@@ -44,6 +46,8 @@ type Report struct {
 	// IsVerified is set if the repaired data has the hash with which the checkpoint was written.
 	IsVerified bool
 	Findings   []Finding
+	// verifyCounters reports whether counters that change the hash of the data by hashChange explain the checkpoint's.
+	verifyCounters func(hashChange uint64) bool
 }
 
 // HasLostCounter reports whether the amount of a counter is unknown.
@@ -58,7 +62,7 @@ func (r *Report) FormatFindings() string {
 		name, keyParts := keyspace.SplitAddress(f.Address)
 		key := keyspace.JoinKey(keyParts)
 		switch f.Status {
-		case StatusCounterLost:
+		case StatusCounterLost, StatusCounterRestored:
 			amount, _ := binary.Uvarint(f.Value)
 			fmt.Fprintf(&text, "%s counter=%q key=%q amount=%d", f.Status, name, key, amount)
 		case StatusNameLost:

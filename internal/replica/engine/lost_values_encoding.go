@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// The step histories are stored beside a dump, whose format the previous release fixes. The encoding is a sequence of
+// transaction numbers, each followed by the fields in the order of stepHistory.visitFields. Integers are varints.
+
+// historyCodec appends the fields that it visits to data, or consumes them from it if isDecoding is set.
+type historyCodec struct {
+	data                    []byte
+	isDecoding, isMalformed bool
+}
+
+func visitInteger[T int | int64 | uint32 | uint64](c *historyCodec, field *T) {
+	if !c.isDecoding {
+		c.data = binary.AppendUvarint(c.data, uint64(*field))
+	} else if value, length := binary.Uvarint(c.data); length > 0 {
+		*field, c.data = T(value), c.data[length:]
+	} else {
+		c.isMalformed = true
+	}
+}
+
+func (c *historyCodec) visitFlag(field *bool) {
+	var value int
+	if *field {
+		value = 1
+	}
+	visitInteger(c, &value)
+	*field = value != 0
+}
+
+// visitLength returns length, or the decoded length, which does not exceed that of the remaining data.
+func (c *historyCodec) visitLength(length int) int {
+	visitInteger(c, &length)
+	if c.isDecoding && (length < 0 || length > len(c.data)) {
+		c.isMalformed = true
+		return 0
+	}
+	return length
+}
+
+func visitSlice[T any](c *historyCodec, field *[]T, visitElement func(*historyCodec, *T)) {
+	if length := c.visitLength(len(*field)); c.isDecoding {
+		*field = make([]T, length)
+	}
+	for index := range *field {
+		visitElement(c, &(*field)[index])
+	}
+}
+
+func (c *historyCodec) visitStep(step *acceptedStep) {
+	visitInteger(c, &step.id.Transaction)
+	visitInteger(c, &step.id.RecordHash)
+	visitInteger(c, &step.id.Time)
+	visitInteger(c, &step.start)
+	visitInteger(c, &step.end)
+	visitInteger(c, &step.operationCount)
+	visitInteger(c, &step.cancellationCount)
+	if length := c.visitLength(len(step.originalChoices)); !c.isDecoding {
+		c.data = append(c.data, step.originalChoices...)
+	} else if length > 0 {
+		step.originalChoices, c.data = bytes.Clone(c.data[:length]), c.data[length:]
+	}
+}
+
+func (h *stepHistory) visitFields(c *historyCodec) {
+	visitSlice(c, &h.steps, (*historyCodec).visitStep)
+	visitSlice(c, &h.reservationIDs, visitInteger)
+	visitInteger(c, &h.coveredLength)
+	visitInteger(c, &h.term)
+	visitInteger(c, &h.supersededTerm)
+	visitInteger(c, &h.unverifiedFailureTerm)
+	c.visitFlag(&h.isContradicted)
+	c.visitFlag(&h.hasUnverifiableGrant)
+}
+
+// EncodeStepHistories returns what a replica needs beyond a dump to recognize the repetition of an accepted step. The
+// result is empty from format version 4 on, and unless an open transaction has read a value that may have been lost.
+func (s *State) EncodeStepHistories() []byte {
+	tracker := s.getLostValueTracker()
+	if tracker == nil || len(tracker.stepHistories) == 0 {
+		return nil
+	}
+	c := &historyCodec{}
+	c.visitFlag(&tracker.isSuspect)
+	for _, number := range slices.Sorted(maps.Keys(tracker.stepHistories)) {
+		visitInteger(c, &number)
+		tracker.stepHistories[number].visitFields(c)
+	}
+	return c.data
+}
+
+// LoadStepHistories follows TrackLostValues and Load. encoded is the result of EncodeStepHistories at the dump's entry.
+func (s *State) LoadStepHistories(encoded []byte) error {
+	tracker, c := s.accounts.lostValues, &historyCodec{data: encoded, isDecoding: true}
+	var isSuspect bool
+	c.visitFlag(&isSuspect)
+	tracker.isSuspect = tracker.isSuspect || isSuspect
+	for len(c.data) > 0 && !c.isMalformed {
+		var number uint64
+		visitInteger(c, &number)
+		tracker.findOrCreateHistory(number).visitFields(c)
+	}
+	if c.isMalformed {
+		return fmt.Errorf("%w: the step histories of %d bytes do not decode", platform.ErrCorrupt, len(encoded))
+	}
+	return nil
+}
