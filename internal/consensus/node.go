@@ -113,6 +113,7 @@ func newNode(config Config, state *durableState, receive func(delivery)) *Node {
 	if state.corruption != nil {
 		n.haltActivity(describeHalt(state.corruption))
 		n.rebuild.cause = state.corruption
+		n.scheduleReadRetry()
 	} else {
 		n.resumeFromDisk(state)
 	}

@@ -64,11 +64,11 @@ func openOrResetDirectory(config *Config) (*durableState, error) {
 	if err == nil {
 		var state *durableState
 		state, err = openDirectory(config, identity)
-		if !errors.Is(err, platform.ErrCorrupt) {
+		if !errors.Is(platform.ClassifyReadError(err), platform.ErrCorrupt) {
 			return state, err
 		}
 	}
-	switch {
+	switch err := platform.ClassifyReadError(err); {
 	case errors.Is(err, platform.ErrCorrupt):
 		return &durableState{corruption: err, identity: newIdentity(config.ClusterID, config.Self, raft.None), membership: getInitialMembership()}, nil
 	case !errors.Is(err, fs.ErrNotExist):

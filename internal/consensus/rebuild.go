@@ -21,6 +21,9 @@ import (
 // replayRetryDelay is the time after which a node that met platform.ErrIrreproducibleState reads its data again.
 const replayRetryDelay = 30 * time.Second
 
+// readRetryDelay is the same for platform.ErrUnreadable. It covers several surveys.
+const readRetryDelay = 5 * time.Second
+
 // maxDamageTransferCount keeps leadership from moving in circles if all nodes are damaged.
 const maxDamageTransferCount = 5
 
@@ -70,6 +73,18 @@ func (n *Node) haltReplica(cause error, requiredSnapshotIndex uint64) {
 	default:
 		n.rebuild = rebuildState{cause: cause, requiredSnapshotIndex: requiredSnapshotIndex}
 		n.sendSurveyProbes()
+		n.scheduleReadRetry()
+	}
+}
+
+// scheduleReadRetry restarts a node that has halted for platform.ErrUnreadable, unless its rebuild has begun by then.
+func (n *Node) scheduleReadRetry() {
+	if cause := n.rebuild.cause; errors.Is(cause, platform.ErrUnreadable) {
+		n.stage.After(readRetryDelay, func() {
+			if !n.rebuild.isDiscarding {
+				n.stage.Restart(cause)
+			}
+		})
 	}
 }
 
@@ -78,6 +93,10 @@ func (n *Node) handleStorageError(err error) { n.handleLoadError(err, 0) }
 
 // handleLoadError handles the application's failure to load the snapshot at index.
 func (n *Node) handleLoadError(err error, index uint64) {
+	// A running node first restarts, which reads its snapshot and its log again.
+	if !n.isLoaded {
+		err = platform.ClassifyReadError(err)
+	}
 	if errors.Is(err, platform.ErrCorrupt) || errors.Is(err, platform.ErrIrreproducibleState) {
 		n.haltReplica(err, index)
 	} else if n.haltActivity(fmt.Sprintf("restarting: %v", err)) {

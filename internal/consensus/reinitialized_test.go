@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"path"
 	"testing"
 	"time"
 
@@ -30,6 +31,21 @@ func TestReinitializedMajorityElectsNoLeader(t *testing.T) {
 		c.requireNever("a leader serves without the last commits", c.hasLeader)
 		c.requireReason(lostSlots[0], "newly initialized")
 	})
+}
+
+// A disk that has last run the previous release has no file at usedSlotsPath.
+func TestSurvivorsWithoutUsedSlotsRefuseReinitializedDisks(t *testing.T) {
+	c := newCluster(t, 1, noSnapshots)
+	c.world.RunFor(3 * time.Second)
+	survivors := c.listFollowers()[:2]
+	c.crashNodes(survivors...)
+	for _, slot := range survivors {
+		c.requireNoError(c.getMachine(slot).GetFileSystem().RemoveAll(path.Join(testDirectory, usedSlotsPath)))
+	}
+	c.commitEntries(3)
+	c.replaceAndInitialize(listOtherSlots(survivors...)...)
+	c.startNodes(allSlots...)
+	c.requireNever("a leader serves without the last commits", c.hasLeader)
 }
 
 func TestNodesThatMissedTheFirstElectionDoNotCountAsReinitialized(t *testing.T) {

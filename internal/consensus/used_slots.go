@@ -4,6 +4,8 @@ package consensus
 // that has seen entries in that slot can tell them apart, so each node stores the slots in which it has.
 
 import (
+	"errors"
+	"io/fs"
 	"math/bits"
 	"path"
 
@@ -27,12 +29,25 @@ type usedSlots struct {
 	isWriting     bool
 }
 
-// loadUsedSlots treats an unreadable file as empty, which only makes isReinitialized miss a case.
+// loadUsedSlots treats a damaged file as empty, which only makes isReinitialized miss a case. The file precedes the
+// first log entry, so a log without it comes from an earlier release, under which any peer may have been used.
 func (n *Node) loadUsedSlots() {
 	payload, _, err := disk.ReadChecksummedFile(n.config.FileSystem, path.Join(n.config.Directory, usedSlotsPath), usedSlotsVersion)
-	if err == nil && len(payload) == 1 {
+	switch {
+	case err == nil && len(payload) == 1:
 		n.usedSlots = usedSlots{known: payload[0], stored: payload[0]}
+	case !errors.Is(err, fs.ErrNotExist):
+	case n.writer.durableLast.index > maxInitialIndex:
+		n.usedSlots.known = allSlotBits &^ (1 << n.config.Self.Slot)
+	default:
+		if err := n.writeUsedSlots(0); err != nil {
+			n.logger.Warn("cannot create the file of the used slots", "error", err)
+		}
 	}
+}
+
+func (n *Node) writeUsedSlots(known uint8) error {
+	return disk.WriteChecksummedFile(n.config.FileSystem, path.Join(n.config.Directory, usedSlotsPath), usedSlotsVersion, []byte{known})
 }
 
 func (n *Node) recordUsedSlot(slot int, reply *consensuspb.ProbeReply) {
@@ -53,7 +68,7 @@ func (n *Node) tickUsedSlots() {
 	if known := u.known; known != u.stored && !u.isWriting {
 		u.isWriting = true
 		n.stage.Submit(platform.QueueMaintenance, func() func() {
-			err := disk.WriteChecksummedFile(n.config.FileSystem, path.Join(n.config.Directory, usedSlotsPath), usedSlotsVersion, []byte{known})
+			err := n.writeUsedSlots(known)
 			return func() {
 				u.isWriting = false
 				if err == nil {

@@ -2,6 +2,9 @@ package platform
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
@@ -9,6 +12,17 @@ import (
 // ErrCorrupt is matched by errors that mean that stored data is damaged, as opposed to a disk that is
 // full or failing. A replica that meets it halts, and is rebuilt once its peers have a valid copy.
 var ErrCorrupt = errors.New("stored data is corrupt")
+
+// ErrUnreadable is an ErrCorrupt that may be transient, so the halted replica also tries again.
+var ErrUnreadable = fmt.Errorf("%w or unreadable", ErrCorrupt)
+
+// ClassifyReadError adds ErrUnreadable to an EIO from the read of a file. It returns any other err unchanged.
+func ClassifyReadError(err error) error {
+	if pathError, hasPath := errors.AsType[*fs.PathError](err); hasPath && pathError.Op == "read" && errors.Is(pathError, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return err
+}
 
 // ErrIrreproducibleState is matched by errors that mean that undamaged files do not yield the state that the group has
 // acknowledged. Such a software defect may affect every replica, so a replica that meets it halts and keeps its data.

@@ -175,6 +175,7 @@ func (r *Replica) openHistory() (err error) {
 	if err == nil {
 		err = r.replayCheck.checkHistory(r.history.GetDurablePrefixLength())
 	} else {
+		err = platform.ClassifyReadError(err)
 		r.history = history.NewStopped(historyConfig, err)
 	}
 	if errors.Is(err, platform.ErrCorrupt) {

@@ -141,7 +141,10 @@ func (r *Replica) listAlarms() (list alarmList) {
 			r.config.Self.Group, exclusion.Slot, len(exclusion.Deployments)))
 	}
 	list.addCause(alarmShardMap, r.shardMap.findFault(status.Role))
-	list.addCause(alarmConfigurationDiffers, r.configuration.votes.checkFileInEffect())
+	// The state of a halted replica has no configuration, or an outdated one.
+	if !status.IsHalted && !r.divergence.hasApplyFailed() {
+		list.addCause(alarmConfigurationDiffers, r.configuration.votes.checkFileInEffect())
+	}
 	// Only the leader reports the alarms that concern the whole group.
 	if r.IsLeading() {
 		list.addGroupAlarms(state, r.leadership.leader)

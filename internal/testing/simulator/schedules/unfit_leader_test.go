@@ -101,30 +101,3 @@ func TestKnownIssueLeaderWithSlowDiskAndClaimedRequestsKeepsLeading(t *testing.T
 		testkit.ExpectFailure(s.t, violation)
 	})
 }
-
-func TestKnownIssueUnreadableFileKeepsAFollowerDown(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		s.commitTransactions(0, 3)
-		faulty, unreadablePaths := s.listPeers(s.WaitForLeader(0))[0], map[string]bool{}
-		for _, file := range faulty.GetDisk().ListFiles() {
-			unreadablePaths[file.Path] = strings.Contains(file.Path, "/log/")
-		}
-		faulty.AllowRebuild()
-		faulty.GetDisk().SetAccessCheck(func(operation, path string) error {
-			if operation == "write" {
-				delete(unreadablePaths, path)
-			} else if operation == "read" && unreadablePaths[path] {
-				return syscall.EIO
-			}
-			return nil
-		})
-		defer faulty.GetDisk().SetAccessCheck(nil)
-		faulty.Crash()
-		s.World.RunFor(time.Minute)
-		var violation error
-		if faulty.GetReplica() == nil {
-			violation = faulty.GetLastError()
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
