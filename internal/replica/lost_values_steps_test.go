@@ -381,6 +381,7 @@ func TestSupersededStepDiscardsOnlyEarlierConfirmedHashes(t *testing.T) {
 }
 
 // A follower cannot distinguish a leader that alone has lost a value from a majority that has acknowledged the misread.
+// Only its attestation refuses it, which three old nodes may not await.
 func TestKnownIssueFollowerAdoptsMisreadOfOldLeader(t *testing.T) {
 	g := newLossyGroup(t)
 	number := g.startReader(g.writeLargeValues(1, 0))
