@@ -36,4 +36,4 @@ now also writes a snapshot, which leads to its rebuild: `TestReplicaWhoseCheckpo
 Each snapshot and backup is read once more, and needs the memory of a second state without the data cache meanwhile. A rebuild waits for one snapshot on
 three peers. Each node makes up to five more small synced writes per second. The effect on throughput was not measured.
 
-A difference that begins in about the last 0.4 s before all replicas stop is not detected. Neither is one in entries that only an earlier release has applied.
+[Before format version 4](replay-check-missed-last-entries.md), a difference that begins in about the last 0.4 s before all replicas stop is not detected. Neither is one in entries that only an earlier release has applied.
