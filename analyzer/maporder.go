@@ -69,6 +69,8 @@ type mapLoop struct {
 	key, value types.Object
 	// keyCandidates holds the variables of a callback or an iterator, any of which may receive the key.
 	keyCandidates []types.Object
+	// keyDependents holds the variables of the loop that the statements so far have derived from the key.
+	keyDependents []types.Object
 	// accumulators holds the text of each expression outside the loop that is updated commutatively, and
 	// updates holds the syntax that does so.
 	accumulators []string
@@ -80,7 +82,10 @@ type mapLoop struct {
 	isReported   bool
 }
 
-func (w *walker) checkMapLoop(loop *ast.RangeStmt) {
+func (w *walker) checkMapLoop(loop *ast.RangeStmt) { w.checkLoopWithValue(loop, nil) }
+
+// checkLoopWithValue is checkMapLoop with the knowledge that valueVariable, unless it is nil, does not receive the key.
+func (w *walker) checkLoopWithValue(loop *ast.RangeStmt, valueVariable types.Object) {
 	if w.isIgnored(loop) {
 		return
 	}
@@ -97,7 +102,20 @@ func (w *walker) checkMapLoop(loop *ast.RangeStmt) {
 	} else if hasValue {
 		m.keyCandidates = append(m.keyCandidates, w.info.ObjectOf(value))
 	}
+	m.setValue(valueVariable)
 	m.checkIterations(loop.Body)
+}
+
+// setValue notes that variable, unless it is nil, receives something that several entries can share.
+func (m *mapLoop) setValue(variable types.Object) {
+	if variable == nil {
+		return
+	}
+	if m.key == variable {
+		m.key = nil
+	}
+	m.value = variable
+	m.keyCandidates = slices.DeleteFunc(m.keyCandidates, func(candidate types.Object) bool { return candidate == variable })
 }
 
 func (m *mapLoop) checkIterations(body ast.Node) {
@@ -169,10 +187,46 @@ func (m *mapLoop) mentionsKey(syntax ast.Node) bool {
 	})
 }
 
+// dependsOnKey is mentionsKey that also follows assignments.
+func (m *mapLoop) dependsOnKey(expression ast.Expr) bool {
+	return expression != nil && (m.mentionsKey(expression) ||
+		m.referencesObject(expression, func(object types.Object) bool { return slices.Contains(m.keyDependents, object) }))
+}
+
+// trackKeyDependence notes that target depends on the key if value or a condition among ancestors does.
+func (m *mapLoop) trackKeyDependence(target, value ast.Expr, ancestors []ast.Node) {
+	root, _ := m.findRoot(target)
+	if root == nil || !m.isInner(root) {
+		return
+	}
+	sources := []ast.Expr{value}
+	for _, ancestor := range ancestors {
+		if containsPosition(ancestor, root.Pos()) {
+			continue // The variable does not outlive that condition.
+		}
+		switch condition := ancestor.(type) {
+		case *ast.IfStmt:
+			sources = append(sources, condition.Cond)
+		case *ast.SwitchStmt:
+			sources = append(sources, condition.Tag)
+		case *ast.CaseClause:
+			sources = append(sources, condition.List...)
+		}
+	}
+	if slices.ContainsFunc(sources, m.dependsOnKey) {
+		m.keyDependents = append(m.keyDependents, root)
+	}
+}
+
 func (m *mapLoop) checkSyntax(syntax ast.Node, ancestors []ast.Node) {
 	switch syntax := syntax.(type) {
+	case *ast.ValueSpec:
+		for index := 0; index < len(syntax.Names) && len(syntax.Values) > 0; index++ {
+			m.trackKeyDependence(syntax.Names[index], syntax.Values[min(index, len(syntax.Values)-1)], ancestors)
+		}
 	case *ast.AssignStmt:
 		for index, target := range syntax.Lhs {
+			m.trackKeyDependence(target, syntax.Rhs[min(index, len(syntax.Rhs)-1)], ancestors)
 			m.checkAssignment(syntax, target, syntax.Rhs[min(index, len(syntax.Rhs)-1)], ancestors)
 		}
 	case *ast.IncDecStmt:
@@ -289,7 +343,7 @@ func (m *mapLoop) checkCall(call *ast.CallExpr) {
 	case getID(function) == sdkPath+".Reservation.GetRemaining" && !m.isPrivate(operand) && m.debitsReservation(operand):
 		m.addOrderViolation(call, description+", whose result depends on the earlier entries")
 	case packagePath == sdkPath && (function.Name() == "Send" || function.Name() == "Publish") && m.isKeyedByValue(operand) &&
-		slices.ContainsFunc(call.Args, func(argument ast.Expr) bool { return m.mentionsKey(argument) }):
+		slices.ContainsFunc(call.Args, m.dependsOnKey):
 		m.addOrderViolation(call, description+" on a key that several entries can have as their value")
 	case packagePath == sdkPath:
 		m.hasEffects = true

@@ -9,7 +9,7 @@ parameter, and equal messages sent to keys that are a map's values.
 
 **Fix.** Any such parameter or variable may be the key. A send to an entry's value is reported only if an argument mentions the key.
 
-**Cost.** Vet misses a callback's write that is indexed by the entry's value, and a message that depends on the key indirectly
-(`TestKnownIssueVetMissesDuplicateMapValues`).
+**Cost.** Vet then missed a callback's write that is indexed by the entry's value, and a message that depends on the key indirectly.
+[That is fixed](vet-duplicate-map-values.md).
 
 **Test.** `writeByLastParameter` and `sendEqualMessages` in analyzer/testdata/clean had three findings before.

@@ -126,3 +126,22 @@ func main() {
 		return prefix + text + suffix, err
 	}))
 }
+
+func visitPrefixedKeys(m map[string]int64, visit func(string, int64)) {
+	for key, value := range m {
+		prefixed := "account-" + key
+		visit(prefixed, value)
+	}
+}
+
+func useDerivedKeys(tx *reprise.Tx, m map[string]int64, partiesByRole map[string]string) map[string]int64 {
+	result := map[string]int64{}
+	visitPrefixedKeys(m, func(key string, value int64) { result[key] = value })
+	for role, party := range partiesByRole {
+		if role != "payer" {
+			message := "paid"
+			settlementNotices.Key(party).Send(tx, message)
+		}
+	}
+	return result
+}

@@ -232,3 +232,50 @@ func payInMapOrder(tx *reprise.Tx, reservation *reprise.Reservation, shares map[
 		events.Key(receiver).Send(tx, event{}, reprise.WithConsumers(len(key)))
 	}
 }
+
+func visitRoles(partiesByRole map[string]string, visit func(role, party string)) {
+	for role, party := range partiesByRole {
+		visit(role, party)
+	}
+}
+
+func forwardRoles(partiesByRole map[string]string, visit func(role, party string)) {
+	visitRoles(partiesByRole, visit)
+}
+
+func iteratePartiesAndRoles(partiesByRole map[string]string) func(func(party, role string) bool) {
+	return func(yield func(party, role string) bool) {
+		for role, party := range partiesByRole {
+			if !yield(party, role) {
+				return
+			}
+		}
+	}
+}
+
+func invertMap(tx *reprise.Tx, partiesByRole map[string]string) map[string]string {
+	rolesByParty := map[string]string{}
+	visitRoles(partiesByRole, func(role, party string) { rolesByParty[party] = role })   // expect: overwrites rolesByParty
+	forwardRoles(partiesByRole, func(role, party string) { rolesByParty[party] = role }) // expect: overwrites rolesByParty
+	for party, role := range iteratePartiesAndRoles(partiesByRole) {                     // expect: overwrites rolesByParty
+		rolesByParty[party] = role
+	}
+	return rolesByParty
+}
+
+var roleNotices = reprise.NewChannel[string]("role_notices")
+
+func sendRoles(tx *reprise.Tx, partiesByRole map[string]string) {
+	for role, party := range partiesByRole { // expect: several entries can have
+		message := "settled as " + role
+		roleNotices.Key(party).Send(tx, message)
+	}
+	for role, party := range partiesByRole { // expect: several entries can have
+		message := "paid"
+		if role == "payer" {
+			message = "charged"
+		}
+		roleNotices.Key(party).Send(tx, message)
+	}
+	visitRoles(partiesByRole, func(role, party string) { roleNotices.Key(party).Send(tx, role) }) // expect: several entries can have
+}
