@@ -15,5 +15,4 @@ so it now requests the cut in the event of the cancellation's query; its conditi
 
 **Test.** `TestCancellationFollowsAcknowledgedMessage`.
 
-**Still open.** A message that another group has acknowledged, but not yet delivered, can lose (`TestKnownIssueCancellationOvertakesMessageOfOtherGroup`).
-That needs a round trip to each owner, and was not attempted.
+A message that another group had acknowledged needed [a further fix](cancellation-overtakes-work-in-flight.md).

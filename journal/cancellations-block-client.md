@@ -12,5 +12,4 @@ Found by an independent check of recent fixes, by a model. [Waiting for the outc
 
 **Test.** `TestUnansweredCancellationsDoNotBlockOtherWrites`.
 
-**Still open.** A `Submit` call has one response, so such a cancellation delays the answers to its whole batch (`TestKnownIssueCancellationDelaysItsBatch`).
-That affects other cancellations, direct callers and Go clients of earlier releases. An early retryable answer was not tried: those clients would back off their messages too.
+Direct callers and Go clients of earlier releases needed [a further fix](cancellation-blocks-its-batch.md).

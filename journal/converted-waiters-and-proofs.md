@@ -11,5 +11,5 @@
 The report suggested resuming the waiters in the import. That would change the replay of logs that the previous release has converted,
 and would not reach the waiters that it has already stranded. **Cost:** they wait until the version is raised.
 
-Four further defects were reproduced and remain open, each with a `TestKnownIssue` test: an invalid counter stops the conversion,
+Four further defects were reproduced, and two were [fixed later](repairing-converted-state.md): an invalid counter stops the conversion,
 a deadlock that precedes version 4 is not detected, converted message IDs have no content digest, and swapped tags pass a migration from protocol 1.

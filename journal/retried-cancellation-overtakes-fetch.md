@@ -12,5 +12,4 @@ Found by an independent check of recent fixes, by a model.
 
 **Test.** `TestRetriedCancellationWaitsForRequestInFlight`, written after the fix. In one run of the original load, 3 of 1,000 cancellations still won, against 109 to 184.
 
-**Still open.** A cancellation wins if the transaction waits only for an endpoint or another group when its first attempt arrives
-(`TestKnownIssueFirstCancellationOvertakesRequestInFlight`), or for more than 2 s afterwards.
+A request that was in flight at the first attempt needed [a further fix](cancellation-overtakes-work-in-flight.md).

@@ -34,6 +34,8 @@ type accountTable struct {
 	data cachedData
 	// lostValues is nil without State.TrackLostValues.
 	lostValues *lostValueTracker
+	// isConverted is set if the group began at format version 2.
+	isConverted bool
 	// byHash maps the hash of an address to a list of accounts, linked by nextWithHash.
 	byHash memory.PointerMap[account]
 	// accounts lists all accounts. Its order must not affect a result.
@@ -54,6 +56,8 @@ type account struct {
 	preparedCredit int64
 	retainCount    int64
 	isTouched      bool
+	// mayBeInvalid is set for one entry if format version 2 may have broken that invariant; see import_counters.go.
+	mayBeInvalid bool
 	// isMisread is set if stored is not the value of the data store; see adoptMisreadValues.
 	isMisread bool
 	// checksum covers the account between entries. It is zero in the entry that has read it from the data store.
@@ -125,6 +129,10 @@ func (a *account) release() { a.retainCount-- }
 
 func (a *account) isInUse() bool { return a.retainCount > 0 || a.prepared.count > 0 }
 
+func (a *account) hasValidAmounts() bool {
+	return 0 <= a.reserved && a.reserved <= a.amount && 0 <= a.preparedCredit && a.preparedCredit <= math.MaxInt64-a.amount
+}
+
 func (a *account) isModified() bool {
 	return a.amount != a.stored.amount || a.reserved != a.stored.reserved || !bytes.Equal(a.value, a.stored.value)
 }
@@ -177,6 +185,7 @@ func (t *accountTable) getAccount(address []byte) *account {
 	if !a.isTouched {
 		// The checksum is replicated and cannot cover addressHash, which is therefore renewed.
 		a.isTouched, a.addressHash = true, key.Hash
+		a.mayBeInvalid = t.isConverted && !a.hasValidAmounts()
 		t.touched = append(t.touched, a)
 	}
 	return a
@@ -301,8 +310,7 @@ func (t *accountTable) writeAccount(a *account) {
 // assertValid panics if the account violates its invariants. After a failed read of the data store that is no defect:
 // the values are arbitrary, and the replica discards its state.
 func (t *accountTable) assertValid(a *account) {
-	isValid := 0 <= a.reserved && a.reserved <= a.amount && a.retainCount >= 0 &&
-		0 <= a.preparedCredit && a.preparedCredit <= math.MaxInt64-a.amount && (a.preparedCredit == 0 || a.isInUse())
+	isValid := (a.hasValidAmounts() || a.mayBeInvalid) && a.retainCount >= 0 && (a.preparedCredit == 0 || a.isInUse())
 	if !isValid && t.data.Err() == nil {
 		panic(fmt.Sprintf("engine: %s has amount=%d, reserved=%d, prepared_credit=%d and retain_count=%d",
 			describeAddress(a.address), a.amount, a.reserved, a.preparedCredit, a.retainCount))

@@ -100,6 +100,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 		s.setExclusion(entry.Exclusion)
 	}
 	applyEach(s, entry.Acknowledgments, s.trimOutbox)
+	s.repairMessages(entry.MessageRepair)
 
 	// A scheduled start releases its reserved ID and deployment only after its transaction is open. Starts precede
 	// messages and cancellations, so that those find a transaction that starts in the same entry.
@@ -128,6 +129,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// follow decisions, so a decided transaction is not replayed again.
 	applyPrefetched(s, entry.Decisions, s.prefetchDecisions, s.applyDecision)
 	applyEach(s, entry.ReplayRequests, s.requestReplay)
+	applyEach(s, entry.BarrierGroups, s.requestBarrier)
 
 	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have budgets and
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
@@ -176,6 +178,7 @@ func (s *State) beginEntry() {
 		table.ReclaimRecords()
 	}
 	s.scratch.releaseElements()
+	s.accounts.isConverted = s.root.LastVersion2Sequence != 0
 	s.answers.usedBytes, s.answers.valueKeys = 0, nil
 	s.usedWork, s.acceptedStepCount, s.requestsHash = 0, 0, 0
 	r := &s.result

@@ -49,7 +49,7 @@ func (s *State) checkCounterChange(p *participation, e *effect) *enginepb.Failur
 		}
 		return nil
 	}
-	if a := s.accounts.getAccount(e.address); e.delta > math.MaxInt64-a.amount-a.preparedCredit {
+	if a := s.accounts.getAccount(e.address); e.delta > math.MaxInt64-max(0, a.amount)-a.preparedCredit {
 		return newFailure(abortcode.Overflow, "adding %d to %s would exceed the limit of %d",
 			e.delta, describeAddress(e.address), int64(math.MaxInt64))
 	}
@@ -86,6 +86,7 @@ func (p *participation) getPreparedCredit(e *effect) int64 {
 // applyEffects commits the effects of p, which checkEffects has accepted.
 func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSource bool) {
 	s.root.Clock = max(s.root.Clock, timestamp)
+	s.exemptRepeatedChanges(p)
 	hasPreparedMessages := s.endPreparedMessages(p, true)
 	hasCheckedStarts := s.endPreparedStarts(p.getReference(), true, mayHaveRunInSource)
 	for i := range p.effects {

@@ -37,7 +37,7 @@ type importedTransaction struct {
 // BeginImport starts to fill a new State whose data store is attached. The state is usable after Importer.Finish.
 func (s *State) BeginImport(root *enginepb.Root) *Importer {
 	s.root = proto.CloneOf(root)
-	s.root.MonotonicTimerCount = 0
+	s.root.MonotonicTimerCount, s.accounts.isConverted = 0, root.LastVersion2Sequence != 0
 	return &Importer{state: s}
 }
 
@@ -146,6 +146,7 @@ func (im *Importer) fillParticipation(p *participation, source *importedParticip
 		case h.kind == operationLock:
 			s.addLockHold(p, h)
 		case h.isReservation():
+			s.exemptImportedCounter(h.address)
 			s.accounts.getAccount(h.address).reserved += h.amount
 		}
 	}
@@ -200,7 +201,11 @@ func (im *Importer) Finish() error {
 	}
 	slices.SortFunc(im.prepared, func(a, b memory.Event) int { return cmp.Compare(a.Time, b.Time) })
 	for _, prepare := range im.prepared {
-		s.markPrepared(s.findParticipation(prepare.Subject))
+		p := s.findParticipation(prepare.Subject)
+		for address := range p.visitPreparedAddresses {
+			s.exemptImportedCounter(address)
+		}
+		s.markPrepared(p)
 		im.countRecord()
 	}
 	im.chooseSelectors()
@@ -216,6 +221,7 @@ func (s *State) resumeImportedWaiters(entryVersion uint32) {
 	if s.HasVersion4() || entryVersion < formatversion.Version4 {
 		return
 	}
+	s.beginRepairs()
 	var waiters []memory.Item
 	s.blockedWaiters.Scan(func(waiter memory.Item) bool {
 		if waiter.Rank <= s.root.LastVersion2Sequence {

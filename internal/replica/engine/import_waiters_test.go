@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -50,27 +51,47 @@ func TestImportedReadOfDroppedPrepareResumesAtVersion4(t *testing.T) {
 }
 
 // Format version 2 let a worker without the SDK leave a counter below its reservations.
-func TestKnownIssueInvalidCounterStopsConversion(t *testing.T) {
+func TestInvalidCounterDoesNotStopConvertedGroup(t *testing.T) {
 	c := newCluster(t, 1)
-	c.depositFunds("shipper", 100)
-	c.startContract("t", "shipper", "", 0)
-	c.runUntilIdle()
-	defer func() {
-		var violation error
-		if value := recover(); value != nil {
-			violation = fmt.Errorf("the conversion panics: %v", value)
+	c.checksInvariants = false // The counter violates them.
+	c.runtime = newRuntime(func(tx *reprise.Tx) {
+		reservation, err := settlement.Accounts.Reserve(tx, "shipper", 100)
+		if err == nil {
+			tx.Select(reprise.After(time.Minute))
+			err = reservation.Withdraw(100)
 		}
-		testkit.ExpectFailure(t, violation)
-	}()
+		if err != nil {
+			panic(err)
+		}
+	})
+	withdrawFunds := func(id string) {
+		c.startTransaction(id, "program", 0, 0)
+		c.runUntilIdle()
+	}
+	c.depositFunds("shipper", 100)
+	withdrawFunds("reserved")
 	testkit.RequireNoError(t, c.importTransactions(mapData{}))
+	withdrawFunds("uncovered")
+	c.requireOutcome("uncovered", abortcode.Panic)
+	c.advanceTime(time.Hour)
+	c.requireOutcome("reserved", "committed")
+
+	// A credit makes the counter valid again.
+	c.startTransaction("credit", settlement.DepositProgram, settlement.Deposit{Account: "shipper", Amount: 200}, 0)
+	c.runUntilIdle()
+	withdrawFunds("covered")
+	withdrawFunds("excess")
+	c.advanceTime(time.Hour)
+	c.requireOutcome("covered", "committed")
+	c.requireOutcome("excess", abortcode.Panic)
 }
 
 func TestDeadlockOfConvertedLocksIsDetected(t *testing.T) {
 	testkit.RequireNoError(t, checkConvertedDeadlock(t, 0))
 }
 
-func TestKnownIssueDeadlockFromBeforeConversionIsNotDetected(t *testing.T) {
-	testkit.ExpectFailure(t, checkConvertedDeadlock(t, time.Second))
+func TestDeadlockFromBeforeConversionIsDetected(t *testing.T) {
+	testkit.RequireNoError(t, checkConvertedDeadlock(t, time.Second))
 }
 
 // checkConvertedDeadlock converts two transactions after conversionDelay. They deadlock after one second.
@@ -90,6 +111,7 @@ func checkConvertedDeadlock(t *testing.T, conversionDelay time.Duration) error {
 	state.releaseRecords()
 	state.endEntry()
 	testkit.RequireNoError(t, c.importTransactions(mapData{}))
+	c.states[0].workBudget = 1 // The scan for lock waits needs several entries.
 	for range 4 {
 		c.advanceTime(20 * time.Second)
 	}

@@ -177,6 +177,8 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.withdrawPositions(s.transactions.modifyRecord(subject))
 	case timerPositions:
 		s.updatePositions(subject, uint32(timer.Rank))
+	case timerConvertedLocks:
+		s.probeConvertedLocks(subject)
 	case timerRetention:
 		s.visitRetained()
 	case timerCopies:

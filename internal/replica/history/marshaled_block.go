@@ -13,6 +13,11 @@ type marshaledBlock struct {
 	encoded  []byte
 }
 
+func (b marshaledBlock) readTime() (int64, error) {
+	header, _, err := visitBlock(b.sequence, b.encoded, blockVisitor{})
+	return header.time, err
+}
+
 func (b marshaledBlock) visitIDs(visit func(index int, id []byte) bool) error {
 	_, _, err := visitBlock(b.sequence, b.encoded, blockVisitor{
 		visitOutcome: func(index int, outcome *historypb.Outcome) bool { return visit(index, aliasBytes(outcome.Id)) },

@@ -37,6 +37,11 @@ func (b pagedBlock) readHeader() (header blockHeader, tombstones itemRange, err 
 	return header, tombstones, tombstones.checkReads()
 }
 
+func (b pagedBlock) readTime() (int64, error) {
+	header, _, err := b.readHeader()
+	return header.time, err
+}
+
 func (b pagedBlock) visitIDs(visit func(index int, id []byte) bool) error {
 	tombstones, err := b.pages.locateItems(partTombstones, b.sequence)
 	var row columnar.Row

@@ -40,6 +40,8 @@ type Receipt struct {
 	Exists bool
 	// ContentDigest is zero for a message that was accepted before format version 3.
 	ContentDigest uint64
+	// AcceptTime and ExpiryTime are set only for such a message.
+	AcceptTime, ExpiryTime int64
 }
 
 // query is a call of FindOutcomes or ReadBlocks.

@@ -83,14 +83,26 @@ func (r *searcher) checkExistence(
 		if err != nil || idCount == len(keys.matches) {
 			return err
 		}
-		return block.visitReceipts(func(receipt *historypb.MessageReceipt) {
+		var converted []*Receipt
+		err = block.visitReceipts(func(receipt *historypb.MessageReceipt) {
 			for _, match := range keys.findHash(hashMessageDigest(receipt.Digest)) {
 				index, isLive := match.QueryIndex-len(ids), receipt.ExpiryTime > getReceiptCutoff(now)
 				if index >= 0 && isLive && bytes.Equal(digests[index][:], receipt.Digest) {
 					receipts[index] = Receipt{Exists: true, ContentDigest: receipt.ContentDigest}
+					if receipt.ContentDigest == 0 {
+						receipts[index].ExpiryTime, converted = receipt.ExpiryTime, append(converted, &receipts[index])
+					}
 				}
 			}
 		})
+		if err != nil || len(converted) == 0 {
+			return err
+		}
+		blockTime, err := block.readTime()
+		for _, receipt := range converted {
+			receipt.AcceptTime = blockTime
+		}
+		return err
 	})
 	if err != nil {
 		return nil, nil, err

@@ -14,6 +14,7 @@ type blockReader interface {
 	// visitIDs visits the transaction IDs in order, until visit returns false.
 	visitIDs(visit func(index int, id []byte) bool) error
 	visitReceipts(visit func(*historypb.MessageReceipt)) error
+	readTime() (int64, error)
 	// readEntries calls store for each of indexes, which are distinct indexes of outcomes in ascending order.
 	readEntries(indexes []int, includeAudit bool, store func(index int, entry Entry)) error
 	copyBlock(includeAudit bool) (*historypb.Block, error)

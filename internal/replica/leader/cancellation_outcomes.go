@@ -7,9 +7,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// abortReportTimeout exceeds the time after which an abort is reported with release_pending, unless timers are held.
-const abortReportTimeout = 5 * time.Second
-
 const (
 	// maxExemptAbortWaiters is the number of waiters that do not count as unfinished writes in the load check.
 	maxExemptAbortWaiters = 1 << 18
@@ -20,8 +17,10 @@ const (
 )
 
 // abortWaiters holds the cancellations whose aborted transactions stay open until their participants have released.
-// An earlier answer would let the client see the transaction as open, or its funds as reserved.
+// An earlier answer would let the client see the transaction as open, or its funds as reserved. After
+// maxCancellationDelay the client is asked to retry, because the other writes of its batch wait for the same response.
 type abortWaiters struct {
+	// waiters is in order of deadline.
 	waiters []abortWaiter
 	// isQuerying is set while a query has taken the earlier waiters.
 	isQuerying bool
@@ -39,11 +38,11 @@ type abortWaiter struct {
 
 func (a *admission) awaitAbortReport(w *write) {
 	a.aborts.count++
-	a.aborts.waiters = append(a.aborts.waiters, abortWaiter{w, a.loop.Now() + abortReportTimeout})
+	a.aborts.waiters = append(a.aborts.waiters, abortWaiter{w, a.loop.Now() + maxCancellationDelay})
 }
 
 func (a *admission) handleTick() {
-	if a.aborts.isQueryDue {
+	if a.aborts.isQueryDue || len(a.aborts.waiters) > 0 && a.loop.Now() >= a.aborts.waiters[0].deadline {
 		a.queryAborts()
 	}
 }
@@ -61,7 +60,7 @@ func (a *admission) queryAborts() {
 	waiters, ids := a.aborts.waiters, make([]string, len(a.aborts.waiters))
 	a.aborts.waiters, a.aborts.isQuerying = nil, true
 	if len(waiters) > maxUnthrottledWaiters {
-		a.aborts.nextQueryTime = now + min(time.Duration(len(waiters))*queryIntervalPerWaiter, time.Second)
+		a.aborts.nextQueryTime = now + min(time.Duration(len(waiters))*queryIntervalPerWaiter, maxCancellationDelay)
 	}
 	for i, waiter := range waiters {
 		ids[i] = waiter.cancellation.cancelledID
@@ -73,12 +72,13 @@ func (a *admission) queryAborts() {
 		}
 		return isOpen
 	}, func(isOpen []bool) {
-		hasNewWaiters := len(a.aborts.waiters) > 0
-		a.aborts.isQuerying = false
+		newWaiters := a.aborts.waiters
+		a.aborts.waiters, a.aborts.isQuerying = nil, false
 		for i, waiter := range waiters {
 			a.continueAbortWaiter(waiter, isOpen[i])
 		}
-		if hasNewWaiters {
+		a.aborts.waiters = append(a.aborts.waiters, newWaiters...)
+		if len(newWaiters) > 0 {
 			a.queryAborts()
 		}
 	})
@@ -91,9 +91,13 @@ func (a *admission) continueAbortWaiter(waiter abortWaiter, isOpen bool) {
 		return
 	}
 	if isOpen {
-		w.isDuplicate, w.refusal = false, request.NewError(request.OutcomeUnknown,
+		code := request.OutcomeUnknown
+		if w.isDuplicate {
+			code = request.Overloaded // This attempt had no effect.
+		}
+		w.isDuplicate, w.refusal = false, request.NewError(code,
 			"the abort of transaction %q is not reported after %v; retry with the same ID",
-			w.cancelledID, abortReportTimeout)
+			w.cancelledID, maxCancellationDelay)
 	}
 	a.aborts.count--
 	a.finishWrite(w)

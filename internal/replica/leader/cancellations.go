@@ -24,7 +24,8 @@ func (a *admission) admitCancellation(w *write) {
 			return
 		}
 		w.refusal = request.NewError(request.Overloaded,
-			"group %d has queued work for transaction %q that precedes the cancellation", a.self.Group, w.cancelledID)
+			"transaction %q in group %d has unfinished work that precedes this cancellation; retry with the same ID",
+			w.cancelledID, a.self.Group)
 		a.finishWrite(w)
 	})
 }

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // newContractCopier returns a copier for a state with deployment 1 and the open transaction "contract".
@@ -47,12 +45,10 @@ func TestRetriedCancellationWaitsForRequestInFlight(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFirstCancellationOvertakesRequestInFlight(t *testing.T) {
-	var violation error
+func TestFirstCancellationWaitsForRequestInFlight(t *testing.T) {
 	if newTestGate(&manualLoop{}).checkTarget(&cancellationTarget{number: 1, deployment: 1, awaitsAnswer: true}) {
-		violation = errors.New("the cancellation is admitted without waiting for the answer of another group")
+		t.Error("the cancellation is admitted without waiting for the answer of another group")
 	}
-	testkit.ExpectFailure(t, violation)
 }
 
 func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
@@ -73,7 +69,7 @@ func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
 	if writeCount := a.getBacklog().writeCount; writeCount != 0 || queryCount > 10 {
 		t.Errorf("100 entries leave a backlog of %d writes after %d queries, expected 0 and at most 10", writeCount, queryCount)
 	}
-	loop.now, queryCount = time.Second, 0
+	loop.now, queryCount = maxCancellationDelay/2, 0
 	a.handleTick()
 	a.handleTick()
 	if queryCount != 1 {

@@ -75,6 +75,7 @@ type scheduler struct {
 	load          *loadMeter
 	admission     *admission
 	resumer       *resumer
+	repairer      *messageRepairer
 	proposer      *proposer
 	monitors      []*progressMonitor
 }
@@ -141,7 +142,7 @@ func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 	})
 	s.cancellations = &cancellationGate{cancellationGateConfig: cancellationGateConfig{
 		group: c.Self.Group, getNow: s.stage.Now, state: s.state, link: s.link, steps: s.steps, fetches: s.fetches,
-		chunks: s.chunks,
+		chunks: s.chunks, proposals: s.proposals, term: s.term, getTime: s.clock.GetTime,
 	}}
 }
 
@@ -162,6 +163,7 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		measureLoad: s.load.measureLoad, checkCongestion: s.congestion.checkStart,
 		gateCancellation: s.cancellations.addCancellation,
 	})
+	s.repairer = &messageRepairer{state: s.state, link: s.link, history: history, proposals: s.proposals}
 	s.resumer = newResumer(resumerConfig{
 		link: s.link, startSlice: s.startSlice, admitChildStarts: s.admission.admitChildStarts,
 		getChildCapacity: func() int {
@@ -325,6 +327,7 @@ func (s *scheduler) handleTick() {
 	s.cancellations.handleTick()
 	s.admission.handleTick()
 	s.resumer.handleTick(now)
+	s.repairer.handleTick()
 	for _, monitor := range s.monitors {
 		monitor.handleTick()
 	}

@@ -21,7 +21,9 @@ type Summary struct {
 	Exclusion     *enginepb.Exclusion
 	Restoration   *enginepb.Restoration
 	HasWakeUps    bool
-	HasVersion4   bool
+	// NeedsMessageRepair is the result of engine.State.NeedsMessageRepair.
+	NeedsMessageRepair bool
+	HasVersion4        bool
 
 	nextTimerTime, monotonicTimerDelay int64
 	deployments                        []Deployment

@@ -55,6 +55,8 @@ type call struct {
 	acceptsFollower bool
 	// bypassesGateway marks a request that no node forwards to the group.
 	bypassesGateway bool
+	// retriesOverload makes a forwarding router retry OVERLOADED too.
+	retriesOverload bool
 	// invoke makes one attempt. rpc.DecodeError classifies its error.
 	invoke func(ctx context.Context, node Node, progress *attempt) error
 }
@@ -84,8 +86,9 @@ func (r *Router) runAttempt(ctx context.Context, current call, slotOffset int) *
 }
 
 // shouldRetry reports whether this router's configuration retries a failure with code.
-func (r *Router) shouldRetry(code request.Code) bool {
-	return code.IsRetryable() && !r.config.LocalOnly && (code != request.Overloaded || r.config.RetryTimeout == 0)
+func (r *Router) shouldRetry(code request.Code, retriesOverload bool) bool {
+	return code.IsRetryable() && !r.config.LocalOnly &&
+		(code != request.Overloaded || retriesOverload || r.config.RetryTimeout == 0)
 }
 
 // runCall makes attempts until one succeeds or retrying ends. It reports a missing answer as
@@ -130,7 +133,7 @@ func (r *Router) runCall(ctx context.Context, current call) error {
 			slotOffset++
 		}
 		isExpired := r.config.RetryTimeout > 0 && time.Since(firstFailureTime) >= r.config.RetryTimeout
-		if isExpired || !r.shouldRetry(request.Code(err.Code)) || !backoff.Wait(ctx, err) {
+		if isExpired || !r.shouldRetry(request.Code(err.Code), current.retriesOverload) || !backoff.Wait(ctx, err) {
 			break
 		}
 	}

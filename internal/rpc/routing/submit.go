@@ -76,6 +76,8 @@ func GetGroup(write *request.Write, groupCount int) int {
 func (r *Router) submitWithRetries(
 	ctx context.Context, batch *groupBatch, writes []request.Write, results []request.WriteResult,
 ) {
+	// A leader refuses a cancellation that has to wait, so that it does not delay its batch. A single one delays nothing.
+	retriesOverload := len(writes) == 1 && writes[0].Kind == request.Cancellation
 	submitPending := func(ctx context.Context, node Node, _ *attempt) (retryErr error) {
 		attemptResults, err := node.SubmitWrites(ctx, batch.selectPending(writes))
 		if err != nil {
@@ -90,7 +92,7 @@ func (r *Router) submitWithRetries(
 			result := attemptResults[pendingIndex]
 			if result.Error != nil {
 				write.failures.RecordFailure(result.Error)
-				if r.shouldRetry(result.Error.Code) {
+				if r.shouldRetry(result.Error.Code, retriesOverload) {
 					remaining, retryErr = append(remaining, write), result.Error
 					continue
 				}
@@ -101,7 +103,8 @@ func (r *Router) submitWithRetries(
 		batch.pending = remaining
 		return retryErr
 	}
-	callErr, _ := errors.AsType[*reprisev1.Error](r.runCall(ctx, call{group: batch.group, invoke: submitPending}))
+	submission := call{group: batch.group, retriesOverload: retriesOverload, invoke: submitPending}
+	callErr, _ := errors.AsType[*reprisev1.Error](r.runCall(ctx, submission))
 	lastErr := rpc.FromAPIError(callErr)
 	for _, write := range batch.pending {
 		results[write.index] = r.newFailure(writes[write.index].Kind, batch.group, write.failures, lastErr)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
 )
@@ -44,5 +45,20 @@ func TestSubmitSkipsWritesThatHaveAnError(t *testing.T) {
 	runWithNode(t, node, func(t *testing.T, router *Router) { router.Submit(t.Context(), writes, results) })
 	if sent := node.batches[0]; len(sent) != 1 || sent[0].ID != "b" || results[0] != denied || !results[1].Duplicate {
 		t.Errorf("the node got %+v, and the results are %+v", sent, results)
+	}
+}
+
+func TestForwardingRouterRetriesOnlyASingleCancellation(t *testing.T) {
+	refused := request.WriteResult{Error: request.NewError(request.Overloaded, "unfinished work")}
+	node := &scriptedNode{results: [][]request.WriteResult{{refused}, {refused}, {{}}, {refused, {}}}}
+	writes := []request.Write{{Kind: request.Cancellation, ID: "a"}, {Kind: request.Start, ID: "b"}}
+	single, batch := make([]request.WriteResult, 1), make([]request.WriteResult, 2)
+	runWithNode(t, node, func(t *testing.T, router *Router) {
+		router.config.RetryTimeout = time.Minute
+		router.Submit(t.Context(), writes[:1], single)
+		router.Submit(t.Context(), writes, batch)
+	})
+	if single[0].Error != nil || batch[0].Error.GetCode() != request.Overloaded || len(node.batches) != 4 {
+		t.Errorf("%d attempts give %+v for the single cancellation and %+v for the batch", len(node.batches), single, batch)
 	}
 }

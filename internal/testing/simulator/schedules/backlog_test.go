@@ -176,24 +176,6 @@ func TestFullOutboxAffectsNoLocalWork(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCancellationOvertakesMessageOfOtherGroup(t *testing.T) {
-	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
-		key := s.newName("key", 1)
-		id := s.startSuspended(0, newReceive(key))
-		s.World.RunFor(settleTime)
-		s.dropChunks(1, 0)
-		s.WaitForResult(s.Send(newMessage(script.JobsChannel, key, "proof")))
-		s.Cancel(id)
-		s.World.RunFor(settleTime)
-		s.World.SetMessageFilter(nil)
-		var violation error
-		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
-			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
-
 func TestKnownIssueReturningGroupRefusesLocalStarts(t *testing.T) {
 	options := simulator.Options{GroupCount: 2, Settings: topology.Settings{MaxBacklog: 256}}
 	runSchedule(t, "", options, func(s *scenario) {
