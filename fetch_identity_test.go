@@ -143,8 +143,17 @@ func TestRequestIDMakesFetchIDsIndependentOfTheOrderOfMessages(t *testing.T) {
 	testkit.RequireNoError(t, compareMessageOrders(t, func(received order) string { return fmt.Sprint(received) }))
 }
 
-func TestKnownIssueReorderedMessagesOfOneBranchExchangeIdempotencyKeys(t *testing.T) {
-	testkit.ExpectFailure(t, compareMessageOrders(t, func(order) string { return "" }))
+func TestKnownIssueFirstRequestTakesTheKeyOfAnotherAfterARestore(t *testing.T) {
+	issueRequest := func(quantity int) *programpb.Operation {
+		return runInOrder(t, func(tx *reprise.Tx) (any, error) {
+			return notifications.Fetch(tx, orders.Key("a").Receive(tx).Value.Quantity)
+		}, newValue(t, order{quantity})).Operations[1]
+	}
+	var violation error
+	if source, restored := issueRequest(1), issueRequest(2); source.FetchId == restored.FetchId && restored.FetchIdChoiceCount == 0 {
+		violation = errors.New("another body is sent under the key of the source cluster's request, and may get its reply")
+	}
+	testkit.ExpectFailure(t, violation)
 }
 
 func TestRecordedFetchIDMustEqualTheIssuedOne(t *testing.T) {

@@ -103,17 +103,7 @@ func expectDifferentIDs(t *testing.T, source, restored map[string]uint64) {
 	testkit.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueConditionalBranchShiftsIdempotencyKeys(t *testing.T) {
-	function := func(tx *reprise.Tx) {
-		if tx.Select(orders.Key("a"), reprise.After(time.Hour)) == 1 {
-			tx.Go(func() error { return nil })
-		}
-		payInRounds(tx, "a")
-	}
-	expectDifferentIDs(t, listPaymentIDs(t, function, 0, 1), listPaymentIDs(t, function, 0, 0))
-}
-
-func TestKnownIssueUnrepeatedReleaseChangesIdempotencyKeys(t *testing.T) {
+func TestKnownIssueUnrepeatedProgramChangeChangesIdempotencyKeys(t *testing.T) {
 	listIDs := func(requestID string) map[string]uint64 {
 		return listPaymentIDs(t, func(tx *reprise.Tx) { _, _ = datedPayments.WithRequestID(requestID).Fetch(tx, datedPayment{}) }, 0, 0)
 	}

@@ -20,24 +20,14 @@ equal request that timed out unprocessed reuses its ID, because the first attemp
 
 A transaction's first step decides whether it uses fetch IDs. Deciding per fetch would have extended the fix to migrated transactions. But a
 backup, a migration, a payment and a restore would then pay twice even in a program without branches. A migration that would change a recorded
-or pending fetch ID is refused, since a later fetch could otherwise get that key. The ID of a cancelled fetch is not compared.
+or pending fetch ID is refused, since a later fetch could otherwise get that key. The transaction also keeps the IDs of its cancelled fetches for that (`TestMigrationKeepsTheIDOfACancelledFetch`).
 
 The worker protocol stays 2. Nodes of the previous release ignore the new fields, so a rebuilt program runs during a rolling upgrade.
 
-**What remains.** One branch receives a message, sends a request that depends on it, and the messages return in another order. If the program pays
-once, for whichever comes first, the key must not depend on the message. If it pays once per message, the key must. Both programs have done the same
-up to their first fetch, so no derivation is right for both.
-`Endpoint.WithRequestID` lets the second program state its identity.
-`TestKnownIssueReorderedMessagesOfOneBranchExchangeIdempotencyKeys` shows the default.
+**What no derivation solves.** Reordered messages, a conditional `tx.Go`, a retry with another body and a release still change keys.
+See [uncertain-idempotency-keys.md](uncertain-idempotency-keys.md).
 
-A `tx.Go` that depends on a timeout shifts its later siblings. Whether that branch will call the endpoint is unknown when a sibling does, and waiting for
-it could deadlock. Only the names of functions tell them apart, and those change with a rebuild. See `TestKnownIssueConditionalBranchShiftsIdempotencyKeys`.
-
-Any change of the derivation takes effect at some point, and a backup from before it cannot know which later starts preceded it. The operator has to
-repeat the upgrade, deployment or migration at its position. Operation numbers did not need that for a program without branches, so it is a cost of
-this fix. See `TestKnownIssueUnrepeatedReleaseChangesIdempotencyKeys`.
-
-**Mistakes in the first version.** An independent check, by a model, found these and the last two limits.
+**Mistakes in the first version.** An independent check, by a model, found these.
 
 | Mistake | Correction |
 |---|---|

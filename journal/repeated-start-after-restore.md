@@ -8,3 +8,6 @@ With `--non-idempotent-requests=unknown`, a transaction that began after the bac
 So the restored cluster gets the same state and the same request whether the start is new or repeated, and can only send for both or
 for neither. A start that is repeated in `timers_held` is covered. A fix needs information from outside, such as the time of the
 client's first attempt in each start.
+
+Refusing for both would give every new transaction an unknown outcome, with no time at which that may end. A time in the start would not help
+by default either: the client that repeats it is a new process with the new cluster's credentials, and knows only the ID.

@@ -11,3 +11,13 @@ A refused cursor does not tell which restore has undone it. The error advises th
 for a consumer that knows its cluster.
 
 **Cost.** A restored index keeps expired receipts until its next merge. Not measured.
+
+## Backups of version 3
+
+These fixes, deadlock detection in `timers_held` and the grace period for sleeping transactions all need version 4, so a backup of the previous
+release lacked them. A restore now raises the version. Making each rule depend on a field of the restoration instead would let a node of the previous
+release join and diverge. Repeated starts keep the idempotency keys of version 3 until a deployment is activated.
+
+**Cost.** The restored cluster cannot go back to the previous release; restore with that one instead. Restores that version 3 had already forgotten stay so.
+
+**Test.** `TestBackupOfVersion3KeepsEarlierRestores`.

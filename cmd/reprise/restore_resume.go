@@ -29,17 +29,21 @@ const (
 	stateRunning    = "running"
 )
 
-// The values of --non-idempotent-requests.
+// The values of --non-idempotent-requests and --uncertain-keys.
 const (
 	requestsUnknown = "unknown"
 	requestsSend    = "send"
 )
+
+// uncertainKeyPolicies is indexed by reprisev1.UncertainKeyPolicy.
+var uncertainKeyPolicies = []string{"", requestsSend, requestsUnknown}
 
 type restoreStatusOutput struct {
 	BackupID                string          `json:"backup_id"`
 	OverdueTransactionCount uint64          `json:"overdue_transaction_count"`
 	OverdueTimeoutCount     uint64          `json:"overdue_timeout_count"`
 	OverdueMessageCount     uint64          `json:"overdue_message_count"`
+	HeldRequestCount        uint64          `json:"held_request_count"`
 	NonIdempotentEndpoints  []string        `json:"non_idempotent_endpoints"`
 	KeyRetentionEndpoints   []string        `json:"key_retention_endpoints"`
 	Groups                  []restoredGroup `json:"groups"`
@@ -59,6 +63,8 @@ type restoredGroup struct {
 	// NonIdempotentRequests is the decision in effect. It is empty while the group is paused, and if the leader may
 	// run a release that does not report it.
 	NonIdempotentRequests string `json:"non_idempotent_requests"`
+	// UncertainKeys is empty until the operator decides.
+	UncertainKeys string `json:"uncertain_keys"`
 }
 
 // checkRestored returns an error unless every group was restored.
@@ -102,6 +108,10 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 		} else if !status.IsPaused && status.FormatVersion >= formatversion.Version4 {
 			group.NonIdempotentRequests = requestsUnknown
 		}
+		if index := int(status.UncertainKeyPolicy); index < len(uncertainKeyPolicies) {
+			group.UncertainKeys = uncertainKeyPolicies[index]
+		}
+		output.HeldRequestCount += status.HeldRequestCount
 		output.BackupID, output.Groups = status.BackupId, append(output.Groups, group)
 		output.OverdueTransactionCount += status.OverdueTransactionCount
 		output.OverdueTimeoutCount += status.OverdueTimeoutCount
@@ -126,14 +136,18 @@ func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *cl
 	}
 	table := newTable(command.OutOrStdout())
 	fmt.Fprintf(table, "Restored from backup %s.\n\n", status.BackupID)
-	fmt.Fprintln(table, "GROUP\tSTATE\tBACKUP TIME\tOPEN\tPAST DEADLINE\tPAST TIMEOUT\tPAST TTL\tREQUESTS")
+	fmt.Fprintln(table, "GROUP\tSTATE\tBACKUP TIME\tOPEN\tPAST DEADLINE\tPAST TIMEOUT\tPAST TTL\tREQUESTS\tUNCERTAIN KEYS")
 	for _, group := range status.Groups {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d\t%s\n", group.Group, group.State,
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d\t%s\t%s\n", group.Group, group.State,
 			group.BackupTime.Format(time.RFC3339), group.OpenTransactionCount,
 			group.OverdueTransactionCount, group.OverdueTimeoutCount, group.OverdueMessageCount,
-			cmp.Or(group.NonIdempotentRequests, "-"))
+			cmp.Or(group.NonIdempotentRequests, "-"), cmp.Or(group.UncertainKeys, "-"))
 	}
 	explainOverdueTimers(table, status)
+	if status.HeldRequestCount > 0 {
+		fmt.Fprintf(table, "\nHeld requests: %d. The source cluster may have sent them under other idempotency keys. "+
+			"They wait for 'reprise restore resume' with --uncertain-keys=unknown or =send.\n", status.HeldRequestCount)
+	}
 	return table.Flush()
 }
 
@@ -179,7 +193,7 @@ func newRestoreStatusCommand() *cobra.Command {
 type resumeFlags struct {
 	clusterFlags
 	isSourceStopped, holdsTimers, abortsOverdue bool
-	nonIdempotentRequests                       string
+	nonIdempotentRequests, uncertainKeys        string
 }
 
 func newRestoreResumeCommand() *cobra.Command {
@@ -198,6 +212,10 @@ overdue transactions can still commit.`,
 			if !slices.Contains([]string{"", requestsUnknown, requestsSend}, options.nonIdempotentRequests) {
 				return fmt.Errorf("--non-idempotent-requests is %q, expected %s or %s", options.nonIdempotentRequests, requestsUnknown, requestsSend)
 			}
+			policy := slices.Index(uncertainKeyPolicies, strings.ToLower(options.uncertainKeys))
+			if policy < 0 {
+				return fmt.Errorf("--uncertain-keys is %q, expected %s or %s", options.uncertainKeys, requestsUnknown, requestsSend)
+			}
 			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				status, err := getRestoreStatus(ctx, cluster)
 				if err != nil {
@@ -209,6 +227,7 @@ overdue transactions can still commit.`,
 					return fmt.Errorf("nothing was changed:\n%w", err)
 				}
 				request := &reprisev1.ResumeRestoreRequest{HoldTimers: options.holdsTimers, RepeatRequests: options.nonIdempotentRequests == requestsSend}
+				request.UncertainKeyPolicy = reprisev1.UncertainKeyPolicy(policy)
 				if err := cluster.ResumeRestore(ctx, request); err != nil {
 					return fmt.Errorf("some groups may still be paused; repeating the command is safe: %w", err)
 				}
@@ -224,6 +243,8 @@ overdue transactions can still commit.`,
 		"confirm that clients have repeated their writes, so that overdue deadlines and timeouts may fire")
 	flags.StringVar(&options.nonIdempotentRequests, "non-idempotent-requests", "",
 		"`POLICY` for requests that the source cluster may have sent after the backup: unknown (the program gets ErrOutcomeUnknown) or send")
+	flags.StringVar(&options.uncertainKeys, "uncertain-keys", "",
+		"`POLICY` for requests that the source cluster may have sent under another idempotency key: unknown or send; until then they wait")
 	command.MarkFlagsMutuallyExclusive("hold-timers", "abort-overdue")
 	return command
 }

@@ -164,6 +164,9 @@ func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) 
 	if state.GetRestoration().GetHoldsTimers() {
 		l.addAlarm(alarmRestore,
 			"the group was restored from a backup and is not yet running; see 'reprise restore status'")
+	} else if count := serving.GetReport().HeldRequestCount; count > 0 {
+		l.addAlarm(alarmRestore, fmt.Sprintf("%d requests with uncertain idempotency keys wait for a decision; "+
+			"see 'reprise restore status'", count))
 	}
 	for _, deployment := range state.GetDeployments() {
 		if !deployment.Paused {

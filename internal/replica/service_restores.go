@@ -37,6 +37,8 @@ type RestoreStatus struct {
 	NonIdempotentEndpoints []string
 	KeyRetentionEndpoints  []string
 	RepeatsRequests        bool
+	UncertainKeyPolicy     enginepb.UncertainKeyPolicy
+	HeldRequestCount       int
 	// Overdue is zero unless HoldsTimers is set.
 	Overdue engine.OverdueScan
 }
@@ -50,7 +52,10 @@ func (s *RestoreService) GetRestoreStatus(done func(*RestoreStatus, *request.Err
 			Group: s.self.Group, BackupID: restoration.GetBackupId(), BackupTime: restoration.GetBackupTime(),
 			IsPaused: restoration.GetIsPaused(), HoldsTimers: restoration.GetHoldsTimers(),
 			OpenTransactionCount: state.GetUsage().OpenTransactionCount, FormatVersion: state.GetFormatVersion(),
-			RepeatsRequests: restoration.GetRepeatsRequests(),
+			RepeatsRequests: restoration.GetRepeatsRequests(), UncertainKeyPolicy: restoration.GetUncertainKeyPolicy(),
+		}
+		if leader := s.leadership.leader; leader != nil {
+			status.HeldRequestCount = leader.GetReport().HeldRequestCount
 		}
 		if status.HoldsTimers {
 			status.Overdue = *state.BeginOverdueScan(s.clock.GetTime())
@@ -76,8 +81,8 @@ func (s *RestoreService) completeStatus(status *RestoreStatus, done func(*Restor
 	done(status, nil)
 }
 
-// ResumeRestore ends the pause of a restored group. It has no effect once the timers are running.
-func (s *RestoreService) ResumeRestore(holdsTimers, repeatsRequests bool, done func(*request.Error)) {
+// ResumeRestore ends the pause of a restored group. Once the timers are running, it only sets UncertainKeyPolicy.
+func (s *RestoreService) ResumeRestore(resumption *enginepb.Resumption, done func(*request.Error)) {
 	if err := s.leadership.checkServing(); err != nil {
 		done(err)
 		return
@@ -86,13 +91,17 @@ func (s *RestoreService) ResumeRestore(holdsTimers, repeatsRequests bool, done f
 		done(request.NewError(request.FailedPrecondition, "group %d was not restored from a backup", s.self.Group))
 		return
 	}
-	resumption := &enginepb.Resumption{HoldsTimers: holdsTimers, RepeatsRequests: repeatsRequests}
+	if !s.machine.state.GetRestoration().ChecksKeys {
+		resumption.UncertainKeyPolicy = 0 // The format version may lack this field.
+	}
+	holdsTimers, repeatsRequests, policy := resumption.HoldsTimers, resumption.RepeatsRequests, resumption.UncertainKeyPolicy
 	s.leadership.leader.ResumeRestore(resumption, func(isApplied bool) {
 		if !isApplied {
 			done(s.leadership.newLostLeaderError("ended its pause"))
 			return
 		}
-		s.logger.Info("resumed after a restore", "hold_timers", holdsTimers, "repeat_requests", repeatsRequests)
+		s.logger.Info("resumed after a restore", "hold_timers", holdsTimers, "repeat_requests", repeatsRequests,
+			"uncertain_key_policy", policy)
 		done(nil)
 	})
 }

@@ -2,6 +2,7 @@ package replicaapi
 
 import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -71,6 +72,8 @@ func GetRestoreStatus(r *replica.Replica, done Callback[*reprisev1.RestoreStatus
 			OverdueTimeoutCount: overdue.PastTimeout.Count, OverdueTimeoutIds: overdue.PastTimeout.IDs,
 			NonIdempotentEndpoints: status.NonIdempotentEndpoints,
 			KeyRetentionEndpoints:  status.KeyRetentionEndpoints, RepeatsRequests: status.RepeatsRequests,
+			UncertainKeyPolicy: reprisev1.UncertainKeyPolicy(status.UncertainKeyPolicy),
+			HeldRequestCount:   uint64(status.HeldRequestCount),
 		}
 	}))
 }
@@ -79,7 +82,15 @@ func GetRestoreStatus(r *replica.Replica, done Callback[*reprisev1.RestoreStatus
 func ResumeRestore(
 	r *replica.Replica, options *reprisev1.ResumeRestoreRequest, done Callback[*reprisev1.ResumeRestoreResponse],
 ) {
-	r.Restores.ResumeRestore(options.HoldTimers, options.RepeatRequests, func(err *request.Error) {
+	resumption := &enginepb.Resumption{
+		HoldsTimers: options.HoldTimers, RepeatsRequests: options.RepeatRequests,
+		UncertainKeyPolicy: enginepb.UncertainKeyPolicy(options.UncertainKeyPolicy),
+	}
+	if _, isDefined := reprisev1.UncertainKeyPolicy_name[int32(options.UncertainKeyPolicy)]; !isDefined {
+		done(nil, rpc.ToAPIError(request.NewError(request.InvalidArgument, "uncertain_key_policy %d is not defined", options.UncertainKeyPolicy)))
+		return
+	}
+	r.Restores.ResumeRestore(resumption, func(err *request.Error) {
 		done(&reprisev1.ResumeRestoreResponse{}, rpc.ToAPIError(err))
 	})
 }

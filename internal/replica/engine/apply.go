@@ -77,8 +77,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// nothing else.
 	s.beginEntry()
 	s.prefetchDirectories(entry)
-	s.resumeImportedWaiters(entry.FormatVersion)
-	s.root.FormatVersion = max(s.root.FormatVersion, entry.FormatVersion)
+	s.raiseFormatVersion(entry.FormatVersion)
 	s.resetScans()
 	isApplicable := s.applyShardMap(entry)
 	if !isApplicable {

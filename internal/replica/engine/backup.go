@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
@@ -24,6 +25,9 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 	if s.BeginsBackupEpoch(entry) {
 		s.root.BackupCut = &enginepb.BackupCut{Epoch: entry.BackupCut.Epoch, Slot: entry.BackupCut.Slot}
 	}
+	if policy := entry.Resumption.GetUncertainKeyPolicy(); policy != 0 && s.root.Restoration.GetChecksKeys() {
+		s.root.Restoration.UncertainKeyPolicy = policy
+	}
 	if restoration, resumption := s.root.Restoration, entry.Resumption; resumption != nil &&
 		restoration.GetHoldsTimers() {
 		restoration.IsPaused, restoration.HoldsTimers, restoration.RepeatsRequests = false, resumption.HoldsTimers,
@@ -41,17 +45,23 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 }
 
 // MarkRestored turns a state that was loaded from a backup into the initial state of a new cluster's group.
-// Every replica of that group calls it once, before its first entry.
+// Every replica of that group calls it once, before its first entry. It raises the format version to 4, because
+// version 3 lacks the rules that make a restore safe.
 func (s *State) MarkRestored(backupID string) {
+	predecessors, predatesFetchIDs := s.ListRestorations(), s.startsWithoutFetchIDs()
+	s.raiseFormatVersion(formatversion.Version4)
+	s.beginRestoration(backupID)
+	restoration := s.root.Restoration
+	restoration.Predecessors, restoration.ChecksKeys, restoration.PredatesFetchIds = predecessors, true, predatesFetchIDs
+	s.rescheduleProbes()
+}
+
+// beginRestoration is the whole restore of the release of format version 3.
+func (s *State) beginRestoration(backupID string) {
 	s.root.BackupCut, s.root.Exclusion = nil, nil
-	predecessors := s.ListRestorations()
 	s.root.Restoration =
 		&enginepb.Restoration{BackupId: backupID, BackupTime: s.getExpiryTime(), IsPaused: true, HoldsTimers: true}
 	s.root.Restoration.HistorySequence = s.root.HistorySequence
-	if s.HasVersion4() {
-		s.root.Restoration.Predecessors = predecessors
-		s.rescheduleProbes()
-	}
 	// The new cluster must not fetch from the source's URLs or expire results by its retention.
 	s.root.Configuration = nil
 }

@@ -24,11 +24,13 @@ const (
 	pendingHasRequest
 	pendingHasFetchState
 	pendingHasFetchID
+	pendingHasUncertainKey
 )
 
 // appendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
 func (t *Transaction) appendCell(buffer []byte) []byte {
-	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil
+	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil ||
+		t.HasUncertainKeys || t.FirstRestoredChoice != 0 || len(t.CancelledFetches) > 0
 	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
@@ -55,6 +57,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 	if hasExtension {
 		buffer = appendMessage(buffer, &enginepb.Transaction{
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
+			HasUncertainKeys: t.HasUncertainKeys, FirstRestoredChoice: t.FirstRestoredChoice, CancelledFetches: t.CancelledFetches,
 			DeadlineExtensions: t.DeadlineExtensions,
 		})
 	}
@@ -90,6 +93,8 @@ func (t *Transaction) decodeCell(content []byte) {
 		extension := readMessage[enginepb.Transaction](r)
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
 		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions
+		t.CancelledFetches = extension.CancelledFetches
+		t.HasUncertainKeys, t.FirstRestoredChoice = extension.HasUncertainKeys, extension.FirstRestoredChoice
 	}
 	t.local.home = int(r.readNumber())
 	t.local.readFields(r)
@@ -105,7 +110,8 @@ func readTransactionID(content []byte) string {
 func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 	hasRequest := len(pending.Endpoint)+len(pending.Body) > 0
 	buffer = append(buffer, encodeFlag(pendingIsClaimed, pending.Claimed)|encodeFlag(pendingHasRequest, hasRequest)|
-		encodeFlag(pendingHasFetchState, pending.Fetch != nil)|encodeFlag(pendingHasFetchID, pending.FetchId != 0))
+		encodeFlag(pendingHasFetchState, pending.Fetch != nil)|encodeFlag(pendingHasFetchID, pending.FetchId != 0)|
+		encodeFlag(pendingHasUncertainKey, pending.HasUncertainKey))
 	buffer = appendWord(appendNumber(appendNumber(buffer, pending.Id), pending.Kind), pending.Digest)
 	buffer = appendNumber(buffer, pending.TimeoutTime)
 	buffer = appendNumbers(appendNumbers(buffer, pending.Groups), pending.UnconfirmedGroups)
@@ -123,7 +129,7 @@ func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 
 func readPending(r *cellReader, pending *enginepb.PendingOperation) {
 	flags := r.readByte()
-	pending.Claimed = flags&pendingIsClaimed != 0
+	pending.Claimed, pending.HasUncertainKey = flags&pendingIsClaimed != 0, flags&pendingHasUncertainKey != 0
 	pending.Id, pending.Kind, pending.Digest = r.readUint32(), programpb.OperationKind(r.readNumber()), r.readWord()
 	pending.TimeoutTime = r.readInt64()
 	pending.Groups, pending.UnconfirmedGroups = r.readNumbers(pending.Groups), r.readNumbers(nil)

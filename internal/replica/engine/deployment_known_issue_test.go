@@ -31,7 +31,7 @@ func TestKnownIssueExecutableOfARetainedOutcomeExpires(t *testing.T) {
 	testkit.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueMigrationIgnoresTheIDOfACancelledFetch(t *testing.T) {
+func TestMigrationKeepsTheIDOfACancelledFetch(t *testing.T) {
 	newProgram := func(requestID string) body {
 		return func(tx *reprise.Tx) {
 			tx.Go(func() error {
@@ -55,9 +55,9 @@ func TestKnownIssueMigrationIgnoresTheIDOfACancelledFetch(t *testing.T) {
 	if count := c.findTransaction().CancellationCount; count != 1 {
 		t.Fatalf("%d operations are cancelled, expected 1", count)
 	}
-	var violation error
-	if migration, _ := c.checkReplay(newProgram("second")); migration != nil {
-		violation = errors.New("the migration is accepted, so a later fetch can get the key of the cancelled one")
+	for requestID, expected := range map[string]bool{"first": true, "second": false} {
+		if migration, reason := c.checkReplay(newProgram(requestID)); (migration != nil) != expected {
+			t.Errorf("with the request ID %q the reason is %q, expected a migration: %t", requestID, reason, expected)
+		}
 	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -19,6 +19,7 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 	if t.UsesFetchIds {
 		pending.FetchId = issued.fetchID
 	}
+	t.markUncertainKey(pending, issued)
 	if s.GetConfiguration() != nil {
 		pending.Fetch = s.fetchStates.New()
 		if s.HasVersion4() {
@@ -48,7 +49,7 @@ func (s *State) expireFetch(t *Transaction, pending *enginepb.PendingOperation) 
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
 		choice.Number = int64(state.UnverifiedReply.HttpStatus)
 		choice.Detail = "the timeout expired before a configured key verified the reply"
-	case state == nil || state.FirstSendTime != 0 || s.mustNotRepeatFetches(t.Number):
+	case state == nil || state.FirstSendTime != 0 || s.mustNotRepeatFetches(t.Number) || s.HasUncertainKey(t, pending):
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
 		choice.Detail = "the timeout expired"
 	default:

@@ -112,6 +112,8 @@ func copyTransactionFields(t, source *enginepb.Transaction) {
 	t.Participants, t.MayHaveRunInSource = source.Participants, source.MayHaveRunInSource
 	t.StoppedTimers, t.RejectedOperations = source.StoppedTimers, source.RejectedOperations
 	t.DeadlockCheck, t.UsesFetchIds = source.DeadlockCheck, source.UsesFetchIds
+	t.HasUncertainKeys, t.FirstRestoredChoice = source.HasUncertainKeys, source.FirstRestoredChoice
+	t.CancelledFetches = source.CancelledFetches
 	t.HasDefaultDeadline = source.HasDefaultDeadline
 	t.StartDigest, t.DeadlineExtensions = source.StartDigest, source.DeadlineExtensions
 }

@@ -100,6 +100,11 @@ func (t *Transaction) CheckReplay(
 	if reason := t.comparePending(step.Operations); reason != "" {
 		return nil, reason
 	}
+	for _, cancelled := range t.CancelledFetches {
+		if index, exists := searchOperation(step.Operations, cancelled.Id); !exists || step.Operations[index].FetchId != cancelled.FetchId {
+			return nil, fmt.Sprintf("the cancelled operation %d (fetch) would not keep its idempotency key", cancelled.Id)
+		}
+	}
 	cancelledIDs := step.CancelledOperations
 	knownIDs := cancelledIDs[:min(len(cancelledIDs), int(t.CancellationCount))]
 	switch {
@@ -120,12 +125,16 @@ func (t *Transaction) CheckReplay(
 	}, ""
 }
 
+func searchOperation(issued []*programpb.Operation, id uint32) (index int, exists bool) {
+	return slices.BinarySearchFunc(issued, id, func(other *programpb.Operation, id uint32) int {
+		return int(other.Id) - int(id)
+	})
+}
+
 // comparePending describes the first pending operation that is not among issued, which is in order of ID.
 func (t *Transaction) comparePending(issued []*programpb.Operation) string {
 	for _, pending := range t.Pending {
-		index, exists := slices.BinarySearchFunc(issued, pending.Id, func(other *programpb.Operation, id uint32) int {
-			return int(other.Id) - int(id)
-		})
+		index, exists := searchOperation(issued, pending.Id)
 		switch {
 		case !exists:
 			return fmt.Sprintf("the program does not issue the pending operation %d (%s)", pending.Id,
@@ -169,6 +178,7 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 	target.OpenTransactionCount++
 	t.Deployment, t.CancellationDisabled = target.Number, t.CancellationDisabled || migration.CancellationDisabled
 	t.Runnable = t.Runnable || migration.NeedsStep
+	t.HasUncertainKeys = s.checksKeys(t) // The source cluster may have run another program from here on.
 	if t.Runnable {
 		s.reportRunnable(t)
 	}

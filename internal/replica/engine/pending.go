@@ -149,6 +149,9 @@ func (s *State) cancelOperation(t *Transaction, id uint32) {
 	groups := t.Participants
 	if pending := t.FindPending(id); pending != nil {
 		groups = pending.Groups
+		if pending.FetchId != 0 {
+			t.CancelledFetches = append(t.CancelledFetches, &enginepb.PendingOperation{Id: id, FetchId: pending.FetchId})
+		}
 		s.observeCancellation(t)
 		s.removePending(t, pending)
 	}
@@ -218,6 +221,7 @@ func (s *State) extendRecord(t *Transaction, encoded []byte) {
 }
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
+	s.observeRestoredChoice(t, pending)
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
 	s.extendRecord(t, s.encodeBuffer)
 	if t.Phase == phaseAborting {

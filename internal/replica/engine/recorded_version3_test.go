@@ -61,7 +61,7 @@ func (l *recordedLog) newState(data Data) *State {
 // applyRecordedEntry returns a hash of the history block, the attested hash and the state hash.
 func applyRecordedEntry(t testing.TB, state *State, recorded recordedEntry) uint32 {
 	if recorded.FollowsRestore {
-		state.MarkRestored("recorded")
+		state.beginRestoration("recorded")
 	}
 	var entry enginepb.Entry
 	testkit.RequireNoError(t, DecodeEntry(&entry, slices.Clone(recorded.Entry)))

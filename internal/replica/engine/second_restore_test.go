@@ -1,26 +1,22 @@
 package engine
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func TestKnownIssueBackupOfVersion3ForgetsEarlierRestores(t *testing.T) {
+func TestBackupOfVersion3KeepsEarlierRestores(t *testing.T) {
 	state := newCluster(t, 1).states[0]
 	for _, id := range []string{"first", "second"} {
 		state.Apply(&enginepb.Entry{FormatVersion: formatversion.MinActive, Time: initialTime, Resumption: &enginepb.Resumption{}})
 		state.MarkRestored(id)
 	}
-	var violation error
-	if len(state.ListRestorations()) != 2 {
-		violation = errors.New("the second restore has replaced the cursor and the backup time of the first")
+	if len(state.ListRestorations()) != 2 || !state.HasVersion4() {
+		t.Errorf("version %d has the restorations %v, expected version 4 with two", state.GetFormatVersion(), state.ListRestorations())
 	}
-	testkit.ExpectFailure(t, violation)
 }
 
 func TestLaterRestoresKeepTheSendTimeOfAnEarlierSource(t *testing.T) {

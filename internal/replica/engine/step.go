@@ -133,7 +133,7 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		return
 	}
 	if t.OperationCount == 0 && s.HasVersion4() {
-		t.UsesFetchIds = step.hasFetchIDs
+		s.chooseKeyDerivation(t, step)
 	}
 	// An owner must learn of a rejection before the request that continues the wait.
 	s.rejectMessages(t, step.rejections)

@@ -13,3 +13,8 @@ func (s *State) HasVersion4() bool { return s.root.FormatVersion >= formatversio
 func (s *State) GetLastVersion2HistorySequence() uint64 {
 	return s.root.LastVersion2HistorySequence
 }
+
+func (s *State) raiseFormatVersion(version uint32) {
+	s.resumeImportedWaiters(version)
+	s.root.FormatVersion = max(s.root.FormatVersion, version)
+}

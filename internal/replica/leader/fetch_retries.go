@@ -29,6 +29,8 @@ type fetchRetry struct {
 	firstConflictTime time.Duration
 	// isStalled is set while the service refuses or defers a job that has waited for minOutageDuration.
 	isStalled bool
+	// wasHeld is set once withholdRequest has postponed the job.
+	wasHeld bool
 	// unverifiedReply, unless nil, does not match the value checkedKeys of Endpoint.PublicKeys.
 	unverifiedReply *platform.FetchResult
 	checkedKeys     string
@@ -76,6 +78,9 @@ func (f *fetchScheduler) removeRetry(job *fetchJob) {
 		return
 	}
 	job.setStalled(false)
+	if job.retry.wasHeld {
+		f.heldCount--
+	}
 	if job.hasUnverifiedReply() {
 		job.queue.unverifiedCount--
 	}

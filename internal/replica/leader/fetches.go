@@ -67,6 +67,8 @@ type fetchScheduler struct {
 	secrets       secretVotes
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
 	ownedClaimCount int
+	// heldCount counts the jobs whose fetchRetry has wasHeld.
+	heldCount int
 	// lastClaimEndTime is when the last of those jobs ended, or zero.
 	lastClaimEndTime time.Duration
 	// isDraining is set by beginDrain, and isClaimingPaused by Leader.PauseClaims.
@@ -341,6 +343,8 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 		f.postponeJob(job)
 	case job.firstSendTime != 0 && !endpoint.Idempotent:
 		f.proposeUnknownOutcome(job, "the endpoint is no longer idempotent, and an earlier attempt may have reached it")
+	case job.HasUncertainKey && endpoint.Idempotent && !f.permitsUncertainKeys():
+		f.withholdRequest(job)
 	case endpoint.KeyRetention == 0 && f.mayForgetKey(job, endpoint):
 		f.waitForKeyRetention(job)
 	case f.mayForgetKey(job, endpoint):

@@ -18,6 +18,8 @@ type Report struct {
 	SkippedReplicas                  []attestation.SkippedReplica
 	// EndpointFaults has, for each fault, one text for each endpoint that has it.
 	EndpointFaults [EndpointFaultCount][]string
+	// HeldRequestCount counts the requests with an uncertain idempotency key that wait for the operator.
+	HeldRequestCount int
 	// ExecutorFailure is taskqueue.Queue.GetFailure for the steps.
 	ExecutorFailure error
 	// Stall is set while a queue of the scheduler has work and finishes none.
@@ -29,7 +31,7 @@ func (s *scheduler) newReport() Report {
 	report := Report{
 		WriteBacklog: s.admission.getBacklog().writeCount, TransactionBacklog: s.load.getBusyTransactionCount(),
 		SkippedReplicas: s.collector.ListSkippedReplicas(), ExecutorFailure: s.tasks.GetFailure(ExecutorFailureTimeout),
-		lastClaimTime: s.fetches.getLastClaimTime(),
+		lastClaimTime: s.fetches.getLastClaimTime(), HeldRequestCount: s.fetches.countHeldRequests(),
 	}
 	for fault := range EndpointFaultCount {
 		report.EndpointFaults[fault] = s.fetches.describeFaults(fault)

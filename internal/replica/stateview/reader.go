@@ -47,6 +47,7 @@ func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOper
 		HasState: state != nil, FirstSendTime: state.GetFirstSendTime(), RetryTime: state.GetRetryTime(),
 		UnverifiedReply: state.GetUnverifiedReply(), SourceSendTime: r.state.GetSourceSendTime(t.Number),
 		FetchID: operation.FetchId, DecodesReply: decodesReply,
+		HasUncertainKey: r.state.HasUncertainKey(t, operation),
 	}
 }
 

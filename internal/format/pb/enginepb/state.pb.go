@@ -776,6 +776,12 @@ type Transaction struct {
 	// Its idempotency keys derive from Operation.fetch_id. The first step decides this, so that no later migration or
 	// upgrade changes the keys between a backup and its restore. From format version 4.
 	UsesFetchIds bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
+	// Its further fetches get has_uncertain_key. From format version 4.
+	HasUncertainKeys bool `protobuf:"varint,36,opt,name=has_uncertain_keys,json=hasUncertainKeys,proto3" json:"has_uncertain_keys,omitempty"`
+	// The operations with a fetch_id that were cancelled while pending, with only id and fetch_id.
+	CancelledFetches []*PendingOperation `protobuf:"bytes,37,rep,name=cancelled_fetches,json=cancelledFetches,proto3" json:"cancelled_fetches,omitempty"`
+	// 1 plus the number of elements that the record had in the backup of a restore. Zero until a choice follows them.
+	FirstRestoredChoice uint32 `protobuf:"varint,38,opt,name=first_restored_choice,json=firstRestoredChoice,proto3" json:"first_restored_choice,omitempty"`
 	// The start named no deadline, so a longer wait extends duration. From format version 4.
 	HasDefaultDeadline bool `protobuf:"varint,40,opt,name=has_default_deadline,json=hasDefaultDeadline,proto3" json:"has_default_deadline,omitempty"`
 	// Outcome.start_digest, or zero if the leader has not computed it. From format version 4.
@@ -961,6 +967,27 @@ func (x *Transaction) GetUsesFetchIds() bool {
 		return x.UsesFetchIds
 	}
 	return false
+}
+
+func (x *Transaction) GetHasUncertainKeys() bool {
+	if x != nil {
+		return x.HasUncertainKeys
+	}
+	return false
+}
+
+func (x *Transaction) GetCancelledFetches() []*PendingOperation {
+	if x != nil {
+		return x.CancelledFetches
+	}
+	return nil
+}
+
+func (x *Transaction) GetFirstRestoredChoice() uint32 {
+	if x != nil {
+		return x.FirstRestoredChoice
+	}
+	return 0
 }
 
 func (x *Transaction) GetHasDefaultDeadline() bool {
@@ -1326,9 +1353,12 @@ type PendingOperation struct {
 	// After timeout_time: the groups that have not yet confirmed that they have no earlier answer.
 	UnconfirmedGroups []uint32 `protobuf:"varint,10,rep,packed,name=unconfirmed_groups,json=unconfirmedGroups,proto3" json:"unconfirmed_groups,omitempty"`
 	// Operation.fetch_id if the transaction has uses_fetch_ids.
-	FetchId       uint64 `protobuf:"fixed64,15,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FetchId uint64 `protobuf:"fixed64,15,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	// If the source cluster of a restore has run the transaction, it may have sent this request under another idempotency
+	// key. From format version 4.
+	HasUncertainKey bool `protobuf:"varint,16,opt,name=has_uncertain_key,json=hasUncertainKey,proto3" json:"has_uncertain_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PendingOperation) Reset() {
@@ -1436,6 +1466,13 @@ func (x *PendingOperation) GetFetchId() uint64 {
 		return x.FetchId
 	}
 	return 0
+}
+
+func (x *PendingOperation) GetHasUncertainKey() bool {
+	if x != nil {
+		return x.HasUncertainKey
+	}
+	return false
 }
 
 // Participation is what one transaction holds or waits for in one group.
@@ -2137,7 +2174,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
-	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\"\xa4\b\n" +
+	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\"\xd8\t\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2163,7 +2200,10 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12G\n" +
 	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x122\n" +
 	"\x16may_have_run_in_source\x18\x18 \x01(\bR\x12mayHaveRunInSource\x12$\n" +
-	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x120\n" +
+	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x12,\n" +
+	"\x12has_uncertain_keys\x18$ \x01(\bR\x10hasUncertainKeys\x12P\n" +
+	"\x11cancelled_fetches\x18% \x03(\v2#.reprise.engine.v1.PendingOperationR\x10cancelledFetches\x122\n" +
+	"\x15first_restored_choice\x18& \x01(\rR\x13firstRestoredChoice\x120\n" +
 	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\x12!\n" +
 	"\fstart_digest\x18F \x01(\x06R\vstartDigest\x12U\n" +
 	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\"\\\n" +
@@ -2196,7 +2236,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
-	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xf5\x02\n" +
+	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xa1\x03\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2209,7 +2249,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x05fetch\x18\t \x01(\v2\x1d.reprise.engine.v1.FetchStateR\x05fetch\x12-\n" +
 	"\x12unconfirmed_groups\x18\n" +
 	" \x03(\rR\x11unconfirmedGroups\x12\x19\n" +
-	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\"\xa1\x01\n" +
+	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\x12*\n" +
+	"\x11has_uncertain_key\x18\x10 \x01(\bR\x0fhasUncertainKey\"\xa1\x01\n" +
 	"\rParticipation\x12-\n" +
 	"\x05holds\x18\x01 \x03(\v2\x17.reprise.engine.v1.HoldR\x05holds\x12+\n" +
 	"\x11prepare_timestamp\x18\x02 \x01(\x03R\x10prepareTimestamp\x124\n" +
@@ -2344,20 +2385,21 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	9,  // 12: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
 	7,  // 13: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
 	8,  // 14: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	6,  // 15: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	24, // 16: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	25, // 17: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	26, // 18: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	12, // 19: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	27, // 20: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	28, // 21: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	29, // 22: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	17, // 23: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 15: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	6,  // 16: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	24, // 17: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	25, // 18: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	26, // 19: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	12, // 20: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	27, // 21: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	28, // 22: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	29, // 23: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	17, // 24: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }

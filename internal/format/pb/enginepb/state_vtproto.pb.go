@@ -653,6 +653,39 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.FirstRestoredChoice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstRestoredChoice))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
+	if len(m.CancelledFetches) > 0 {
+		for iNdEx := len(m.CancelledFetches) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.CancelledFetches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.HasUncertainKeys {
+		i--
+		if m.HasUncertainKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UsesFetchIds {
 		i--
 		if m.UsesFetchIds {
@@ -1176,6 +1209,18 @@ func (m *PendingOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUncertainKey {
+		i--
+		if m.HasUncertainKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.FetchId != 0 {
 		i -= 8
@@ -1836,10 +1881,14 @@ func (m *Transaction) ResetVT() {
 		}
 		f4 := m.StoppedTimers[:0]
 		f5 := m.RejectedOperations[:0]
+		for _, mm := range m.CancelledFetches {
+			mm.ResetVT()
+		}
+		f6 := m.CancelledFetches[:0]
 		for _, mm := range m.DeadlineExtensions {
 			mm.Reset()
 		}
-		f6 := m.DeadlineExtensions[:0]
+		f7 := m.DeadlineExtensions[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -1847,7 +1896,8 @@ func (m *Transaction) ResetVT() {
 		m.Participants = f3
 		m.StoppedTimers = f4
 		m.RejectedOperations = f5
-		m.DeadlineExtensions = f6
+		m.CancelledFetches = f6
+		m.DeadlineExtensions = f7
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2215,6 +2265,18 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.UsesFetchIds {
 		n += 3
 	}
+	if m.HasUncertainKeys {
+		n += 3
+	}
+	if len(m.CancelledFetches) > 0 {
+		for _, e := range m.CancelledFetches {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.FirstRestoredChoice != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstRestoredChoice))
+	}
 	if m.HasDefaultDeadline {
 		n += 3
 	}
@@ -2395,6 +2457,9 @@ func (m *PendingOperation) SizeVT() (n int) {
 	}
 	if m.FetchId != 0 {
 		n += 9
+	}
+	if m.HasUncertainKey {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4788,6 +4853,86 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesFetchIds = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncertainKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncertainKeys = bool(v != 0)
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelledFetches", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.CancelledFetches) == cap(m.CancelledFetches) {
+				m.CancelledFetches = append(m.CancelledFetches, &PendingOperation{})
+			} else {
+				m.CancelledFetches = m.CancelledFetches[:len(m.CancelledFetches)+1]
+				if m.CancelledFetches[len(m.CancelledFetches)-1] == nil {
+					m.CancelledFetches[len(m.CancelledFetches)-1] = &PendingOperation{}
+				}
+			}
+			if err := m.CancelledFetches[len(m.CancelledFetches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRestoredChoice", wireType)
+			}
+			m.FirstRestoredChoice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstRestoredChoice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasDefaultDeadline", wireType)
@@ -6039,6 +6184,26 @@ func (m *PendingOperation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FetchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncertainKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncertainKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9490,6 +9655,86 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UsesFetchIds = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncertainKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncertainKeys = bool(v != 0)
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelledFetches", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.CancelledFetches) == cap(m.CancelledFetches) {
+				m.CancelledFetches = append(m.CancelledFetches, &PendingOperation{})
+			} else {
+				m.CancelledFetches = m.CancelledFetches[:len(m.CancelledFetches)+1]
+				if m.CancelledFetches[len(m.CancelledFetches)-1] == nil {
+					m.CancelledFetches[len(m.CancelledFetches)-1] = &PendingOperation{}
+				}
+			}
+			if err := m.CancelledFetches[len(m.CancelledFetches)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRestoredChoice", wireType)
+			}
+			m.FirstRestoredChoice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstRestoredChoice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasDefaultDeadline", wireType)
@@ -10740,6 +10985,26 @@ func (m *PendingOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FetchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncertainKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncertainKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

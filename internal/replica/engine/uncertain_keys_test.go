@@ -1,0 +1,187 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/signing"
+)
+
+var restoredBank = reprise.NewEndpoint[string, struct{}]("bank")
+
+// paymentCluster records the requests of the transaction "t".
+type paymentCluster struct {
+	*cluster
+	// keys is indexed by body. uncertainBodies lists the requests that a leader would hold.
+	keys            map[string]string
+	uncertainBodies []string
+}
+
+func newPaymentCluster(t *testing.T, version uint32, run body) *paymentCluster {
+	c := &paymentCluster{cluster: newCluster(t, 1), keys: map[string]string{}}
+	c.runtime, c.checksInvariants = newRuntime(run), true
+	c.setFormatVersion(version)
+	c.applyEntry = func(state *State, encoded []byte) *Result {
+		result := applyEncoded(state, encoded)
+		for _, fetch := range result.Fetches {
+			text := strings.Trim(string(fetch.Operation.Body), `"`)
+			c.keys[text] = signing.NewIdempotencyKey("cluster", "t", fetch.Operation.Id, fetch.Operation.FetchId)
+			if state.HasUncertainKey(fetch.Transaction, fetch.Operation) {
+				c.uncertainBodies = append(c.uncertainBodies, text)
+			}
+		}
+		return result
+	}
+	c.runUntilIdle()
+	return c
+}
+
+// runEvents takes the words of script for events. Any other word is the sender of a message.
+func (c *paymentCluster) runEvents(script string) *paymentCluster {
+	for event := range strings.FieldsSeq(script) {
+		c.time++
+		switch event {
+		case "start":
+			c.startTransaction("t", "program", 0, 0)
+		case "timeout":
+			c.time += 2 * time.Hour.Microseconds()
+		case "restore":
+			c.restoreAndHoldTimers()
+		case "resume":
+			c.resumeAllGroups(false)
+		case "raise":
+			c.setFormatVersion(formatversion.Version4)
+		case "deploy":
+			c.next[0].DeploymentChanges = []*enginepb.DeploymentChange{
+				{Digest: []byte("other"), Manifest: c.runtime.GetManifest()}, {Digest: []byte("other")}, {Digest: []byte("digest")},
+			}
+		case "migrate":
+			migration, _ := c.findTransaction().CheckReplay(2, c.runtime.Execute(c.findTransaction().NewReplayTask()))
+			c.next[0].Migrations = []*enginepb.Migration{migration}
+		default:
+			c.sendMessage(keyspace.NewAddress(keyspace.Channel, restoredChannel.GetName(), "t"), event, 0)
+		}
+		c.runUntilIdle()
+	}
+	return c
+}
+
+func payPayee(tx *reprise.Tx, payee string) { _, _ = restoredBank.Fetch(tx, payee) }
+
+func receiveSender(tx *reprise.Tx) string { return restoredChannel.Key("t").Receive(tx).Sender }
+
+func isMessageLate(tx *reprise.Tx) bool {
+	return tx.Select(restoredChannel.Key("t"), reprise.After(time.Hour)) == 1
+}
+
+func TestRestoredRequestHasTheKeyOfTheSourceOrIsUncertain(t *testing.T) {
+	payOnce := func(tx *reprise.Tx) { payPayee(tx, receiveSender(tx)) }
+	payEach := func(tx *reprise.Tx) { payOnce(tx); payOnce(tx); payOnce(tx) }
+	payEachByName := func(tx *reprise.Tx) {
+		for range 3 {
+			sender := receiveSender(tx)
+			_, _ = restoredBank.WithRequestID(sender).WithTimeout(time.Second).Fetch(tx, sender)
+		}
+	}
+	payAfterGracePeriod := func(tx *reprise.Tx) {
+		if isMessageLate(tx) {
+			receiveSender(tx)
+		}
+		payPayee(tx, "a")
+	}
+	payAfterConditionalBranch := func(tx *reprise.Tx) {
+		if isMessageLate(tx) {
+			tx.Go(func() error { return nil })
+			receiveSender(tx)
+		}
+		tx.Go(func() error { payOnce(tx); return nil })
+		_ = tx.Wait()
+	}
+	payInBranches := func(tx *reprise.Tx) {
+		for _, payee := range []string{"a", "b"} {
+			tx.Go(func() error { tx.Select(restoredChannel.Key("t").From(payee)); payPayee(tx, payee); return nil })
+		}
+		_ = tx.Wait()
+	}
+	payInSequence := func(tx *reprise.Tx) { payPayee(tx, "a"); payPayee(tx, "b") }
+	for name, test := range map[string]struct {
+		version                             uint32
+		run                                 body
+		source, restored, expectedUncertain string
+	}{
+		"one request":                    {4, payOnce, "start a", "start restore a", ""},
+		"repeated start":                 {4, payOnce, "start a", "restore start a", ""},
+		"sequence without other choices": {4, payInSequence, "start", "restore start", ""},
+		"held timeout":                   {4, payAfterGracePeriod, "start timeout a", "start restore a", ""},
+		"reordered messages":             {4, payEach, "start a b c", "start a restore c b", "c b"},
+		"second restore":                 {4, payEach, "start a b c", "start a restore resume restore c b", "c b"},
+		"one branch per message":         {4, payInBranches, "start a b", "restore start b a", ""},
+		"named requests":                 {4, payEachByName, "start a b c", "start restore c b a", ""},
+		"new transaction":                {4, payEach, "start a b c", "restore resume start a b c", ""},
+		"conditional branch":             {4, payAfterConditionalBranch, "start timeout a b", "start restore a b", "b"},
+		"condition in the backup":        {4, payAfterConditionalBranch, "start timeout a b", "start timeout a restore b", ""},
+		"deployment":                     {4, payOnce, "start a", "restore deploy start a", "a"},
+		"migration":                      {4, payOnce, "start a", "start restore deploy migrate a", "a"},
+		"version 3":                      {3, payOnce, "start raise a", "start restore a", ""},
+		"version 3, held timeout":        {3, payAfterGracePeriod, "start timeout a", "start restore a", "a"},
+		"unrepeated raise":               {3, payOnce, "raise start a", "restore start a", "a"},
+		"unrepeated raise, two restores": {3, payOnce, "raise start a", "restore restore start a", "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := newPaymentCluster(t, test.version, test.run).runEvents(test.source)
+			restored := newPaymentCluster(t, test.version, test.run).runEvents(test.restored)
+			restored.requireOutcome("t", "committed")
+			for text, key := range restored.keys {
+				if key != source.keys[text] && !slices.Contains(restored.uncertainBodies, text) {
+					t.Errorf("the request %q is sent under another key than in the source cluster", text)
+				}
+			}
+			if actual := strings.Join(restored.uncertainBodies, " "); actual != test.expectedUncertain {
+				t.Errorf("the uncertain requests are %q, expected %q", actual, test.expectedUncertain)
+			}
+		})
+	}
+}
+
+func TestRepeatedStartGetsTheKeysOfItsReleaseAfterABackupOfVersion3(t *testing.T) {
+	run := func(tx *reprise.Tx) { payPayee(tx, "a") }
+	for source, restored := range map[string]string{"start": "restore start", "raise deploy start": "restore deploy start"} {
+		expected := newPaymentCluster(t, 3, run).runEvents(source).keys["a"]
+		if actual := newPaymentCluster(t, 3, run).runEvents(restored).keys["a"]; actual != expected || actual == "" {
+			t.Errorf("after %q the key is %q, expected %q", restored, actual, expected)
+		}
+	}
+}
+
+// The source cluster may have retried the request with another body, and so under another key.
+func TestPendingRequestWithATimeoutIsUncertainAndNeverCertainlyFails(t *testing.T) {
+	for _, version := range []uint32{3, 4} {
+		c := newPaymentCluster(t, version, func(tx *reprise.Tx) {
+			_, _ = restoredBank.WithTimeout(time.Minute).Fetch(tx, "attempt 1")
+			receiveSender(tx)
+		})
+		c.next[0].Configuration = &enginepb.Configuration{}
+		c.startTransaction("t", "program", 0, 0)
+		c.runRound()
+		c.next[0].FetchReplies = nil
+		c.restoreAndHoldTimers()
+		if transaction := c.findTransaction(); !c.states[0].HasUncertainKey(transaction, transaction.Pending[0]) {
+			t.Errorf("version %d: the key is not uncertain", version)
+		}
+		c.next[0].Resumption = &enginepb.Resumption{RepeatsRequests: true}
+		c.runUntilIdle()
+		var record programpb.Record
+		decodeMessage(c.findTransaction().Record, &record)
+		if actual := fmt.Sprint(record.Choices); !strings.Contains(actual, "OUTCOME_UNKNOWN") {
+			t.Errorf("version %d: the choices are %s, expected an unknown outcome", version, actual)
+		}
+	}
+}
