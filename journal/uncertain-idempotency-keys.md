@@ -31,6 +31,9 @@ whether the default pays twice.
 - A transaction of the backup without fetch IDs has a key that counts all operations. It is not held after untimed waits alone, although the source may have
   made more of them.
 
+**A mistake.** The first version held such a transaction after every wait with a timeout, which stopped the contracts of the compatibility fixtures.
+A timeout that cannot have passed yet cannot have fired in the source.
+
 **Cost.** Restored transactions with such requests wait for the operator, or get an unknown outcome at their timeout, also where the key is in fact
 unchanged. A few bytes per fetch in the step. No time was measured.
 

@@ -52,6 +52,7 @@ func (s *State) issueOperation(t *Transaction, issued *operation) {
 	pending := t.addPending(issued)
 	if issued.timeout > 0 {
 		s.startOperationTimer(t, pending, issued)
+		s.observeRestoredTimeout(t, issued)
 		s.extendDefaultDeadline(t, pending.TimeoutTime)
 	}
 	switch issued.kind {

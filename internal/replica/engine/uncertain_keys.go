@@ -50,10 +50,24 @@ func (s *State) observeRestoredChoice(t *Transaction, pending *enginepb.PendingO
 		}
 	}
 	// Without fetch IDs a key derives from the operation's number, and the SDK does not state on what that depends.
-	hasTimedWait := pending.Kind == operationSelect && pending.TimeoutTime != 0 && len(pending.Groups) > 0
-	if !t.UsesFetchIds && (hasTimedWait || len(t.Pending) > 1 || pending.Kind == operationFetch) {
+	isOverdueWait := pending.Kind == operationSelect && len(pending.Groups) > 0 &&
+		pending.TimeoutTime != 0 && pending.TimeoutTime <= s.root.Time
+	if !t.UsesFetchIds && (isOverdueWait || len(t.Pending) > 1 || pending.Kind == operationFetch) {
 		t.HasUncertainKeys = true
 	}
+}
+
+// observeRestoredTimeout is called for an operation with a timeout, which the source cluster of a restore may have
+// issued as early as the backup.
+func (s *State) observeRestoredTimeout(t *Transaction, issued *operation) {
+	if t.UsesFetchIds || len(issued.cases) == 0 || !s.checksKeys(t) {
+		return
+	}
+	first := s.root.Restoration
+	if len(first.Predecessors) > 0 {
+		first = first.Predecessors[0]
+	}
+	t.HasUncertainKeys = t.HasUncertainKeys || issued.timeout <= s.root.Time-first.BackupTime
 }
 
 func (t *Transaction) markUncertainKey(pending *enginepb.PendingOperation, issued *operation) {

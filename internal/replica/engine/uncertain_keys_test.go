@@ -55,6 +55,7 @@ func (c *paymentCluster) runEvents(script string) *paymentCluster {
 			c.time += 2 * time.Hour.Microseconds()
 		case "restore":
 			c.restoreAndHoldTimers()
+			c.time += time.Minute.Microseconds()
 		case "resume":
 			c.resumeAllGroups(false)
 		case "raise":
@@ -111,6 +112,11 @@ func TestRestoredRequestHasTheKeyOfTheSourceOrIsUncertain(t *testing.T) {
 		}
 		_ = tx.Wait()
 	}
+	payWithinADay := func(tx *reprise.Tx) {
+		tx.Select(restoredChannel.Key("t"), reprise.After(24*time.Hour))
+		payPayee(tx, "a")
+	}
+	payAfterLaterGracePeriod := func(tx *reprise.Tx) { receiveSender(tx); payAfterGracePeriod(tx) }
 	payInSequence := func(tx *reprise.Tx) { payPayee(tx, "a"); payPayee(tx, "b") }
 	for name, test := range map[string]struct {
 		version                             uint32
@@ -132,6 +138,8 @@ func TestRestoredRequestHasTheKeyOfTheSourceOrIsUncertain(t *testing.T) {
 		"migration":                      {4, payOnce, "start a", "start restore deploy migrate a", "a"},
 		"version 3":                      {3, payOnce, "start raise a", "start restore a", ""},
 		"version 3, held timeout":        {3, payAfterGracePeriod, "start timeout a", "start restore a", "a"},
+		"version 3, later timeout":       {3, payAfterLaterGracePeriod, "start b timeout a", "start restore b a", "a"},
+		"version 3, distant timeout":     {3, payWithinADay, "start a", "start restore a", ""},
 		"unrepeated raise":               {3, payOnce, "raise start a", "restore start a", "a"},
 		"unrepeated raise, two restores": {3, payOnce, "raise start a", "restore restore start a", "a"},
 	} {
