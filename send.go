@@ -42,7 +42,8 @@ type MessageOption struct {
 }
 
 // WithTTL sets how long the message is kept for receivers. The default is 7 days, and beyond that
-// for as long as a part of the key is the ID of an open transaction.
+// for as long as a part of the key is the ID of an open transaction, or a transaction that had
+// started by then may still receive it.
 func WithTTL(ttl time.Duration) MessageOption {
 	return MessageOption{func(effect *programpb.Effect) (err error) {
 		effect.Duration, err = execution.ConvertDuration("TTL", ttl)

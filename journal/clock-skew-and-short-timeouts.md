@@ -17,6 +17,10 @@ The simulator's `order` check had the same mistake: seed 300243 refused a messag
 owner whose clock was 290 ms ahead. The check now also accepts an answer that has arrived in time by the home group's clock.
 
 **Still open.** If the owner's clock is ahead by more than 250 ms and the answer also takes more than 250 ms, the timeout wins
-(`TestKnownIssueFastClockAndDelayHideAnEarlierMessage`).
+(`TestKnownIssueFastClockAndDelayHideAnEarlierMessage`). No exact rule exists. Let a wait with `After(0)` start at time 0 and get its answer at 2 s. In one
+execution the owner's clock is 1 s ahead, it accepts the message at -0.1 s, the request takes 0.5 s and the answer 1.5 s. In another its clock is right,
+it accepts the message at 0.9 s, the request takes 1.5 s and the answer 0.5 s. With the same delays for all other traffic, every clock reading in both
+logs is equal. The message must win in the first and lose in the second. Sending the message's age with the answer would correct the cases in which only the
+request is slow; that was not tried.
 
 **Tests.** `TestFastClockOfAnOwnerHidesNoEarlierMessageOrRelease`.

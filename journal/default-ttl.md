@@ -14,4 +14,4 @@ program was still in an earlier wait. Nobody had chosen that limit.
 | Extend the TTL at acceptance to the deadline of the transaction with that ID | Misses a proof that precedes its contract, and keys with several parts. |
 | At expiry, ask whether a key part is the ID of an open transaction | Chosen. It costs nothing until a message expires, and then one exchange per key part. |
 
-The engine cannot know which keys a program will wait on, so a key that contains no transaction ID still expires after 7 days.
+The engine cannot know which keys a program will wait on, so a key without a transaction ID needed [a further rule](default-ttl-of-other-keys.md).

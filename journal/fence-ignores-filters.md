@@ -15,6 +15,4 @@ whole key, because the delayed receiver competes with the others for later messa
 
 **Tests.** `TestTentativeGrantDelaysNoReceiverWithAnotherFilter` and `TestPreparedMessageDelaysNoReceiverWithAnotherFilter`.
 
-**Still open.** Such receivers with overlapping filters take one message per round trip
-(`TestKnownIssueCompetingSelectsAcrossGroupsTakeOneMessagePerRoundTrip`). Serving the next waiter at once was rejected: if the earlier
-message then returned, that receiver would have passed over it.
+**Later.** [Fences became listed messages](fence-blocks-its-key.md), which replaced latent fences.

@@ -18,6 +18,4 @@ such sender can still delay the receivers of its key by 1 s.
 
 **Rejected.** Preparing the owners of messages last adds a round trip to ordinary commits, and fails if one of two owners is down.
 
-**Still open.** If the home group itself fails after the prepare, the owner cannot know whether the commit was reported. A receiver
-that matches the message must wait. The others of that key wait with it, and on a topic they do so even if none matches
-(`TestKnownIssueUnreachableHomeOfAPublisherDelaysItsKey`).
+**Later.** The failure of the home group itself has [its own entry](fence-blocks-its-key.md).

@@ -12,5 +12,4 @@
 
 **Test.** `TestDelayedRequestGetsALockThatWasTakenOnlyAfterItsTimeout`.
 
-**Still open.** A timeout within a shorter interval is missed (`TestKnownIssueDelayedRequestMissesAShortIdleInterval`). Keeping every
-interval would need memory for each grant during an outage; that was not tried.
+**Later.** A shorter idle interval was still missed, so [the intervals of holds](delayed-lock-requests.md) replaced these times.

@@ -14,6 +14,4 @@ delays the other receivers of that key, whatever their filters.
 
 **Tests.** `TestLosingCaseNeitherHidesNorReordersMessages` and `TestRandomSelectsAgreeWithASequentialModel`.
 
-**Still open.** A grant that a later step withdraws, for a cancelled branch or a private channel, hides its message until the release
-arrives, like that of a transaction that aborts (`TestKnownIssueCancelledWaitHidesItsMessage`). The engine does not know which waits
-can be cancelled. Fencing every grant until the next step would serialize all receivers of a key; that was not tried.
+**Later.** A grant to [a wait that can be cancelled](cancelled-wait-hides-message.md) is tentative too.

@@ -16,5 +16,4 @@ because the clocks may differ by that much and a loss is worse.
 
 **Tests.** `TestPublicationReachesExactlyTheWaitsWithinItsTTL` and `TestCopyOfAPublicationExpiresWhileLogTimeLags`.
 
-**Still open.** A channel message expires if the request of a waiting receiver is delayed beyond its TTL
-(`TestKnownIssueDelayedWaitMissesAnExpiredChannelMessage`).
+**Later.** [Channel messages](delayed-wait-misses-message.md) follow the same rule.

@@ -10,4 +10,7 @@
 longest time without a commit was 8.0 s before and 14.5 s after, with a large map value. With a value of 10 bytes it was 7.2 s after,
 and the group refused starts because over 35,000 transactions waited for a step or a verdict. The change was dropped.
 
+**Partial fix.** The answers of all entries but the first go through the answer queue, which the leader pauses while many transactions wait for a step
+(`TestPausedAnswersPaceTheGrantsOfALock`). In one run on four busy cores, the sampled backlog stayed below 1,000 after the release, but the longest time without a commit was still 8.9 s.
+
 **Still open.** `TestKnownIssueLockGrantsIgnoreTheBacklog` shows the missing pacing, not the duration.

@@ -77,15 +77,18 @@ func TestProofForAnOpenTransactionOutlastsTheDefaultTTL(t *testing.T) {
 	id, legKey, unusedKey := h.findName("contract", 0), "first-leg", h.findName("no-transaction", 0)
 	contract := newWaiter(id, "receive", 20*24*time.Hour, legKey, id)
 	h.programs.startAll(contract)
-	h.programs.sendAll(newProofFrom("early", contract.ID), newProofFrom("early", unusedKey))
+	expiringKey := h.findName("explicit-ttl", 0)
+	expiring := newProofFrom("early", expiringKey)
+	expiring.TTL = 7 * 24 * time.Hour
+	h.programs.sendAll(newProofFrom("early", contract.ID), newProofFrom("early", unusedKey), expiring)
 	h.cluster.Stop()
 
 	h = openOrderingCluster(t, getNodeExecutable(), h.directory)
-	// The poller's sleep ends after the timers of both messages have fired.
+	// The poller's sleep ends after the timers of all messages have fired.
 	poller := newWaiter(h.findName("poller", 0), "receive", 0)
-	poller.Input = waitSequence{Keys: []string{unusedKey}, Sleep: time.Millisecond}
+	poller.Input = waitSequence{Keys: []string{unusedKey, expiringKey}, Sleep: time.Millisecond}
 	h.programs.startAll(poller)
-	h.requireResults("timeout", poller)
+	h.requireResults("early,timeout", poller)
 	h.programs.sendAll(newProofFrom("leg", legKey), newProofFrom("fallback", contract.ID))
 	h.requireResults("leg,early", contract)
 }

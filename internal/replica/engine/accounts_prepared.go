@@ -23,6 +23,16 @@ type preparedQueue struct {
 	firstIndex, count int
 	// hash is the sum of the hashes of the items.
 	hash uint64
+	// indexesByHome is nil, or has the indexes of the items of each home. findBlockingPrepare derives it on demand.
+	indexesByHome [][]int
+}
+
+func (q *preparedQueue) addToHomeIndex(index int) {
+	home, _ := splitReference(q.items[index].transaction)
+	for len(q.indexesByHome) <= home {
+		q.indexesByHome = append(q.indexesByHome, nil)
+	}
+	q.indexesByHome[home] = append(q.indexesByHome[home], index)
 }
 
 type preparedItem struct {
@@ -59,6 +69,9 @@ func (a *account) addPrepared(timestamp int64, transaction uint64) {
 	q.items = append(q.items, item)
 	q.count++
 	q.hash += item.hash
+	if q.indexesByHome != nil {
+		q.addToHomeIndex(len(q.items) - 1)
+	}
 }
 
 // removePrepared removes the prepare at timestamp, if there is one.
@@ -81,9 +94,9 @@ func (a *account) removePrepared(timestamp int64) {
 	remaining[index].hash = 0
 	switch {
 	case q.count == 0 && cap(q.items) > maxIdlePreparedCapacity:
-		q.items, q.firstIndex = nil, 0
+		q.items, q.firstIndex, q.indexesByHome = nil, 0, nil
 	case 2*q.count < len(q.items):
-		q.items, q.firstIndex = slices.DeleteFunc(q.items, preparedItem.isRemoved), 0
+		q.items, q.firstIndex, q.indexesByHome = slices.DeleteFunc(q.items, preparedItem.isRemoved), 0, nil
 	default:
 		for q.items[q.firstIndex].isRemoved() {
 			q.firstIndex++
@@ -101,6 +114,40 @@ func (a *account) findPrepared(timestamp int64) (transaction uint64, exists bool
 	return first.transaction, first.timestamp <= timestamp
 }
 
+// commitPredicate is State.mayCommitBy.
+type commitPredicate func(home int, timestamp int64) bool
+
+// findBlockingPrepare is findPrepared for the homes that satisfy mayCommitBy.
+func (a *account) findBlockingPrepare(timestamp int64, mayCommitBy commitPredicate) (transaction uint64, exists bool) {
+	transaction, exists = a.findPrepared(timestamp)
+	if home, _ := splitReference(transaction); !exists || mayCommitBy(home, timestamp) {
+		return transaction, exists
+	}
+	q := &a.prepared
+	if q.indexesByHome == nil {
+		for index := range q.items {
+			if !q.items[index].isRemoved() {
+				a.verifyPrepared(&q.items[index])
+				q.addToHomeIndex(index)
+			}
+		}
+	}
+	for home, indexes := range q.indexesByHome {
+		for len(indexes) > 0 && q.items[indexes[0]].isRemoved() {
+			indexes = indexes[1:]
+		}
+		q.indexesByHome[home] = indexes
+		if len(indexes) > 0 && mayCommitBy(home, timestamp) {
+			first := &q.items[indexes[0]]
+			a.verifyPrepared(first)
+			if first.timestamp <= timestamp {
+				return first.transaction, true
+			}
+		}
+	}
+	return 0, false
+}
+
 func (a *account) verifyPrepared(item *preparedItem) {
 	if item.hash != item.computeHash() {
 		panic(fmt.Errorf("%w: a prepare on the account at address %q does not match its checksum",
@@ -108,18 +155,20 @@ func (a *account) verifyPrepared(item *preparedItem) {
 	}
 }
 
-// findPrepared is account.findPrepared for any address. It does not use the data store.
-func (t *accountTable) findPrepared(address []byte, timestamp int64) (transaction uint64, exists bool) {
+// findPrepared is account.findBlockingPrepare for any address. It does not use the data store.
+func (t *accountTable) findPrepared(
+	address []byte, timestamp int64, mayCommitBy commitPredicate,
+) (transaction uint64, exists bool) {
 	if a := t.findAccount(memory.HashKey(address)); a != nil {
-		return a.findPrepared(timestamp)
+		return a.findBlockingPrepare(timestamp, mayCommitBy)
 	}
 	return 0, false
 }
 
 // findAnyPrepared is findPrepared for all addresses. Which transaction it returns must not affect replicated state.
-func (t *accountTable) findAnyPrepared(timestamp int64) (transaction uint64, exists bool) {
+func (t *accountTable) findAnyPrepared(timestamp int64, mayCommitBy commitPredicate) (transaction uint64, exists bool) {
 	for _, a := range t.accounts {
-		if transaction, exists := a.findPrepared(timestamp); exists {
+		if transaction, exists := a.findBlockingPrepare(timestamp, mayCommitBy); exists {
 			return transaction, true
 		}
 	}

@@ -138,7 +138,7 @@ func TestUseOfDamagedAccountPanics(t *testing.T) {
 					t.Errorf("the use ends with %v, expected ErrDamagedMemory", err)
 				}
 			}()
-			table.findPrepared(testCounterAddress, math.MaxInt64)
+			table.findPrepared(testCounterAddress, math.MaxInt64, New(0, 1).mayCommitBy)
 			table.getAccount(testMapAddress)
 		})
 	}

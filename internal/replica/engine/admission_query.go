@@ -52,7 +52,9 @@ type WakeUpSet map[uint64]bool
 func (s *State) ListWakeUps() WakeUpSet {
 	wakeUps := WakeUpSet{}
 	for turn, exists := s.wakeUps.Seek(memory.Item{}); exists; turn, exists = s.wakeUps.Seek(getSuccessor(turn)) {
-		if m := s.messages.findRecord(turn.Rank); m != nil {
+		if turn.Rank&keyTurnFlag != 0 {
+			wakeUps[turn.Value] = true
+		} else if m := s.messages.findRecord(turn.Rank); m != nil {
 			wakeUps[s.hashAddress(m.Content.Address)] = true
 		}
 	}

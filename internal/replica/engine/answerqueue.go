@@ -38,6 +38,9 @@ type answerQueue struct {
 
 	// The remaining fields are reset for each entry.
 	usedBytes int
+	// defersAll is set during the continuation of a lock's grants. Each answer leads to a step, so the leader must be
+	// able to pause them.
+	defersAll bool
 	// valueKeys saves hashing a value once per answer. It has no effect on a result.
 	valueKeys map[valueIdentity]uint64
 }
@@ -86,7 +89,7 @@ func (q *answerQueue) storeValue(choice *programpb.Choice) uint64 {
 // takeAnswerBytes reports whether this entry can deliver choice to the transaction of p, and then charges its size.
 func (s *State) takeAnswerBytes(p *participation, choice *programpb.Choice) bool {
 	q := &s.answers
-	if q.hasTransaction(p.getReference()) {
+	if q.defersAll || q.hasTransaction(p.getReference()) {
 		return false
 	}
 	size, limit := choice.SizeVT(), s.workBudget*answerBytesPerWork

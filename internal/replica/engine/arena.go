@@ -38,6 +38,9 @@ func (a *arena[T]) releaseElements() {
 
 // scratch holds what is needed only until the next entry starts. No record may point to any of it.
 type scratch struct {
+	// blockedKeys is the second result of the last tryMatch.
+	blockedKeys []uint64
+
 	groupMessages arena[groupMessage]
 	requests      arena[request]
 	choices       arena[programpb.Choice]

@@ -6,13 +6,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// The wake-ups of one channel key run one after another, in the order of their messages. Otherwise a later message
+// Before format version 4, the wake-ups of one channel key run in the order of their messages. Otherwise a later message
 // could reach a waiter that an earlier one has not yet visited. State.wakingMessages is the queue, by address hash.
 //
 // Invariants:
 //
 //  1. A queued message is listed and has Waking set.
-//  2. State.wakeUps has a turn for the first message of each queue, unless that is behind a fence.
+//  2. State.wakeUps has a turn for the first message of each queue.
 //  3. A waiter takes no message at or behind the first of the queue by itself, because earlier waiters may not have
 //     been offered it. It is deferred instead, and the wake-up passes from each listed message to the next for as
 //     long as a deferred waiter remains.
@@ -26,15 +26,15 @@ func (s *State) findFirstWaking(addressHash uint64) (first memory.Item, exists b
 
 func (s *State) startChannelWakeUp(m *storedMessage) {
 	addressHash := s.hashAddress(m.Content.Address)
-	if _, hasQueue := s.findFirstWaking(addressHash); hasQueue || s.isBehindFence(m) {
+	if _, hasQueue := s.findFirstWaking(addressHash); hasQueue {
 		// Each message pays for one turn, so that a queue drains however fast messages arrive.
 		s.queueMessage(m, 0)
 		s.runChannelTurn(addressHash)
 		return
 	}
 	// Most wake-ups end in their first turn, and then need no index.
-	position, _, isComplete := s.visitWaiters(m, 0, wakeUpQuantum)
-	if isComplete {
+	position, _, status := s.visitWaiters(m, 0, wakeUpQuantum)
+	if status == wakeUpComplete {
 		s.endWakeUp(m)
 		return
 	}
@@ -66,13 +66,10 @@ func (s *State) runChannelTurn(addressHash uint64) (visitCount int) {
 			return visitCount
 		}
 		m := s.messages.modifyRecord(first.Rank)
-		if s.isBehindFence(m) {
-			return visitCount
-		}
 		s.wakingMessages.Delete(first)
-		position, waiterCount, isComplete := s.visitWaiters(m, first.Value, wakeUpQuantum-visitCount)
+		position, waiterCount, status := s.visitWaiters(m, first.Value, wakeUpQuantum-visitCount)
 		visitCount += waiterCount + 1
-		if isComplete {
+		if status == wakeUpComplete {
 			s.passDeferredWaiters(m, addressHash)
 			s.endWakeUp(m)
 		} else {

@@ -51,7 +51,7 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 			t.local.effects = append(t.local.effects, effects...)
 		} else {
 			prepare := s.newGroupMessage(kindPrepare, t.Number)
-			prepare.effects = effects
+			prepare.effects, prepare.startTime = effects, s.getStartTime()
 			s.sendMessage(int(group), prepare)
 		}
 	}
@@ -231,6 +231,7 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	s.result.Block.Outcomes = append(s.result.Block.Outcomes, outcome)
 	s.result.Block.Audits = append(s.result.Block.Audits, s.blockBuilder.addOutcome(outcome, audit))
 	s.deleteStepHistory(t.Number)
+	s.indexes.startDays.updateCount(t, -1)
 	s.transactions.deleteRecord(t)
 	s.ended.addTransaction(t)
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestOnlyDefaultDeadlineFollowsLongerWait(t *testing.T) {
@@ -46,16 +44,28 @@ func TestExtendedTTLExtendsDeduplication(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDefaultTTLIgnoresOtherKeys(t *testing.T) {
+func TestDefaultTTLOutlastsATransactionThatWaitsOnAnyKey(t *testing.T) {
 	const day = 24 * time.Hour
-	c := newOrderingCluster(t, 1)
-	input := waitInput{Keys: []string{"bill-of-lading"}, Sleep: 20 * day}
-	c.startTransaction("contract", "receive", input, (30 * day).Microseconds())
-	c.sendOrder(keyspace.Channel, "bill-of-lading", "sender")
-	c.advanceTime(29 * day)
-	var violation error
-	if code := c.outcomes["contract"]; code != "sender" {
-		violation = fmt.Errorf("the wait ends with %q, expected the message", code)
-	}
-	testkit.ExpectFailure(t, violation)
+	runForEachKey(t, func(c *cluster, id string, input waitInput) {
+		input.Sleep, input.Timeout = 20*day, 0
+		c.sendOrder(input.Kind, input.Keys[0], "sender")
+		c.advanceTime(6 * day)
+		c.startTransaction(id, "receive", input, (30 * day).Microseconds())
+		c.advanceTime(29 * day)
+		c.requireOutcome(id, "sender")
+		c.requireNoLeak()
+	})
+}
+
+func TestLaterTransactionDoesNotExtendTheDefaultTTL(t *testing.T) {
+	const day = 24 * time.Hour
+	runForEachKey(t, func(c *cluster, id string, input waitInput) {
+		c.startTransaction("earlier", "receive", waitInput{Sleep: 20 * day}, (10 * day).Microseconds())
+		c.sendOrder(input.Kind, input.Keys[0], "sender")
+		c.advanceTime(9 * day)
+		input.Sleep, input.Timeout = 5*day, time.Second
+		c.startTransaction(id, "receive", input, 0)
+		c.advanceTime(6 * day)
+		c.requireOutcome(id, "timeout")
+	})
 }

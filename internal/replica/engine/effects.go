@@ -103,7 +103,7 @@ func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSour
 			s.result.Changes = append(s.result.Changes, change)
 		case effectMessage:
 			if !hasPreparedMessages {
-				s.acceptEffectMessage(e, s.takeMessagePosition(e.address, 0))
+				s.acceptEffectMessage(e, s.createMessage(s.takeMessagePosition(e.address, 0)))
 			}
 		case effectStart:
 			if !hasCheckedStarts {
@@ -113,12 +113,12 @@ func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSour
 	}
 }
 
-func (s *State) acceptEffectMessage(e *effect, position messagePosition) {
+func (s *State) acceptEffectMessage(e *effect, m *storedMessage) {
 	details := e.decodeDetails()
 	s.acceptMessage(&enginepb.MessageContent{
 		Address: e.address, Id: details.Id, Sender: details.Sender, Payload: details.Value,
 		Attributes: details.Attributes,
-	}, details.Duration, details.Consumers, position)
+	}, details.Duration, details.Consumers, m)
 }
 
 func (s *State) discardEffects(p *participation) {

@@ -3,45 +3,45 @@ package engine
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// From format version 4 on, a fence marks a position in the order of a key's messages whose content another group has
-// not yet decided:
+// From format version 4 on, a fence is a listed message whose availability another group has not yet decided:
 //
 //   - A prepared message. Its commit may already be reported, so it counts as accepted at the prepare.
-//   - A tentative grant, to a SELECT with cases in several groups. The message returns if another case has won.
+//   - A message with a tentative grant. It returns if another case has won, or if the wait has been cancelled.
 //
-// No later message of that key is delivered, and no later timeout is confirmed, until the fence is removed.
-// State.fences holds (fence key, rank of the message, accept time). latentfence.go has those that delay nothing yet.
+// matching.go describes whom a fence delays. State.fences holds (address hash, message sequence, 0).
 
-// getFenceKey is a cryptographic hash, so that the users of a fence need not compare addresses.
+// getFenceKey is a cryptographic hash, so that its users need not compare addresses.
 func getFenceKey(address []byte) uint64 {
 	digest := sha256.Sum256(address)
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-func (s *State) findFirstFence(address []byte) (fence memory.Item, exists bool) {
-	if s.fences.GetCount() == 0 {
-		return fence, false
-	}
-	return s.fences.SeekKey(getFenceKey(address), 0)
-}
-
-func (s *State) hasFence(cases []selectCase) bool {
-	for i := range cases {
-		if _, exists := s.findFirstFence(cases[i].address); exists {
-			return true
-		}
-	}
-	return false
+func (s *State) newFence(m *storedMessage) memory.Item {
+	return memory.Item{Key: s.hashAddress(m.Content.Address), Rank: m.Number}
 }
 
 func (s *State) isBehindFence(m *storedMessage) bool {
-	fence, exists := s.findFirstFence(m.Content.Address)
-	return exists && !m.isCopy() && fence.Rank < m.getSequence()
+	return getFirstRank(&s.fences, s.hashAddress(m.Content.Address)) < m.Number
+}
+
+func (s *State) isUndecided(m *storedMessage) bool {
+	return m.IsPrepared || (m.HeldCount > 0 && hasKey(&s.tentativeGrants, m.Number))
+}
+
+// hasFinalGrant is p.hasMessage, except for a tentative grant that the home group may not have recorded.
+func (s *State) hasFinalGrant(p *participation, sequence uint64) bool {
+	if !p.hasMessage(sequence) {
+		return false
+	}
+	grant, exists := s.tentativeGrants.SeekKey(sequence, p.getReference())
+	return !exists || grant.Rank != p.getReference() ||
+		(p.transaction != nil && p.transaction.FindPending(uint32(grant.Value)) == nil)
 }
 
 // messagePosition places a message among those of its group. rank is its sequence if it is a publication, and
@@ -61,10 +61,6 @@ func (s *State) takeMessagePosition(address []byte, minSequence uint64) messageP
 	return messagePosition{number, s.root.PublicationSequence, s.getAcceptTime()}
 }
 
-func (position messagePosition) newFence(address []byte) memory.Item {
-	return memory.Item{Key: getFenceKey(address), Rank: position.rank, Value: uint64(position.acceptTime)}
-}
-
 // decodeFilterFields returns the fields of a message effect that matchesCase compares.
 func (e *effect) decodeFilterFields() *enginepb.MessageContent {
 	details := e.decodeDetails()
@@ -77,8 +73,14 @@ func (s *State) prepareMessages(p *participation) {
 	for i := range p.effects {
 		if e := &p.effects[i]; e.kind == effectMessage && s.HasVersion4() {
 			position := s.takeMessagePosition(e.address, 0)
-			s.addFence(position, e.decodeFilterFields())
-			encoded = appendWord(appendNumber(appendNumber(encoded, position.number), position.rank), position.acceptTime)
+			m := s.createMessage(position)
+			m.Content, m.IsPrepared = e.decodeFilterFields(), true
+			s.setListed(m, true)
+			s.fences.Insert(s.newFence(m))
+			if isTopic(e.address) {
+				s.forwardPublication(m)
+			}
+			encoded = appendNumber(encoded, m.Number)
 		}
 	}
 	if encoded != nil {
@@ -98,15 +100,24 @@ func (s *State) endPreparedMessages(p *participation, committed bool) bool {
 		return false
 	}
 	s.preparedMessages.Delete(key.encodeKey(p.getReference()))
-	positions := cellReader{content: encoded}
+	sequences := cellReader{content: encoded}
 	for i := range p.effects {
 		if e := &p.effects[i]; e.kind == effectMessage {
-			position := messagePosition{positions.readNumber(), positions.readNumber(), int64(positions.readWord())}
-			s.removeFence(position, e.decodeFilterFields())
+			m := s.messages.modifyRecord(sequences.readNumber())
+			s.fences.Delete(s.newFence(m))
 			if committed {
-				s.acceptEffectMessage(e, position)
+				s.setListed(m, false)
+				m.IsPrepared = false
+				s.acceptEffectMessage(e, m)
+			} else {
+				s.forwardDiscard(m)
+				s.deleteMessage(m)
 			}
-			s.resumeKey(e.address)
+			if isTopic(e.address) {
+				s.resumeSubscribers(e.address)
+			} else {
+				s.resumeKey(s.hashAddress(e.address))
+			}
 		}
 	}
 	return true
@@ -123,94 +134,71 @@ func newTentativeItem(p *participation, h *hold) memory.Item {
 func (s *State) addTentativeGrant(p *participation, h *hold, m *storedMessage) {
 	if h.needsConfirmation() && s.HasVersion4() {
 		s.tentativeGrants.Insert(newTentativeItem(p, h))
-		s.addFence(messagePosition{m.Number, m.Number, m.AcceptTime}, m.Content)
+		s.fences.Insert(s.newFence(m))
 	}
 }
 
-// removeTentativeGrant returns nil unless the grant of h was tentative. Otherwise it returns the address for resumeKey.
-func (s *State) removeTentativeGrant(p *participation, h *hold) (address []byte) {
-	if !h.needsConfirmation() || h.message == 0 {
+// removeTentativeGrant returns the message of h if its grant was tentative, and otherwise nil.
+func (s *State) removeTentativeGrant(p *participation, h *hold) *storedMessage {
+	if !h.needsConfirmation() || h.message == 0 || !containsItem(&s.tentativeGrants, newTentativeItem(p, h)) {
 		return nil
 	}
-	item := newTentativeItem(p, h)
-	if found, _ := s.tentativeGrants.Seek(item); found != item {
-		return nil
+	s.tentativeGrants.Delete(newTentativeItem(p, h))
+	m := s.messages.modifyRecord(h.message)
+	if !s.isUndecided(m) {
+		s.fences.Delete(s.newFence(m))
 	}
-	s.tentativeGrants.Delete(item)
-	content, acceptTime := h.owned.content, h.owned.acceptTime
-	if content == nil {
-		m := s.messages.findRecord(h.message)
-		content, acceptTime = m.Content, m.AcceptTime
-	}
-	if !hasKey(&s.tentativeGrants, h.message) {
-		s.removeFence(messagePosition{h.message, h.message, acceptTime}, content)
-	}
-	return content.Address
+	return m
 }
 
 // confirmGrant makes the grant of an operation final. p may be nil.
 func (s *State) confirmGrant(p *participation, operationID uint32) {
-	if h := p.findHold(operationID); h != nil {
-		s.resumeKey(s.removeTentativeGrant(p, h))
-	}
-}
-
-// resumeKey continues what a removed fence has delayed. address may be nil.
-func (s *State) resumeKey(address []byte) {
-	switch {
-	case address == nil:
+	h := p.findHold(operationID)
+	if h == nil {
 		return
-	case isTopic(address):
-		s.resumeSubscribers(address)
-	default:
-		s.runChannelTurn(s.hashAddress(address))
 	}
-	if _, exists := s.findResumableExpiry(address); exists {
-		s.deferContinuation(s.newContinuation(timerExpiries, address))
+	m := s.removeTentativeGrant(p, h)
+	if m == nil {
+		return
+	}
+	addressHash := s.hashAddress(m.Content.Address)
+	if !m.Waking {
+		m.RemainingCount, m.HeldCount, p.record.modified = m.RemainingCount+1, m.HeldCount-1, true
+		s.holdMessage(h, m)
+		s.updateMessageIndex(m)
+	}
+	s.resumeKey(addressHash)
+}
+
+// tentativeAnswer is the operation ID of an ANSWER whose owner awaits CONFIRM_GRANT.
+const tentativeAnswer = 1
+
+// confirmAnswer is the home group's side of confirmGrant, after it has recorded an answer. If an earlier choice awaits
+// its step, that step may still cancel the operation, so confirmSteppedAnswers does it instead.
+func (s *State) confirmAnswer(owner int, t *Transaction, operationID uint32, followsChoice bool) {
+	if !followsChoice || t.IsHeld() || s.IsPaused(t.Deployment) {
+		s.sendOperationMessage(owner, kindConfirmGrant, t.Number, operationID)
+		return
+	}
+	index, exists := t.searchStoppedTimers(operationID)
+	if !exists {
+		t.StoppedTimers = slices.Insert(t.StoppedTimers, index, &enginepb.StoppedTimer{Operation: operationID})
+	}
+	t.StoppedTimers[index].UnconfirmedOwner = uint32(owner + 1)
+	if h := t.local.findHold(operationID); h != nil && containsItem(&s.tentativeGrants, newTentativeItem(&t.local, h)) {
+		// hasFinalGrant now lets the other waits of t pass the message.
+		s.scheduleKeyTurn(s.hashAddress(s.messages.findRecord(h.message).Content.Address))
 	}
 }
 
-// suspendExpiry reports whether a fence on one of the cases of waited precedes timeoutTime. The EXPIRE is then handled
-// again after its removal. waited may be nil.
-func (s *State) suspendExpiry(transaction reference, waited *request, timeoutTime int64) bool {
-	if waited == nil || s.fences.GetCount() == 0 {
-		return false
-	}
-	for c := range waited.visitCases {
-		if fence, exists := s.findFirstFence(c.address); exists && int64(fence.Value) < timeoutTime {
-			var key numberKey
-			sequence, expiry := s.takeSequence(),
-				groupMessage{transaction: transaction, operationID: waited.id, request: waited, timestamp: timeoutTime}
-			s.suspendedExpiries.Put(key.encodeKey(sequence), expiry.encodeStored())
-			s.fenceWaiters.Insert(memory.Item{Key: fence.Key, Rank: uint64(timeoutTime), Value: sequence})
-			return true
+// confirmSteppedAnswers follows the cancellations of a step, and precedes its requests.
+func (s *State) confirmSteppedAnswers(t *Transaction) {
+	for _, stopped := range t.StoppedTimers {
+		if owner := int(stopped.UnconfirmedOwner) - 1; owner == s.group {
+			s.confirmGrant(&t.local, stopped.Operation)
+		} else if owner != noGroup {
+			s.sendOperationMessage(owner, kindConfirmGrant, t.Number, stopped.Operation)
 		}
-	}
-	return false
-}
-
-// findResumableExpiry returns the first item of fenceWaiters for address, unless a fence precedes its timeout.
-func (s *State) findResumableExpiry(address []byte) (waiter memory.Item, exists bool) {
-	if s.fenceWaiters.GetCount() == 0 {
-		return waiter, false
-	}
-	waiter, exists = s.fenceWaiters.SeekKey(getFenceKey(address), 0)
-	fence, hasFence := s.findFirstFence(address)
-	return waiter, exists && (!hasFence || fence.Value >= waiter.Rank)
-}
-
-func (s *State) resumeExpiries(c continuation) {
-	for waiter, exists := s.findResumableExpiry(c.address); exists; waiter, exists = s.findResumableExpiry(c.address) {
-		if !s.takeWork(1) {
-			s.deferContinuation(c)
-			return
-		}
-		var key numberKey
-		encoded, _ := s.suspendedExpiries.Get(key.encodeKey(waiter.Value))
-		s.suspendedExpiries.Delete(key.encodeKey(waiter.Value))
-		s.fenceWaiters.Delete(waiter)
-		expiry := s.decodeStoredGroupMessage(encoded)
-		s.handleExpire(expiry.transaction, expiry)
-		s.finishCommand()
+		stopped.UnconfirmedOwner = 0
 	}
 }

@@ -200,15 +200,75 @@ func TestUndecidedTransactionDelaysOnlyReservationsThatItCanSatisfy(t *testing.T
 	c.requireNoLeak()
 }
 
-// Only the home group knows whether the commit has been reported, and the owner does not know the filters on a topic.
-func TestKnownIssueUnreachableHomeOfAPublisherDelaysItsKey(t *testing.T) {
+func TestBlockedReceiverDelaysNoOtherFilter(t *testing.T) {
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		runForEachGroup(t, func(c placementCluster, home int) {
+			key := c.findKey("key", 1)
+			c.commitUnnoticed(newSenderBody(kind, key, "program"))
+			blocked := c.runBody(home, newFilteredReceiverBody(kind, key, "program", 0))
+			c.sendOrder(kind, key, "program")
+			c.runBody(home, newFilteredReceiverBody(kind, key, "early", 0))
+			c.sendOrder(kind, key, "early")
+			c.sendOrder(kind, key, "late")
+			c.runBody(home, newFilteredReceiverBody(kind, key, "late", 0))
+			c.runBody(home, newFilteredReceiverBody(kind, key, "absent", 1))
+
+			// Only a sweep reaches the receivers that a second fence has blocked.
+			c.withholdDecisions = true
+			aborted := c.runBody(0, func(tx *reprise.Tx) error {
+				return errors.Join(newSenderBody(kind, key, "repeated")(tx), newSenderBody(kind, key, "aborted")(tx))
+			})
+			c.withholdDecisions = false
+			c.sendOrder(kind, key, "repeated")
+			c.runBody(home, newFilteredReceiverBody(kind, key, "repeated", 0))
+			c.runBody(home, newFilteredReceiverBody(kind, key, "aborted", 1))
+			c.next[0].Cancellations = []string{aborted}
+			c.advanceTime(2 * time.Second)
+			c.requireOutcome(blocked, "")
+			delete(c.outcomes, aborted)
+			c.requireCommitCount(6)
+			c.isCutOff[2] = false
+			c.advanceTime(time.Second)
+			c.requireOutcome(blocked, "committed")
+		})
+	}
+}
+
+// The first receiver gets the client's message if and only if the prepared one is discarded.
+func TestBlockedReceiverKeepsItsPriority(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		runForEachGroup(t, func(c placementCluster, home int) {
+			key := c.findKey("key", 1)
+			c.withholdDecisions = true
+			sender := c.runBody(2, newSenderBody(keyspace.Channel, key, "program"))
+			c.withholdDecisions, c.isCutOff[2] = false, true
+			firstSender, secondIndex := "client", 1
+			if isCommitted {
+				firstSender, secondIndex = "program", 0
+				c.certifyTransaction(sender)
+			}
+			c.next[2].Cancellations = []string{sender}
+			c.sendOrder(keyspace.Channel, key, "client")
+			c.runUntilIdle()
+			first := c.runBody(home, newReceiverBody(keyspace.Channel, key, time.Second, firstSender))
+			next := c.runBody(home, newFilteredReceiverBody(keyspace.Channel, key, "client", secondIndex))
+			c.advanceTime(2 * time.Second)
+			c.isCutOff[2] = false
+			c.advanceTime(time.Second)
+			c.requireOutcome(first, "committed")
+			c.requireOutcome(next, "committed")
+		})
+	}
+}
+
+func TestUnreachableHomeOfAPublisherDelaysNoOtherFilter(t *testing.T) {
 	c := newPlacementCluster(t, 3)
 	key := c.findKey("key", 1)
 	c.commitUnnoticed(newSenderBody(keyspace.Topic, key, "program"))
 	c.sendOrder(keyspace.Topic, key, "client")
 	receiver := c.runBody(1, newFilteredReceiverBody(keyspace.Topic, key, "client", 0))
 	c.advanceTime(10 * time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(receiver))
+	testkit.RequireNoError(t, c.checkCommit(receiver))
 }
 
 func TestKnownIssueCompetingSelectsAcrossGroupsTakeOneMessagePerRoundTrip(t *testing.T) {

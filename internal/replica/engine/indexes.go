@@ -14,6 +14,8 @@ type recordIndexes struct {
 	extensions extensionIndex
 	waiters    waiterIndex
 	messages   messageIndex
+	// The state hash does not cover startDays either, because format version 3 has no such index.
+	startDays startDayIndex
 }
 
 func (x *recordIndexes) setHasher(hasher addressHasher) {
@@ -29,6 +31,7 @@ func (x *recordIndexes) addTransaction(t *Transaction) {
 		x.extensions.addExtension(t.Number, extension)
 	}
 	x.addParticipation(&t.local)
+	x.startDays.updateCount(t, 1)
 }
 
 func (x *recordIndexes) addParticipation(p *participation) {

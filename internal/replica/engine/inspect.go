@@ -70,7 +70,7 @@ func (s *State) CopyScannedTransactions(
 
 // FindAnyPrepared is FindPrepared for all addresses.
 func (s *State) FindAnyPrepared(timestamp int64) (home int, exists bool) {
-	transaction, exists := s.accounts.findAnyPrepared(timestamp)
+	transaction, exists := s.accounts.findAnyPrepared(timestamp, s.mayCommitBy)
 	home, _ = splitReference(transaction)
 	return home, exists
 }

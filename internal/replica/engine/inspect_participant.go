@@ -127,7 +127,7 @@ func (s *State) explainWaiter(hold *HoldCopy, messageBudget *int) {
 		hold.LockHoldCount = int(lock.HoldCount)
 		hold.PrecedingWaiterCount = s.countPrecedingWaiters(&s.lockWaiters, operation.Address, hold.Position)
 	case operationReserve, operationRead:
-		if transaction, exists := s.accounts.findPrepared(operation.Address, math.MaxInt64); exists {
+		if transaction, exists := s.accounts.findPrepared(operation.Address, math.MaxInt64, s.mayCommitBy); exists {
 			hold.Prepared = new(newTransactionReference(transaction))
 		}
 	case operationSelect:
@@ -164,7 +164,9 @@ func (s *State) copyListedMessages(hold *HoldCopy, selectCase *programpb.SelectC
 	item, exists := index.SeekKey(addressHash, uint64(selectCase.AfterSequence)+1)
 	for count := 0; exists && count < maxCopiedMessagesPerKey && *messageBudget > 0; count++ {
 		*messageBudget--
-		if message := s.copyMessage(item.Value); bytes.Equal(message.Content.Address, selectCase.Address) {
+		message := s.copyMessage(item.Value)
+		isAvailable := !message.IsPrepared && (message.RemainingCount > 0 || isTopic(selectCase.Address))
+		if isAvailable && bytes.Equal(message.Content.Address, selectCase.Address) {
 			hold.Listed = append(hold.Listed, ListedMessage{message, item.Value, selectCase})
 		}
 		item, exists = index.Seek(getSuccessor(item))

@@ -103,7 +103,7 @@ func (c *invariantChecker) checkTransaction(t *Transaction) {
 		"transaction %q is aborted, but has %d holds", t.Id, len(t.local.holds))
 	c.expected.retainAccounts(&t.local)
 	if t.Ending.GetSequence() != 0 {
-		c.expected.insertMarks(t)
+		c.expected.insertMarks(&t.local, t.Ending.Sequence)
 	}
 	c.checkParticipation(&t.local)
 }
@@ -122,6 +122,9 @@ func (c *invariantChecker) checkParticipation(p *participation) {
 	}
 	c.requireCondition(p.prepareTimestamp <= s.root.Clock,
 		"reference %#x is prepared at %d, above the clock %d", p.getReference(), p.prepareTimestamp, s.root.Clock)
+	if item, exists := s.findMarkedPrepare(p); exists {
+		c.expected.insertMarks(p, item.Rank)
+	}
 	c.prepared = append(c.prepared, s.peekParticipation(p.getReference()))
 }
 
@@ -187,13 +190,19 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 			if m == nil || (m.Number < h.position && s.hasExpired(m)) {
 				continue // A monotonic timer may have ended the TTL before the wait began.
 			}
-			c.requireCondition(s.wakeUps.GetCount() > 0 || h.isScanning() || s.findPrecedingWakeUp(m) != nil,
+			isDelayed := s.findPrecedingWakeUp(m) != nil
+			if s.HasVersion4() {
+				m, _ = s.findEarliestOnAddress(p, h, h.appendCases(nil), selected.address)
+				isDelayed = m.isFenceFor(p) || hasKey(&s.keyFlags, s.getCaseKey(&selected)) ||
+					(!m.isCopy() && s.findCompetitor(h, m) != 0)
+			}
+			c.requireCondition(s.wakeUps.GetCount() > 0 || h.isScanning() || isDelayed,
 				"reference %#x waits although %s has a message for it", p.getReference(),
 				describeAddress(selected.address))
 		}
 	default:
 		c.expected.addKeyWaiter(p, h)
-		_, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp)
+		_, isBlocked := s.accounts.findPrepared(h.address, h.blockingTimestamp, func(int, int64) bool { return true })
 		isBlocked = isBlocked || (h.blockingTimestamp == noBlockingTimestamp && s.awaitsUndecided(h, 1))
 		c.requireCondition(isBlocked || s.hasContinuations(),
 			"reference %#x waits on %s, which has no prepare at or below %d",
@@ -214,11 +223,14 @@ func (c *invariantChecker) checkMessages() {
 		if m.Waking && !m.isCopy() {
 			queuedCount++
 			first, _ := s.findFirstWaking(s.hashAddress(m.Content.Address))
-			if first.Rank == m.Number && !s.isBehindFence(m) {
+			if first.Rank == m.Number && !s.HasVersion4() {
 				runnableCount++
 			}
 		}
-		isRetained := s.hasExpired(m) && s.retained.GetCount() > 0
+		if s.isUndecided(m) {
+			c.expected.fences.Insert(s.newFence(m))
+		}
+		isRetained := m.IsPrepared || (s.hasExpired(m) && (s.retained.GetCount() > 0 || s.isUndecided(m)))
 		if m.Listed && !m.Waking && !isRetained && (!m.HasDefaultTtl || m.ExpiryTime > s.root.Time) {
 			c.requireTimer(newTimer(m.ExpiryTime, timerMessage, 0, m.Number))
 		}
@@ -281,15 +293,18 @@ func (c *invariantChecker) compareContainers() {
 			&enginepb.LockState{HoldCount: lock.HoldCount, ExclusiveHoldCount: lock.ExclusiveHoldCount})
 	})
 	compare("locks", &holdCounts, &e.locks)
+	compare("fences", &a.fences, &e.fences)
 	compare("lockHolders", &a.lockHolders, &e.lockHolders)
 	compare("lockWaiters", &a.lockWaiters, &e.lockWaiters)
 	compare("scanningWaiters", &a.scanningWaiters, &e.scanningWaiters)
 	compare("scannedAddresses", &a.scannedAddresses, &e.scannedAddresses)
 	compare("undecidedAccounts", &a.undecidedAccounts, &e.undecidedAccounts)
+	compare("undecidedAmounts", &a.undecidedAmounts, &e.undecidedAmounts)
 	compare("undecidedWaiters", &a.undecidedWaiters, &e.undecidedWaiters)
 	compare("blockedWaiters", &a.blockedWaiters, &e.blockedWaiters)
 	for i, index := range a.indexes.listHashed() {
 		compare(fmt.Sprint("index ", i), index, e.indexes.listHashed()[i])
 	}
+	compare("startDays", &a.indexes.startDays.days, &e.indexes.startDays.days)
 	compare("outbox", &a.outbox, &e.outbox)
 }

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // newReservationBody commits if Reserve returns expectedError.
@@ -59,9 +61,9 @@ func TestManyUndecidedCreditsDelayNoExcessiveReservation(t *testing.T) {
 	c.requireOutcome(excessive, "committed")
 }
 
-// Each message matches one filter at most, but more than freeWaiterCount filters share one of its terms.
+// Each message matches one filter at most, but many filters share one of its terms.
 func (c placementCluster) checkDisjointFilters() error {
-	const valueCount = 3 * freeWaiterCount
+	const valueCount = 24
 	key, cancellation := c.findKey("key", 1), c.findKey("cancellation", 2)
 	for index := range valueCount * valueCount {
 		c.queueBody(2, func(tx *reprise.Tx) error {
@@ -80,7 +82,7 @@ func (c placementCluster) checkDisjointFilters() error {
 	return c.checkCommit(receiver)
 }
 
-func TestDisjointFiltersWithTwoTermsKeepAFenceLatent(t *testing.T) {
+func TestDisjointFiltersWithTwoTermsDelayNoOtherReceiver(t *testing.T) {
 	if err := newPlacementCluster(t, 3).checkDisjointFilters(); err != nil {
 		t.Fatal(err)
 	}
@@ -99,4 +101,84 @@ func TestMarkSumIsExactAfterSaturation(t *testing.T) {
 			t.Fatalf("getMarkSum returned %d after %+v", sum, step)
 		}
 	}
+}
+
+func TestCoveredReservationNeedsNoScanBudget(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	c.states[1].scanBudget = 1
+	testkit.RequireNoError(t, c.checkCoveredReservation())
+}
+
+func TestDisjointFiltersNeedNoScanBudget(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	c.states[1].scanBudget = 1
+	testkit.RequireNoError(t, c.checkDisjointFilters())
+}
+
+func TestUnreachableParticipantDelaysNoReadInAThirdGroup(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	key := c.findKey("fees", 1)
+	c.startUndecidedCredit(0, key, 1)
+	reader := c.runBody(1, func(tx *reprise.Tx) error {
+		orderFunds.Get(tx, key)
+		return nil
+	})
+	c.advanceTime(10 * time.Second)
+	testkit.RequireNoError(t, c.checkCommit(reader))
+}
+
+func TestUndecidedSenderOfVersion3DelaysNoReceiver(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	c.formatVersions[0], c.isCutOff[2] = formatversion.Version4-1, true
+	key, account := c.findKey("key", 1), c.findKey("account", 2)
+	c.runBody(0, func(tx *reprise.Tx) error {
+		return errors.Join(orderFunds.Add(tx, account, 1), newSenderBody(keyspace.Topic, key, "program")(tx))
+	})
+	c.sendOrder(keyspace.Topic, key, "client")
+	receiver := c.runBody(1, newFilteredReceiverBody(keyspace.Topic, key, "client", 0))
+	c.advanceTime(10 * time.Second)
+	testkit.RequireNoError(t, c.checkCommit(receiver))
+}
+
+func newReaderBody(key string, expectedAmount int64) func(*reprise.Tx) error {
+	return func(tx *reprise.Tx) error {
+		if amount := orderFunds.Get(tx, key); amount != expectedAmount {
+			return reprise.Errorf("unexpected_amount", "Get returned %d, expected %d", amount, expectedAmount)
+		}
+		return nil
+	}
+}
+
+func TestReadPassesOnlyThePreparesOfAHomeThatAnswers(t *testing.T) {
+	c := newPlacementCluster(t, 4)
+	key := c.findKey("fees", 1)
+	c.startUndecidedCredit(0, key, 1)
+	c.withholdDecisions = true
+	reported := c.runBody(3, func(tx *reprise.Tx) error { return orderFunds.Add(tx, key, 10) })
+	c.advanceTime(2 * time.Second)
+	c.withholdDecisions, c.isCutOff[3] = false, true
+	c.certifyTransaction(reported)
+	reader := c.runBody(1, newReaderBody(key, 10))
+	c.advanceTime(2 * time.Second)
+	c.requireOutcome(reader, "")
+	c.isCutOff[3] = false
+	c.advanceTime(2 * time.Second)
+	c.requireOutcome(reader, "committed")
+	clear(c.isCutOff)
+	c.requireNoLeak()
+}
+
+func TestUndecidedCreditOfAnyHomeDelaysOnlyReservationsThatItCovers(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("fees", 1)
+		c.startUndecidedCredit(home, key, 10)
+		dependent := c.runBody(1, newReservationBody(key, 10, nil))
+		excessive := c.runBody(1, newReservationBody(key, 11, reprise.ErrInsufficientFunds))
+		c.advanceTime(2 * time.Second)
+		c.requireOutcome(excessive, "committed")
+		c.requireOutcome(dependent, "")
+		c.isCutOff[2] = false
+		c.advanceTime(time.Second)
+		c.requireOutcome(dependent, "committed")
+	})
 }

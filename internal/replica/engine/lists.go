@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -38,4 +39,19 @@ func hasKey(set *memory.Set, key uint64) bool {
 	}
 	_, exists := set.SeekKey(key, 0)
 	return exists
+}
+
+func containsItem(set *memory.Set, item memory.Item) bool {
+	found, exists := set.Seek(item)
+	return exists && found == item
+}
+
+// getFirstRank returns the lowest Rank among the items of set with the given Key, or math.MaxUint64.
+func getFirstRank(set *memory.Set, key uint64) uint64 {
+	if set.GetCount() > 0 {
+		if first, exists := set.SeekKey(key, 0); exists {
+			return first.Rank
+		}
+	}
+	return math.MaxUint64
 }

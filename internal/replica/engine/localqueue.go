@@ -16,6 +16,7 @@ type localAnswer struct {
 	transaction *Transaction
 	choice      *programpb.Choice
 	answerTime  int64
+	isTentative bool
 }
 
 // drainLocalQueue records every queued answer before it handles a message, so EXPIRED never overtakes an answer.
@@ -33,7 +34,8 @@ func (s *State) recordLocalAnswers() {
 	q := &s.localQueue
 	for i := 0; i < len(q.answers); i++ {
 		answer := q.answers[i]
-		s.recordTimedAnswer(s.group, s.expireTransaction(answer.transaction), answer.choice, answer.answerTime)
+		s.recordTimedAnswer(s.group, s.expireTransaction(answer.transaction), answer.choice, answer.answerTime,
+			answer.isTentative)
 	}
 	q.answers = q.answers[:0]
 }

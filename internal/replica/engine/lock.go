@@ -12,11 +12,18 @@ import (
 const nonHolderPosition = 1 << 62
 
 func (s *State) requestLock(p *participation, h *hold) {
+	if s.HasVersion4() {
+		h.startTime = s.getAcceptTime()
+		if h.isTooLate(s.findBlockingRelease(p, h)) {
+			return
+		}
+	}
 	isHolder := p.sumGrants(h.address).lockCount > 0
 	_, hasWaiters := s.lockWaiters.SeekKey(s.hashAddress(h.address), 0)
 	if (isHolder || !hasWaiters) && s.tryLock(p, h) {
 		return
 	}
+	s.restartOvertakenWait(p, h)
 	h.position = s.takeSequence()
 	if !isHolder {
 		h.position += nonHolderPosition
@@ -36,12 +43,10 @@ func (s *State) getFreeTime(lock *enginepb.LockState, p *participation, h *hold)
 	switch {
 	case !s.HasVersion4():
 		return s.getAcceptTime()
+	case h.position == 0:
+		return s.findBlockingRelease(p, h)
 	case lock.LastHolder == p.getReference():
 		return 0
-	case h.timeoutTime != 0 && h.timeoutTime <= lock.FirstGrantTime:
-		return 0
-	case lock.IdleStartTime < h.timeoutTime && h.timeoutTime <= lock.IdleEndTime:
-		return lock.IdleStartTime
 	case h.exclusive:
 		return lock.ReleaseTime
 	default:
@@ -67,8 +72,11 @@ func (s *State) tryLock(p *participation, h *hold) bool {
 	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getFreeTime(&lock, p, h)))
 	s.removeWaiter(p, h)
 	p.grantHold(h, 0)
-	if lock.HoldCount == 0 && s.HasVersion4() {
-		s.endIdleInterval(&lock)
+	if s.HasVersion4() && (lock.HoldCount == 0 || (h.exclusive && lock.ExclusiveHoldCount == 0)) {
+		if lock.HoldCount == 0 {
+			lock.BusyTime = h.startTime
+		}
+		lock.ExclusiveBusyTime = h.startTime
 		s.storeRecord(&s.locks, h.address, &lock)
 	}
 	s.addLockHold(p, h)
@@ -86,16 +94,6 @@ func (s *State) addLockHold(p *participation, h *hold) {
 	s.storeRecord(&s.locks, h.address, &lock)
 }
 
-// endIdleInterval is called when a lock without holders is granted.
-func (s *State) endIdleInterval(lock *enginepb.LockState) {
-	switch grantTime := s.getAcceptTime(); {
-	case lock.LastHolder == 0:
-		lock.FirstGrantTime = grantTime
-	case grantTime-lock.ReleaseTime > lock.IdleEndTime-max(lock.IdleStartTime, s.getPassedBarrierTime()):
-		lock.IdleStartTime, lock.IdleEndTime = lock.ReleaseTime, grantTime
-	}
-}
-
 // serveLockWaiters grants the lock in queue order, up to the first waiter that has to go on waiting.
 // It drops the waiters for which it is too late. Before format version 4, newHold gets a free lock however late it is.
 //
@@ -108,6 +106,7 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 		return
 	}
 	addressHash, servedCount, hasBudget := s.hashAddress(c.address), 0, true
+	s.answers.defersAll = c.isResumed
 	item, exists := s.lockWaiters.SeekKey(addressHash, 0)
 	for ; exists; item, exists = s.lockWaiters.SeekKey(addressHash, item.Rank+1) {
 		p, h := s.findWaiter(item)
@@ -136,11 +135,12 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 		lock = enginepb.LockState{}
 		loadRecord(&s.locks, c.address, &lock)
 	}
+	s.answers.defersAll = false
 	if !s.HasVersion4() {
 		return
 	}
 	if lock.HoldCount == 0 && hasBudget {
-		s.retainFreeLock(c.address, &lock)
+		s.locks.Delete(c.address)
 	} else if lock.HasContinuation == hasBudget {
 		lock.HasContinuation = !hasBudget
 		s.storeRecord(&s.locks, c.address, &lock)
@@ -189,6 +189,7 @@ func (s *State) releaseLock(p *participation, h *hold, isGranted bool) {
 			lock.ExclusiveHoldCount--
 		}
 		if s.HasVersion4() {
+			s.retainLockInterval(p, h)
 			lock.ReleaseTime, lock.LastHolder = s.getAcceptTime(), p.getReference()
 			if h.exclusive {
 				lock.ExclusiveReleaseTime = lock.ReleaseTime

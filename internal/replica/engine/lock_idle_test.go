@@ -28,7 +28,7 @@ func TestDelayedRequestGetsALockThatWasTakenOnlyAfterItsTimeout(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDelayedRequestMissesAShortIdleInterval(t *testing.T) {
+func TestDelayedRequestGetsALockAfterAShortIdleInterval(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
 	c.isCutOff[0] = true
@@ -39,5 +39,76 @@ func TestKnownIssueDelayedRequestMissesAShortIdleInterval(t *testing.T) {
 	}
 	c.isCutOff[0] = false
 	c.advanceTime(time.Second)
+	testkit.RequireNoError(t, c.checkCommit(waiter))
+}
+
+// runOvertakenRequest delays a request with a timeout of 2 s until a later one holds the lock for holdTime.
+func (c placementCluster) runOvertakenRequest(holdTime time.Duration) (waiter string) {
+	key := c.findKey("key", 1)
+	c.isCutOff[0] = true
+	waiter = c.runBody(0, newLockerBody(2*time.Second, 0, key))
+	c.advanceTime(10 * time.Second)
+	c.runBody(1, newLockerBody(time.Minute, holdTime, key))
+	c.isCutOff[0] = false
+	c.advanceTime(3 * time.Second)
+	return waiter
+}
+
+func TestTimeoutOfAnOvertakenRequestCountsFromItsArrival(t *testing.T) {
+	for holdTime, expected := range map[time.Duration]string{time.Second: "committed", time.Hour: "lock_timeout"} {
+		c := newPlacementCluster(t, 2)
+		c.requireOutcome(c.runOvertakenRequest(holdTime), expected)
+		c.requireNoLeak()
+	}
+}
+
+// journal/delayed-lock-requests.md shows that this conflicts with the bound on a wait.
+func TestKnownIssueDelayedRequestTimesOutBehindALaterHolder(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	waiter := c.runOvertakenRequest(5 * time.Second)
+	c.advanceTime(10 * time.Second)
 	testkit.ExpectFailure(t, c.checkCommit(waiter))
+}
+
+func TestDelayedRequestTimesOutAtOnceBehindEarlierRequests(t *testing.T) {
+	for _, holdTime := range []time.Duration{5 * time.Second, time.Hour} {
+		c := newPlacementCluster(t, 2)
+		key := c.findKey("key", 1)
+		c.runBody(1, newLockerBody(time.Minute, time.Second, key))
+		c.runBody(1, newLockerBody(time.Minute, holdTime, key))
+		c.isCutOff[0] = true
+		waiter := c.runBody(0, newLockerBody(2*time.Second, 0, key))
+		c.advanceTime(10 * time.Second)
+		c.isCutOff[0] = false
+		c.runUntilIdle()
+		c.requireOutcome(waiter, "lock_timeout")
+		c.requireNoLeak()
+	}
+}
+
+func TestDeadlockOfAnOvertakenRequestIsDetected(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	localKey, remoteKey := c.findKey("local", 0), c.findKey("remote", 1)
+	c.isCutOff[0] = true
+	victim := c.runBody(0, newLockerBody(time.Minute, 0, localKey, remoteKey))
+	c.advanceTime(2 * time.Minute)
+	survivor := c.runBody(1, newLockerBody(time.Hour, 0, remoteKey, localKey))
+	c.isCutOff[0] = false
+	c.advanceTime(5 * time.Second)
+	c.requireOutcome(victim, "lock_timeout")
+	c.requireOutcome(survivor, "committed")
+	c.requireNoLeak()
+}
+
+func TestShortHoldsRetainNothingDuringAnOutage(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	c.isCutOff[0] = true
+	for index := range 10 {
+		c.runBody(1, newLockerBody(time.Minute, 0, c.findKey(index, 1)))
+	}
+	c.advanceTime(time.Second)
+	c.requireCommitCount(10)
+	if count := c.states[1].retained.GetCount() + c.states[1].locks.GetCount(); count != 0 {
+		t.Fatalf("%d items are retained, expected none", count)
+	}
 }

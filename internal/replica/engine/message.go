@@ -37,7 +37,8 @@ func (m *storedMessage) getSequence() uint64 {
 }
 
 func (s *State) hasExpired(m *storedMessage) bool {
-	return !m.HasDefaultTtl && (s.getExpiryTime() >= m.ExpiryTime || s.isMonotonicTimerDue(timerMessage, m.Number))
+	return !m.HasDefaultTtl && !m.IsPrepared &&
+		(s.getExpiryTime() >= m.ExpiryTime || s.isMonotonicTimerDue(timerMessage, m.Number))
 }
 
 func (s *State) newMessageChoice(content *enginepb.MessageContent, c *selectCase) *programpb.Choice {
@@ -51,24 +52,26 @@ func (s *State) acceptClientMessage(message *enginepb.Message) {
 	receipt := s.scratch.receipts.allocateElement()
 	position := s.takeMessagePosition(message.Content.Address, message.PublicationSequence)
 	receipt.Digest, receipt.ExpiryTime = message.Digest,
-		s.acceptMessage(message.Content, message.Ttl, message.Consumers, position)
+		s.acceptMessage(message.Content, message.Ttl, message.Consumers, s.createMessage(position))
 	receipt.ContentDigest = message.ContentDigest
 	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
 	s.blockBuilder.addReceipt(receipt)
 }
 
-// acceptMessage stores a message for a key that this group owns, and returns its expiry time.
-func (s *State) acceptMessage(
-	content *enginepb.MessageContent, ttl int64, consumers uint32, position messagePosition,
-) int64 {
+func (s *State) createMessage(position messagePosition) *storedMessage {
 	m := s.messages.createRecord(position.number)
+	m.AcceptTime, m.SequenceOffset = position.acceptTime, position.rank-m.Number
+	return m
+}
+
+// acceptMessage completes the unlisted message m for a key that this group owns, and returns its expiry time.
+func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consumers uint32, m *storedMessage) int64 {
 	m.ExpiryTime = s.root.Time + s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
-	m.Content, m.AcceptTime, m.HasDefaultTtl = content, position.acceptTime, ttl <= 0
+	m.Content, m.HasDefaultTtl = content, ttl <= 0
 	if consumers > 1 && m.HasDefaultTtl && s.HasVersion4() {
 		m.ConsumerCount = consumers
 	}
 	if isTopic(content.Address) {
-		m.SequenceOffset = position.rank - m.Number
 		s.setListed(m, true)
 		s.forwardPublication(m)
 	} else {
@@ -86,7 +89,9 @@ func (s *State) setListed(m *storedMessage, listed bool) {
 	if timer := newTimer(m.ExpiryTime, timerMessage, 0, m.Number); listed {
 		s.indexes.messages.addMessage(m)
 		s.scans.invalidateRanges(m.getSequence())
-		s.timers.Insert(timer)
+		if !m.IsPrepared {
+			s.timers.Insert(timer)
+		}
 	} else {
 		s.indexes.messages.removeMessage(m)
 		s.timers.Delete(timer)
@@ -99,7 +104,8 @@ func (s *State) updateMessageIndex(m *storedMessage) {
 	if m.Waking {
 		return
 	}
-	isAvailable := (m.RemainingCount > 0 || isTopic(m.Content.Address)) && (!s.hasExpired(m) || s.retainMessage(m))
+	isAvailable := s.isUndecided(m) ||
+		((m.RemainingCount > 0 || isTopic(m.Content.Address)) && (!s.hasExpired(m) || s.retainMessage(m)))
 	s.setListed(m, isAvailable)
 	if !isAvailable && m.HeldCount == 0 {
 		s.deleteMessage(m)
@@ -129,7 +135,7 @@ func (s *State) precedesExpiry(startTime int64, m *storedMessage) bool {
 func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMessage) bool {
 	return s.isWithinTTL(h, m) && !h.isTooLate(m.AcceptTime) && matchesCase(m.Content, c) &&
 		// A message for several consumers reaches each transaction once.
-		!p.hasMessage(m.Number)
+		!s.hasFinalGrant(p, m.Number)
 }
 
 // receiveResult is the result of tryReceive.
@@ -140,12 +146,21 @@ const (
 	receiveGranted
 	// receiveDeferred means that earlier waiters must be offered the message first. A wake-up then reaches the hold.
 	receiveDeferred
+	// receiveBlocked replaces receiveDeferred from format version 4 on; see matching.go.
+	receiveBlocked
 	// receiveIncomplete means that the search has exceeded its budget.
 	receiveIncomplete
 )
 
 // tryReceive grants a hold the earliest message on the address of its first case that has one.
 func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (result receiveResult) {
+	if s.HasVersion4() {
+		result, s.scratch.blockedKeys = s.tryMatch(p, h, cases)
+		if result != receiveGranted && h.position != 0 {
+			s.setBlockedKeys(p, h, cases, s.scratch.blockedKeys)
+		}
+		return result
+	}
 	for i := range cases {
 		m, caseIndex, isComplete := s.findEarliestMessage(p, h, cases, i)
 		if !isComplete {
@@ -153,9 +168,6 @@ func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (resul
 		}
 		if m == nil {
 			continue
-		}
-		if s.isBehindFence(m) {
-			s.queueMessage(m, cmp.Or(h.position, s.root.Sequence+1))
 		}
 		if waking := s.findPrecedingWakeUp(m); waking != nil {
 			waking.deferWaiter(cmp.Or(h.position, s.root.Sequence+1))
@@ -176,14 +188,11 @@ func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (resul
 func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
 	result, skewedStartTime := receiveIncomplete, h.skewedStartTime
 	h.skewedStartTime = 0
-	for i := range cases {
-		s.activateFences(&cases[i])
-	}
 	if !s.hasScanningWaiter(cases) {
 		result = s.tryReceive(p, h, cases)
 	}
 	// The home group may refuse such a grant, so it must not displace a message that is certainly in time.
-	if result == receiveNothing && skewedStartTime != 0 && h.isTooLate(s.getAcceptTime()) && !s.hasFence(cases) {
+	if result == receiveNothing && skewedStartTime != 0 && h.isTooLate(s.getAcceptTime()) {
 		h.skewedStartTime = skewedStartTime
 		result = s.tryReceive(p, h, cases)
 	}
@@ -198,6 +207,8 @@ func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
 	s.indexes.waiters.addWaiter(p.getReference(), h, cases)
 	if result == receiveIncomplete {
 		s.startScan(p, h, cases)
+	} else if result == receiveBlocked {
+		s.setBlockedKeys(p, h, cases, s.scratch.blockedKeys)
 	}
 	for i := range cases {
 		if c := &cases[i]; isTopic(c.address) {
@@ -214,6 +225,11 @@ func (s *State) removeMessageWaiter(p *participation, h *hold, cases []selectCas
 	s.prefetches.Flush()
 	s.indexes.waiters.removeWaiter(p.getReference(), h, cases)
 	s.endScan(p, h, cases)
+	s.setBlockedKeys(p, h, cases, nil)
+	s.resumeStalledWakeUps(h, cases)
+	if h.isExpiring() {
+		s.timers.Insert(newTimer(s.getAcceptTime(), timerConfirmation, h.id, p.getReference()))
+	}
 	for i := range cases {
 		if c := &cases[i]; isTopic(c.address) {
 			s.removeSubscriptionWaiter(c.address)
@@ -245,10 +261,10 @@ func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, case
 }
 
 // holdMessage counts h as a consumer of m. If h is the only one, it takes the message over, and the caller's
-// updateMessageIndex deletes the record. A monotonic timer needs the record.
+// updateMessageIndex deletes the record. A monotonic timer and a fence need the record.
 func (s *State) holdMessage(h *hold, m *storedMessage) {
 	m.RemainingCount, m.modified = m.RemainingCount-1, true
-	if m.RemainingCount == 0 && m.HeldCount == 0 && s.getRemainingTTL(m) == 0 {
+	if m.RemainingCount == 0 && m.HeldCount == 0 && s.getRemainingTTL(m) == 0 && !hasKey(&s.tentativeGrants, m.Number) {
 		h.owned = ownedMessage{m.Content, m.ExpiryTime, m.AcceptTime, m.HasDefaultTtl}
 	} else {
 		m.HeldCount++
@@ -257,8 +273,10 @@ func (s *State) holdMessage(h *hold, m *storedMessage) {
 
 // releaseMessage ends the grant of h. A tentative grant must not cost the waiters their message, even if it has expired.
 func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
-	tentativeAddress := s.removeTentativeGrant(p, h)
-	defer s.resumeKey(tentativeAddress)
+	tentative := s.removeTentativeGrant(p, h)
+	if tentative != nil {
+		defer s.resumeKey(s.hashAddress(tentative.Content.Address))
+	}
 	if owned := h.owned; owned.content != nil {
 		if consumed {
 			return
@@ -273,10 +291,11 @@ func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
 		return
 	}
 	m.HeldCount--
-	if !consumed {
+	// An expired message may stay listed for delayed waits, but was not available to them while it was held.
+	if !consumed && (!s.HasVersion4() || !s.hasExpired(m) || tentative != nil) {
 		m.RemainingCount++
 		s.scans.invalidateRanges(m.Number)
-		if !m.Waking && (!s.hasExpired(m) || tentativeAddress != nil) {
+		if !m.Waking && (!s.hasExpired(m) || tentative != nil) {
 			s.setListed(m, false)
 			s.startWakeUp(m)
 			return

@@ -11,7 +11,7 @@ import (
 // transaction holds. From format version 4 on, the searches of an entry have a budget of index seeks. A hold whose search
 // exceeds it becomes a scanning waiter, and continues in later entries from hold.scanRanks.
 //
-// Wake-ups pass over a scanning waiter. So that the receivers of a key keep their order, each later request for that
+// No wake-up grants anything to a scanning waiter. So that the receivers keep their order, each later request for that
 // key becomes a scanning waiter too, and the searches finish in the order of their positions.
 const (
 	// defaultScanBudget is the number of seeks for the commands of one entry. The scanning waiters get as many again.
@@ -110,7 +110,7 @@ func (s *State) findMessage(
 	for agreedCount := len(keys); ; seekCount++ {
 		next := pivot
 		if agreedCount == len(keys) {
-			if !p.hasMessage(pivot.Value) {
+			if !s.hasFinalGrant(p, pivot.Value) {
 				if m := s.messages.findRecord(pivot.Value); s.canReceive(p, h, c, m) {
 					found, isComplete = m, true
 					break
@@ -170,7 +170,7 @@ func (s *State) findMessage(
 // isOwnRank reports whether no new message for c can precede rank, which is that of a listed message. That message may
 // be the copy of a publication with the same address hash, whose owner has unrelated sequences.
 func (s *State) isOwnRank(c *selectCase, rank uint64) bool {
-	return !isTopic(c.address) || s.hasCopy(c.address, rank)
+	return !isTopic(c.address) || s.findCopy(c.address, rank) != nil
 }
 
 // findEarliestMessage returns nil unless cases[first] has a message. It then returns the earliest message of that
@@ -217,6 +217,7 @@ func (s *State) hasScanningWaiter(cases []selectCase) bool {
 func (s *State) startScan(p *participation, h *hold, cases []selectCase) {
 	h.scanRanks, p.record.modified = make([]uint64, len(cases)), true
 	s.updateScanItems(p, h, cases, (*memory.Set).Insert)
+	s.setBlockedKeys(p, h, cases, nil)
 }
 
 func (s *State) endScan(p *participation, h *hold, cases []selectCase) {
@@ -260,10 +261,13 @@ func (s *State) continueScans() {
 			}
 		} else if result := s.tryReceive(p, h, cases); result == receiveIncomplete {
 			s.scans.isFollowing = true
-		} else if result == receiveNothing && h.isLastScan {
+		} else if result == receiveNothing && (h.isLastScan || h.isExpiring()) {
 			s.handleRelease(p, h.id)
 		} else {
 			s.endScan(p, h, cases)
+			if result == receiveNothing {
+				s.resumeStalledWakeUps(h, cases)
+			}
 		}
 		s.finishCommand()
 		item, exists = s.scanningWaiters.SeekKey(0, item.Rank+1)

@@ -176,7 +176,9 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 	s.releaseRejections(t)
 	source.OpenTransactionCount--
 	target.OpenTransactionCount++
+	s.indexes.startDays.updateCount(t, -1)
 	t.Deployment, t.CancellationDisabled = target.Number, t.CancellationDisabled || migration.CancellationDisabled
+	s.indexes.startDays.updateCount(t, 1)
 	t.Runnable = t.Runnable || migration.NeedsStep
 	t.HasUncertainKeys = s.checksKeys(t) // The source cluster may have run another program from here on.
 	if t.Runnable {

@@ -382,7 +382,7 @@ func TestDefaultTTLOutlastsOpenRecipient(t *testing.T) {
 		{keyspace.Topic, "leg-1/contract", "sender", 0},
 		{keyspace.Topic, "contract/leg-2", "sender", 0},
 		{keyspace.Channel, "contract", "timeout", 7 * day},
-		{keyspace.Channel, "other", "timeout", 0},
+		{keyspace.Channel, "other", "sender", 0},
 	} {
 		c := newOrderingCluster(t, 5)
 		input := waitInput{Keys: []string{test.key}, Kind: test.kind, Sleep: 20 * day}

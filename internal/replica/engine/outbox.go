@@ -132,6 +132,9 @@ func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
 
 // handleGroupMessage never blocks the stream: a request that has to wait becomes a waiting Hold.
 func (s *State) handleGroupMessage(source int, message *groupMessage) {
+	if message.startTime != 0 && s.HasVersion4() {
+		s.root.Streams[source].HasVersion4 = true
+	}
 	if s.handlePositionsMessage(source, message) {
 		return
 	}
@@ -148,7 +151,8 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindCommit, kindAbort:
 		s.handleOutcome(source, message)
 	case kindAnswer:
-		s.recordTimedAnswer(source, s.expireOrModifyTransaction(message.transaction), message.choice, message.timestamp)
+		s.recordTimedAnswer(source, s.expireOrModifyTransaction(message.transaction), message.choice, message.timestamp,
+			message.operationID == tentativeAnswer)
 	case kindPrepared:
 		s.handlePrepared(source, message)
 	case kindAborted:
@@ -162,7 +166,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindExpire:
 		s.handleExpire(transaction, message)
 	case kindExpired:
-		s.handleExpired(source, message.transaction, message.operationID)
+		s.handleExpired(source, message.transaction, message.operationID, message.timestamp)
 	case kindProbeLock:
 		s.handleLockProbe(transaction, message.operationID, message.probe)
 	case kindProbeHolder:

@@ -61,12 +61,16 @@ func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime int64) {
 	p.record.modified, choice.Operation = true, h.id
 	isDeferred := s.HasVersion4() && !s.takeAnswerBytes(p, choice)
+	isTentative := s.HasVersion4() && h.message != 0 && h.needsConfirmation()
 	if p.transaction != nil && !isDeferred {
-		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime})
+		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime, isTentative})
 		return
 	}
 	message := s.newGroupMessage(kindAnswer, p.number)
 	message.choice, message.timestamp = choice, answerTime
+	if isTentative {
+		message.operationID = tentativeAnswer
+	}
 	if isDeferred {
 		s.deferAnswer(p.home, message)
 	} else {
@@ -83,8 +87,10 @@ func (s *State) handleRequest(
 	h.request, h.timeoutTime = *requested, timeoutTime
 	if isBackdated && s.HasVersion4() {
 		h.startTime = s.root.Restoration.GetBackupTime()
+	} else if s.HasVersion4() {
+		h.requestTime, h.startTime = startTime, min(startTime, s.getExpiryTime())
 	}
-	if startTime != 0 && s.HasVersion4() {
+	if timeoutTime != 0 && timeoutTime < startTime+maxClockSkew.Microseconds() && s.HasVersion4() {
 		h.skewedStartTime = startTime + maxClockSkew.Microseconds()
 	}
 	switch h.kind {
@@ -132,6 +138,7 @@ func (s *State) getKeyWaiters(h *hold) *memory.Set {
 func (s *State) addKeyWaiter(p *participation, h *hold) {
 	s.getKeyWaiters(h).Insert(s.newWaiterItem(p, h))
 	s.updateLockWaitTimer(p, h, (*memory.Set).Insert)
+	s.updateUndecidedAmount(h, (*memory.Set).Insert)
 	s.accounts.getAccount(h.address).retain()
 }
 
@@ -144,6 +151,7 @@ func (s *State) removeWaiter(p *participation, h *hold) {
 	default:
 		s.getKeyWaiters(h).Delete(s.newWaiterItem(p, h))
 		s.updateLockWaitTimer(p, h, (*memory.Set).Delete)
+		s.updateUndecidedAmount(h, (*memory.Set).Delete)
 		s.accounts.getAccount(h.address).release()
 	}
 }

@@ -43,8 +43,10 @@ type hold struct {
 	selectors  string
 	isRejected bool
 	owned      ownedMessage
-	// startTime is when a SELECT began to wait in this group. It is zero before format version 4.
+	// startTime is when a SELECT began to wait, or when a LOCK reached this group. It is zero before format version 4.
 	startTime int64
+	// requestTime is zero, or when another group sent the request of a new hold. It is not stored.
+	requestTime int64
 	// skewedStartTime is zero, or the latest time of this group at which the wait of a new hold may have begun. It is
 	// not stored.
 	skewedStartTime int64
@@ -128,7 +130,9 @@ func (p *participation) grantHold(h *hold, message uint64) {
 	}
 	p.index.updateTotals(h, -1)
 	h.position, h.timeoutTime, h.blockingTimestamp, h.cases, h.selectors, h.message = 0, 0, 0, nil, "", message
-	h.startTime = 0
+	if h.kind != operationLock {
+		h.startTime = 0
+	}
 	p.index.updateTotals(h, 1)
 }
 

@@ -86,8 +86,8 @@ func (s *State) sendRequest(
 	message := s.newGroupMessage(kindRequest, t.Number)
 	message.request, message.timestamp = requested, timeoutTime
 	message.mayHaveRunInSource = s.isBackdatedWait(t, requested)
-	if timeoutTime != 0 && timeoutTime < s.root.Time+maxClockSkew.Microseconds() && s.HasVersion4() {
-		message.startTime = s.root.Time
+	if requested.kind == operationSelect || requested.kind == operationLock {
+		message.startTime = s.getStartTime()
 	}
 	s.sendMessage(group, message)
 }
@@ -195,9 +195,6 @@ func (s *State) recordAnswer(source int, t *Transaction, choice *programpb.Choic
 	}
 	if pending := t.FindPending(choice.Operation); pending != nil {
 		s.sendReleases(t, pending.Id, pending.Groups, source)
-		if len(pending.Groups) > 1 && source != noGroup && s.HasVersion4() {
-			s.sendOperationMessage(source, kindConfirmGrant, t.Number, pending.Id)
-		}
 		s.recordChoice(t, pending, choice)
 	}
 }

@@ -371,7 +371,7 @@ func TestCopyOfAPublicationExpiresWhileLogTimeLags(t *testing.T) {
 	c.requireOutcome(late, "committed")
 }
 
-func TestKnownIssueDelayedWaitMissesAnExpiredChannelMessage(t *testing.T) {
+func TestDelayedWaitReceivesAChannelMessageThatExpiredAfterItsStart(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
 	c.isCutOff[0] = true
@@ -380,7 +380,7 @@ func TestKnownIssueDelayedWaitMissesAnExpiredChannelMessage(t *testing.T) {
 	c.advanceTime(5 * time.Second)
 	c.isCutOff[0] = false
 	c.advanceTime(10 * time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(id))
+	testkit.RequireNoError(t, c.checkCommit(id))
 }
 
 func TestKnownIssueFastClockAndDelayHideAnEarlierMessage(t *testing.T) {
@@ -396,7 +396,7 @@ func TestKnownIssueFastClockAndDelayHideAnEarlierMessage(t *testing.T) {
 	testkit.ExpectFailure(t, c.checkCommit(id))
 }
 
-func TestKnownIssueCancelledWaitHidesItsMessage(t *testing.T) {
+func TestCancelledWaitHidesNoMessage(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
 	c.runBody(0, func(tx *reprise.Tx) error {
@@ -411,7 +411,59 @@ func TestKnownIssueCancelledWaitHidesItsMessage(t *testing.T) {
 	c.advanceTime(2 * time.Second)
 	c.isCutOff[0] = false
 	c.advanceTime(time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(id))
+	testkit.RequireNoError(t, c.checkCommit(id))
+}
+
+// The message is recorded for a branch that the same step cancels, because an earlier choice has ended the program.
+func TestRecordedAnswerOfACancelledWaitHidesNoMessage(t *testing.T) {
+	c := newPlacementCluster(t, 1)
+	c.runBody(0, func(tx *reprise.Tx) error {
+		tx.Go(func() error { return newReceiverBody(keyspace.Channel, "key", time.Hour, "sender")(tx) })
+		orderChannel.Key("end").Receive(tx)
+		return nil
+	})
+	c.sendOrder(keyspace.Channel, "end", "sender")
+	c.sendOrder(keyspace.Channel, "key", "sender")
+	c.applyNext(0)
+	delayedSteps := c.next[0].Steps
+	c.next[0].Steps = nil
+	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, "key", 0, "sender"))
+	c.advanceTime(time.Second)
+	c.next[0].Steps = delayedSteps
+	c.advanceTime(time.Second)
+	c.requireOutcome(receiver, "committed")
+	c.requireNoLeak()
+}
+
+func TestRetainedMessageReachesNoLaterWait(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("key", 1)
+		c.isCutOff[2] = true
+		c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "sender", second)
+		c.advanceTime(2 * time.Second)
+		late := c.runBody(home, newReceiverBody(keyspace.Channel, key, time.Second, "timeout"))
+		c.advanceTime(2 * time.Second)
+		c.requireOutcome(late, "committed")
+	})
+}
+
+func TestDelayedWaitReceivesAPublicationAmongManyExpiredOnes(t *testing.T) {
+	const publicationCount, messageBytes = 3000, 60_000 // The product is above 128 MiB.
+	c := newPlacementCluster(t, 2)
+	c.checksInvariants = false
+	key, otherKey := c.findKey("key", 1), c.findKey("other", 1)
+	c.isCutOff[0] = true
+	receiver := c.runBody(0, newReceiverBody(keyspace.Topic, key, time.Minute, "sender"))
+	for range publicationCount {
+		c.sendMessage(keyspace.NewAddress(keyspace.Topic, "orders", otherKey), "other", second)
+	}
+	c.sendMessage(keyspace.NewAddress(keyspace.Topic, "orders", key), "sender", 2*second)
+	c.next[1].Messages[publicationCount].Content.Id = strings.Repeat("x", messageBytes)
+	c.advanceTime(5 * time.Second)
+	c.isCutOff[0] = false
+	c.advanceTime(time.Second)
+	c.requireOutcome(receiver, "committed")
+	c.requireNoLeak()
 }
 
 func (c placementCluster) checkCommit(id string) error {

@@ -86,7 +86,9 @@ func (s *State) PredictAnswers(content []byte, prediction *Prediction) {
 		s.prefetchGroupMessages(noGroup, messages)
 		for _, message := range messages {
 			if message.kind == kindPublication {
-				s.predictWakeUp(message.topic.Content, message.topic.Sequence, prediction)
+				if !message.topic.IsPrepared && !message.topic.IsDiscarded {
+					s.predictWakeUp(message.topic.Content, message.topic.Sequence, prediction)
+				}
 			} else if t := s.transactions.findRecord(message.transaction); t != nil && t.IsSuspended() {
 				if pending := t.FindPending(message.choice.Operation); pending != nil {
 					prediction.Visit(t, s.predictRecord(t.Record, pending, message.choice))
@@ -135,6 +137,9 @@ func (s *State) predictSelect(record []byte, step *decodedStep) (predicted []byt
 		m, caseIndex, isComplete :=
 			s.findEarliestMessage(&s.scratch.emptyParticipation, &hold{}, issued.decodedCases, i)
 		if !isComplete {
+			return nil
+		}
+		if m != nil && m.isFenceFor(&s.scratch.emptyParticipation) {
 			return nil
 		}
 		if m != nil {

@@ -20,7 +20,11 @@ func (s *State) handlePrepare(transaction reference, effects []effect) {
 	s.root.Clock++
 	p.prepareTimestamp, p.effects = s.root.Clock, append(p.effects[:0], effects...)
 	s.markPrepared(p)
-	s.prepareMessages(p)
+	s.addPrepare(p)
+	// A home group with format version 3 could not withdraw the positions.
+	if s.root.Streams[p.home].HasVersion4 {
+		s.prepareMessages(p)
+	}
 	awaitsStartChecks := s.prepareStarts(p)
 	if !awaitsStartChecks {
 		s.confirmPrepare(p)
@@ -95,6 +99,7 @@ func (s *State) handleAbort(transaction reference) {
 
 func (s *State) endParticipation(p *remoteParticipation, committed bool) {
 	s.releaseHolds(&p.participation, committed)
+	s.removePrepare(&p.participation)
 	s.participations.deleteRecord(p)
 	for address := range p.visitPreparedAddresses {
 		s.accounts.getAccount(address).removePrepared(p.prepareTimestamp)

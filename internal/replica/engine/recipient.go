@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
@@ -12,6 +15,9 @@ import (
 // A message without an explicit TTL must not expire while its recipient is open and may still receive it.
 // At the end of the default TTL, the group therefore asks the home group of each key part in turn whether that part is
 // the ID of an open transaction. The message stays available meanwhile.
+//
+// A program can also wait on any other key. From format version 4 on, the group then asks every group in turn for an
+// open transaction that has started within the original TTL or before, and whose deployment declares the channel or topic.
 
 // recipientQueryInterval is the time by which an open recipient extends a TTL.
 const recipientQueryInterval = 24 * time.Hour
@@ -24,6 +30,15 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 	if m.HasDefaultTtl {
 		_, keyParts = keyspace.SplitAddress(m.Content.Address)
 	}
+	if offset := int(keyPartIndex) - len(keyParts); m.HasDefaultTtl && s.HasVersion4() && offset >= 0 && offset < s.groupCount {
+		// AcceptTime is zero while a restore holds the timers.
+		acceptTime := cmp.Or(m.AcceptTime, s.root.Restoration.GetResumptionTime())
+		s.sendMessage((s.group+offset)%s.groupCount, &groupMessage{kind: kindQueryRecipient, recipient: &enginepb.RecipientQuery{
+			Message: m.Number, KeyPartIndex: keyPartIndex, Address: m.Content.Address,
+			StartTime: acceptTime + limits.DefaultMessageTTL.Microseconds(),
+		}})
+		return
+	}
 	if int(keyPartIndex) >= len(keyParts) {
 		m.HasDefaultTtl = false
 		s.updateMessageIndex(m)
@@ -35,8 +50,20 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 
 func (s *State) handleRecipientQuery(source int, query *enginepb.RecipientQuery) {
 	_, isOpen := s.FindTransactionNumber(query.KeyPart)
+	isOpen = isOpen || (len(query.Address) > 0 && s.HasVersion4() && s.hasPossibleRecipient(query))
 	report := &enginepb.RecipientQuery{Message: query.Message, KeyPartIndex: query.KeyPartIndex, IsOpen: isOpen}
 	s.sendMessage(source, &groupMessage{kind: kindReportRecipient, recipient: report})
+}
+
+func (s *State) hasPossibleRecipient(query *enginepb.RecipientQuery) bool {
+	name, _ := keyspace.SplitAddress(query.Address)
+	return slices.ContainsFunc(s.root.Deployments, func(deployment *enginepb.Deployment) bool {
+		declaredNames := deployment.Manifest.GetChannels()
+		if isTopic(query.Address) {
+			declaredNames = deployment.Manifest.GetTopics()
+		}
+		return s.indexes.startDays.hasStartBefore(deployment.Number, query.StartTime) && slices.Contains(declaredNames, name)
+	})
 }
 
 func (s *State) handleRecipientReport(report *enginepb.RecipientQuery) {

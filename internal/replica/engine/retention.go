@@ -4,31 +4,27 @@ import (
 	"math"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// From format version 4 on, an expired message and the release times of a free lock are kept for the waits that began
+// From format version 4 on, an expired message and the interval of a released lock are kept for the waits that began
 // earlier, but have not reached them yet. State.retained has the queues of such items. One timer visits them all, so
 // that they delay no other timer.
 //
 // A barrier tells when no such wait is on its way from another group. It is an EXPIRE for barrierTransaction, which each
-// group answers behind everything that it has sent before.
+// group answers behind everything that it has sent before. While a group is unreachable, the items accumulate. They are
+// part of Usage, so admission bounds them.
 const (
 	retentionInterval  = time.Second
 	barrierTransaction = 0
-	// While a group is unreachable, the items accumulate. A further one is kept only if its size times their number is
-	// below maxRetainedBytes.
-	maxRetainedBytes      = 128 << 20
-	retainedOverheadBytes = 128
 )
 
 // The kinds of items in State.retained. The values are part of the snapshot format.
 const (
-	// retainedMessage waits for a scanning waiter or a fence, and is checked once per retentionInterval.
+	// retainedMessage waits for a scanning or blocked waiter or a fence, and is checked once per retentionInterval.
 	retainedMessage = iota
 	// The remaining kinds wait for a barrier.
-	retainedPublication
+	retainedOriginal
 	retainedLock
 )
 
@@ -43,40 +39,18 @@ func (s *State) getPassedBarrierTime() int64 {
 	return passedTime
 }
 
-// awaitsBarrier reports whether an item of byteCount bytes that has ended at endTime is kept for a barrier.
-func (s *State) awaitsBarrier(endTime int64, byteCount int) bool {
-	return endTime > s.getPassedBarrierTime() &&
-		s.retained.GetCount()*(byteCount+retainedOverheadBytes) < maxRetainedBytes
-}
-
 // retainMessage reports whether an expired message must stay listed, and then schedules the next check.
 func (s *State) retainMessage(m *storedMessage) bool {
-	switch {
-	case hasKey(&s.scannedAddresses, s.hashAddress(m.Content.Address)) || s.isBehindFence(m) || s.isKeptForGracePeriod(m):
+	switch addressHash := s.hashAddress(m.Content.Address); {
+	case !m.isCopy() && min(m.ExpiryTime, s.root.Time) > s.getPassedBarrierTime():
+		s.addRetained(retainedOriginal, m.Number)
+	case hasKey(&s.scannedAddresses, addressHash) || hasKey(&s.blockedReceivers, addressHash) || s.isBehindFence(m) ||
+		s.isKeptForGracePeriod(m):
 		s.addRetained(retainedMessage, m.Number)
-	case isTopic(m.Content.Address) && !m.isCopy() &&
-		s.awaitsBarrier(min(m.ExpiryTime, s.root.Time), m.Content.SizeVT()):
-		s.addRetained(retainedPublication, m.Number)
 	default:
 		return false
 	}
 	return true
-}
-
-// retainFreeLock stores the state of a lock without holders or waiters, or deletes it if no request can need it.
-func (s *State) retainFreeLock(address []byte, lock *enginepb.LockState) {
-	if !lock.IsRetained {
-		if !s.awaitsBarrier(lock.ReleaseTime, len(address)) {
-			s.locks.Delete(address)
-			return
-		}
-		var key numberKey
-		sequence := s.takeSequence()
-		s.retainedLocks.Put(key.encodeKey(sequence), address)
-		s.addRetained(retainedLock, sequence)
-	}
-	lock.IsRetained, lock.HasContinuation = true, false
-	s.storeRecord(&s.locks, address, lock)
 }
 
 func (s *State) addRetained(kind, subject uint64) {
@@ -120,22 +94,10 @@ func (s *State) visitRetained() {
 }
 
 func (s *State) releaseRetained(item memory.Item) {
-	if item.Key != retainedLock {
-		if m := s.messages.modifyRecord(item.Value); m != nil {
-			s.updateMessageIndex(m)
-		}
-		return
-	}
-	var key numberKey
-	address, _ := s.retainedLocks.Get(key.encodeKey(item.Value))
-	s.retainedLocks.Delete(key.encodeKey(item.Value))
-	var lock enginepb.LockState
-	loadRecord(&s.locks, address, &lock)
-	lock.IsRetained = false
-	if lock.HoldCount == 0 && !lock.HasContinuation {
-		s.retainFreeLock(address, &lock)
-	} else {
-		s.storeRecord(&s.locks, address, &lock)
+	if item.Key == retainedLock {
+		s.deleteLockInterval(item.Value)
+	} else if m := s.messages.modifyRecord(item.Value); m != nil {
+		s.updateMessageIndex(m)
 	}
 }
 
@@ -147,13 +109,18 @@ func (s *State) sendBarriers(itemTime int64) {
 	}
 	for group, stream := range s.root.Streams {
 		if group != s.group && stream.PassedBarrierTime < itemTime && stream.PendingBarrierTime == 0 {
-			stream.PendingBarrierTime = s.root.Time
-			s.sendOperationMessage(group, kindExpire, barrierTransaction, 0)
+			s.sendBarrier(group)
 		}
 	}
 }
 
+func (s *State) sendBarrier(group int) {
+	s.root.Streams[group].PendingBarrierTime = s.root.Time
+	s.sendOperationMessage(group, kindExpire, barrierTransaction, 0)
+}
+
 func (s *State) handleBarrier(source int) {
+	s.passBarrierClock(source)
 	stream := s.root.Streams[source]
 	stream.PassedBarrierTime, stream.PendingBarrierTime = stream.PendingBarrierTime, 0
 	s.startRetentionTimer(s.root.Time)

@@ -76,22 +76,23 @@ type State struct {
 	scanningWaiters, scannedAddresses memory.Set
 	// retained holds (kind, time, subject); see retention.go.
 	retained memory.Set
-	// retainedLocks maps the subject of a retained lock to its address.
+	// lock_delay.go describes retainedLocks and lockIntervals.
 	retainedLocks memory.Table
+	lockIntervals memory.Set
 	// fence.go describes fences. tentativeGrants holds (message sequence, reference, operation ID), and preparedMessages maps
-	// a reference to the positions of its messages.
+	// a reference to the sequences of its messages.
 	fences, tentativeGrants memory.Set
 	preparedMessages        memory.Table
-	// latentFences holds (fence key or term, rank of the message, accept time); see latentfence.go.
-	latentFences memory.Set
-	// fenceWaiters holds (fence key, timeout time, sequence), and suspendedExpiries maps that sequence to an EXPIRE
-	// whose transaction is a reference.
-	fenceWaiters      memory.Set
-	suspendedExpiries memory.Table
+	// matching.go describes blockedReceivers and keyFlags.
+	blockedReceivers, keyFlags memory.Set
 	// undecidedAccounts holds (fence key, Ending.sequence, amount) for each counter whose free amount the outcome of a
 	// finished transaction of this group can increase, and the items of getMarkSumPart.
 	// undecidedWaiters has items like those of blockedWaiters.
 	undecidedAccounts, undecidedWaiters memory.Set
+	// undecidedAmounts holds (fence key, amount, position) for each item of undecidedWaiters.
+	undecidedAmounts memory.Set
+	// prepare_barrier.go describes prepares.
+	prepares memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
 	routes      map[route]uint32
@@ -151,7 +152,7 @@ func (s *State) listTables() []*memory.Table {
 	tables := []*memory.Table{
 		&s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox, &s.scheduledStarts,
 		&s.startReservations, &s.continuations,
-		&s.answers.messages, &s.answers.values, &s.retainedLocks, &s.preparedMessages, &s.suspendedExpiries,
+		&s.answers.messages, &s.answers.values, &s.retainedLocks, &s.preparedMessages,
 	}
 	if !s.HasVersion4() {
 		return tables[:version3Count]
@@ -165,8 +166,8 @@ func (s *State) listSets() []*memory.Set {
 	sets := []*memory.Set{
 		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
-		&s.retained, &s.fences, &s.tentativeGrants, &s.fenceWaiters, &s.undecidedAccounts, &s.latentFences,
-		&s.undecidedWaiters,
+		&s.retained, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.undecidedAccounts, &s.keyFlags,
+		&s.undecidedWaiters, &s.lockIntervals, &s.undecidedAmounts, &s.prepares,
 	}
 	if !s.HasVersion4() {
 		return sets[:version3Count]

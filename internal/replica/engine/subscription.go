@@ -54,6 +54,15 @@ func (s *State) addIdleSubscription(address []byte, subscription *enginepb.Subsc
 func (s *State) endIdleSubscription(generation uint64) {
 	var key numberKey
 	address, _ := s.idleSubscriptions.Get(key.encodeKey(generation))
+	if hasKey(&s.fences, s.hashAddress(address)) {
+		// Only this subscription can learn the outcome of a prepared copy.
+		var subscription enginepb.Subscription
+		loadRecord(&s.subscriptions, address, &subscription)
+		subscription.IdleTimeoutTime = s.root.Time + subscriptionIdleTimeout.Microseconds()
+		s.timers.Insert(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, generation))
+		s.storeRecord(&s.subscriptions, address, &subscription)
+		return
+	}
 	s.idleSubscriptions.Delete(key.encodeKey(generation))
 	s.subscriptions.Delete(address)
 	s.deleteCopies(s.newContinuation(timerCopies, address))
@@ -81,16 +90,16 @@ func (s *State) deleteCopies(c continuation) {
 	}
 }
 
-// hasCopy reports whether this group has a copy of the publication with the given sequence at its owner.
-func (s *State) hasCopy(address []byte, sequence uint64) bool {
+// findCopy returns this group's copy of the publication with the given sequence at its owner, or nil.
+func (s *State) findCopy(address []byte, sequence uint64) *storedMessage {
 	copies := &s.indexes.messages.copies
 	item, exists := copies.SeekKey(s.hashAddress(address), sequence)
 	for ; exists && item.Rank == sequence; item, exists = copies.Seek(getSuccessor(item)) {
-		if bytes.Equal(s.messages.findRecord(item.Value).Content.Address, address) {
-			return true
+		if m := s.messages.findRecord(item.Value); bytes.Equal(m.Content.Address, address) {
+			return m
 		}
 	}
-	return false
+	return nil
 }
 
 func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address []byte, generation uint64) {
@@ -98,7 +107,7 @@ func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address [
 	if kind == kindSubscribe && s.HasVersion4() {
 		topic.AcceptTime = s.getExpiryTime() + s.timerMargin
 	}
-	s.sendMessage(s.getOwner(address), &groupMessage{kind: kind, topic: topic})
+	s.sendMessage(s.getOwner(address), &groupMessage{kind: kind, topic: topic, startTime: s.getStartTime()})
 }
 
 func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
@@ -143,11 +152,7 @@ func (s *State) resumeSubscribers(address []byte) {
 func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscriber) (nextSequence uint64) {
 	originals := &s.indexes.messages.originals
 	item, exists := originals.SeekKey(s.hashAddress(c.address), subscriber.NextSequence)
-	fence, hasFence := s.findFirstFence(c.address)
 	for ; exists; item, exists = originals.Seek(getSuccessor(item)) {
-		if hasFence && item.Rank > fence.Rank {
-			return fence.Rank
-		}
 		if !s.takeWork(1) {
 			s.deferContinuation(c)
 			return item.Rank
@@ -158,6 +163,9 @@ func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscr
 			(subscriber.StartTime != 0 && s.precedesExpiry(subscriber.StartTime, m)) || s.isKeptForGracePeriod(m) ||
 			subscriber.StartTime == stoppedSubscriberTime
 		if wasAvailable && bytes.Equal(m.Content.Address, c.address) {
+			if s.stopsAtFence(subscriber, m) {
+				return item.Rank
+			}
 			s.usedWork += s.getByteWork(m.Content.SizeVT())
 			s.sendPublication(subscriber, m)
 		}
@@ -174,20 +182,43 @@ func (s *State) handleUnsubscribe(source int, request *enginepb.TopicMessage) {
 	s.storeRecord(&s.subscribers, request.Content.Address, &list)
 }
 
-// forwardPublication sends a new publication once to each subscribed group.
+// stopsAtFence reports whether m is prepared, and the group of subscriber may have format version 3, which has no
+// prepared copies. It then gets no later publication before the outcome.
+func (s *State) stopsAtFence(subscriber *enginepb.Subscriber, m *storedMessage) bool {
+	return m.IsPrepared && int(subscriber.Group) != s.group && !s.root.Streams[subscriber.Group].HasVersion4
+}
+
+// hasReachedPublication reports whether subscriber will not get m by catching up.
+func hasReachedPublication(subscriber *enginepb.Subscriber, m *storedMessage) bool {
+	return subscriber.NextSequence == 0 || subscriber.NextSequence > m.getSequence()
+}
+
+// forwardPublication sends a new, prepared or committed publication once to each subscribed group.
 func (s *State) forwardPublication(m *storedMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, m.Content.Address, &list)
-	isBehindFence := s.isBehindFence(m)
 	for _, subscriber := range list.Subscribers {
 		switch {
-		case subscriber.NextSequence != 0:
-		case isBehindFence:
-			fence, _ := s.findFirstFence(m.Content.Address)
-			subscriber.NextSequence, subscriber.StartTime = fence.Rank, stoppedSubscriberTime
+		case !hasReachedPublication(subscriber, m):
+		case s.stopsAtFence(subscriber, m):
+			subscriber.NextSequence, subscriber.StartTime = m.getSequence(), stoppedSubscriberTime
 			s.storeRecord(&s.subscribers, m.Content.Address, &list)
 		default:
 			s.sendPublication(subscriber, m)
+		}
+	}
+}
+
+// forwardDiscard tells the groups with a copy of the prepared message m to delete it.
+func (s *State) forwardDiscard(m *storedMessage) {
+	var list enginepb.Subscribers
+	loadRecord(&s.subscribers, m.Content.Address, &list)
+	for _, subscriber := range list.Subscribers {
+		if hasReachedPublication(subscriber, m) {
+			s.sendMessage(int(subscriber.Group), &groupMessage{kind: kindPublication, topic: &enginepb.TopicMessage{
+				Generation: subscriber.Generation, Content: &enginepb.MessageContent{Address: m.Content.Address},
+				Sequence: m.getSequence(), IsDiscarded: true,
+			}})
 		}
 	}
 }
@@ -202,7 +233,7 @@ func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessag
 		topic: &enginepb.TopicMessage{
 			Generation: subscriber.Generation, Content: m.Content, Sequence: m.getSequence(),
 			ExpiryTime: m.ExpiryTime, RemainingTtl: s.getRemainingTTL(m),
-			AcceptTime: m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl, SendTime: sendTime,
+			AcceptTime: m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl, SendTime: sendTime, IsPrepared: m.IsPrepared,
 		},
 	})
 }
@@ -211,9 +242,20 @@ func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessag
 func (s *State) handlePublication(source int, publication *enginepb.TopicMessage) {
 	var subscription enginepb.Subscription
 	loadRecord(&s.subscriptions, publication.Content.Address, &subscription)
-	// An earlier subscription may have left a copy.
-	if subscription.Generation != publication.Generation ||
-		s.hasCopy(publication.Content.Address, publication.Sequence) {
+	if subscription.Generation != publication.Generation {
+		return
+	}
+	latestAcceptTime := int64(math.MaxInt64)
+	if previous := s.findCopy(publication.Content.Address, publication.Sequence); previous != nil {
+		if !previous.IsPrepared {
+			return // An earlier subscription has left the copy.
+		}
+		latestAcceptTime = previous.AcceptTime
+		s.fences.Delete(s.newFence(previous))
+		s.deleteMessage(previous)
+		s.scheduleKeyTurn(s.hashAddress(publication.Content.Address))
+	}
+	if publication.IsDiscarded {
 		return
 	}
 	m := s.messages.createRecord(s.takeSequence())
@@ -226,7 +268,13 @@ func (s *State) handlePublication(source int, publication *enginepb.TopicMessage
 			remainingTTL = max(1, publication.ExpiryTime-publication.SendTime)
 		}
 	}
-	m.AcceptTime = max(0, acceptTime-s.getClockSkewMargin(source))
+	m.AcceptTime = min(latestAcceptTime, max(0, acceptTime-s.getClockSkewMargin(source)))
+	if publication.IsPrepared {
+		m.IsPrepared = true
+		s.setListed(m, true)
+		s.fences.Insert(s.newFence(m))
+		return
+	}
 	m.HasDefaultTtl = publication.HasDefaultTtl
 	s.limitCopyTTL(m, remainingTTL)
 	s.setListed(m, true)

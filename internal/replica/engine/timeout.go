@@ -47,6 +47,14 @@ func (s *State) getAcceptTime() int64 {
 	return s.root.Time
 }
 
+// getStartTime returns GroupMessage.start_time for a message that is sent now. Like a timeout time, it includes the margin.
+func (s *State) getStartTime() int64 {
+	if !s.HasVersion4() {
+		return 0
+	}
+	return s.root.Time + s.timerMargin
+}
+
 // getRequestTimeoutTime returns the Hold.timeout_time of a request to group.
 func (s *State) getRequestTimeoutTime(pending *enginepb.PendingOperation, group int) int64 {
 	if pending.TimeoutTime == 0 {
@@ -81,7 +89,7 @@ func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 }
 
 // recordTimedAnswer is recordAnswer with a result of getAnswerTime.
-func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.Choice, answerTime int64) {
+func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.Choice, answerTime int64, isTentative bool) {
 	if t != nil && answerTime != 0 {
 		timeoutTime := t.FindPending(choice.Operation).GetTimeoutTime()
 		// The event has certainly preceded the arrival of its answer, whatever the owner's clock says.
@@ -95,11 +103,13 @@ func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.
 			}
 			return // The timeout releases the grant at the latest.
 		}
-		if isChecked {
-			s.sendOperationMessage(source, kindConfirmGrant, t.Number, choice.Operation)
-		}
 	}
+	isTentative = isTentative && t != nil && t.FindPending(choice.Operation) != nil
+	followsChoice := isTentative && t.Runnable
 	s.recordAnswer(source, t, choice)
+	if isTentative && t.Phase != phaseAborting {
+		s.confirmAnswer(source, t, choice.Operation, followsChoice)
+	}
 }
 
 // expireOrModifyPending is expireOrModifyTransaction that also returns a pending operation, or nil if there is none.
@@ -111,11 +121,15 @@ func (s *State) expireOrModifyPending(number uint64, operationID uint32) (*Trans
 	return t, t.FindPending(operationID)
 }
 
+func (t *Transaction) searchStoppedTimers(operationID uint32) (index int, exists bool) {
+	return slices.BinarySearchFunc(t.StoppedTimers, operationID,
+		func(stopped *enginepb.StoppedTimer, id uint32) int { return cmp.Compare(stopped.Operation, id) })
+}
+
 // startOperationTimer sets the timeout of a new operation. One that continues a rejected operation keeps its time.
 func (s *State) startOperationTimer(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
-	index, isStopped := slices.BinarySearchFunc(t.StoppedTimers, issued.continuedOperation-1,
-		func(stopped *enginepb.StoppedTimer, id uint32) int { return cmp.Compare(stopped.Operation, id) })
-	if issued.continuedOperation == 0 || !isStopped {
+	index, isStopped := t.searchStoppedTimers(issued.continuedOperation - 1)
+	if issued.continuedOperation == 0 || !isStopped || t.StoppedTimers[index].TimeoutTime == 0 {
 		pending.TimeoutTime = s.root.Time + s.addMargin(issued.timeout, timerOperation, pending.Id, t.Number)
 	} else {
 		stopped := t.StoppedTimers[index]
@@ -159,7 +173,7 @@ func (s *State) expireOperation(number uint64, operationID uint32) {
 		expiry.operationID = pending.Id
 		if h := t.local.findHold(pending.Id); h != nil && h.cases != nil && s.HasVersion4() {
 			// The owner of a topic has no hold that names the key.
-			expiry.request, expiry.timestamp = &h.request, pending.TimeoutTime+clockSkewMargin.Microseconds()
+			expiry.request, expiry.startTime = &h.request, s.getStartTime()
 		}
 		for _, group := range pending.UnconfirmedGroups {
 			if int(group) != s.group {
@@ -186,12 +200,20 @@ func (s *State) listKeyOwners(t *Transaction, pending *enginepb.PendingOperation
 func (s *State) handleExpire(transaction reference, expiry *groupMessage) {
 	p, operationID := s.modifyParticipation(transaction), expiry.operationID
 	if h := p.findHold(operationID); h != nil && h.position != 0 {
+		if s.refuseExpiry(p, h) {
+			return
+		}
 		s.updateLockWaitTimer(p, h, (*memory.Set).Delete)
 		// No later message may prolong the attempts to confirm.
 		h.timeoutTime = min(cmp.Or(h.timeoutTime, math.MaxInt64), s.root.Time+1)
 	}
-	if s.suspendExpiry(transaction, expiry.request, min(expiry.timestamp, s.root.Time+1)) {
-		return
+	if expiry.request != nil && s.HasVersion4() {
+		// A fence may have stopped the subscription while its group had format version 3.
+		for c := range expiry.request.visitCases {
+			if hasKey(&s.fences, s.getCaseKey(&c)) {
+				s.resumeSubscribers(c.address)
+			}
+		}
 	}
 	if s.hasContinuations() {
 		// One of them may have an earlier grant or publication. This timer follows them all.
@@ -210,7 +232,8 @@ func (s *State) confirmExpiry(transaction reference, operationID uint32) {
 	if h := p.findHold(operationID); h != nil && h.position != 0 {
 		// The wake-up of an earlier message may not have reached the waiter yet.
 		result := s.tryLastReceive(p, h)
-		if result != receiveGranted && s.suspendExpiry(transaction, &h.request, h.timeoutTime) {
+		if result == receiveBlocked {
+			h.blockingTimestamp |= waiterIsExpiring
 			return
 		}
 		if result == receiveDeferred || result == receiveIncomplete {
@@ -246,13 +269,15 @@ func (s *State) tryLastReceive(p *participation, h *hold) receiveResult {
 	return receiveIncomplete
 }
 
-func (s *State) handleExpired(source int, number uint64, operationID uint32) {
+func (s *State) handleExpired(source int, number uint64, operationID uint32, remainingTime int64) {
 	if number == barrierTransaction {
 		s.handleBarrier(source)
 		return
 	}
 	t, pending := s.expireOrModifyPending(number, operationID)
-	if index := slices.Index(pending.GetUnconfirmedGroups(), uint32(source)); index >= 0 {
+	if index := slices.Index(pending.GetUnconfirmedGroups(), uint32(source)); index >= 0 && remainingTime > 0 {
+		s.restartOperationTimer(t, pending, remainingTime)
+	} else if index >= 0 {
 		pending.UnconfirmedGroups = slices.Delete(pending.UnconfirmedGroups, index, index+1)
 		s.continueExpiry(t, pending)
 	}

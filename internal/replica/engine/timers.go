@@ -20,17 +20,19 @@ const (
 	timerDeadlock     timerKind = 6  // A transaction's next deadlock probe.
 	timerRetention    timerKind = 22 // The next visit of the retention queue.
 	timerLockWait     timerKind = 23 // The timeout of another group's wait for a lock, by reference.
+	timerSweep        timerKind = 24 // The next sweep of a key, by address hash.
 	timerWithdrawal   timerKind = 25 // The withdrawal of the positions of an undecided transaction's messages.
+	timerPrepares     timerKind = 27 // The next barriers to the homes of prepared transactions.
 
 	// The remaining kinds are continuations.
-	timerOutcome        timerKind = 7  // The local part of a transaction's commit or abort.
-	timerBlockedWaiters timerKind = 8  // The answers to reservations and reads after a prepared transaction has ended.
-	timerPublications   timerKind = 9  // The retained publications for a new subscriber.
-	timerCopies         timerKind = 10 // The deletion of an ended subscription's copies.
-	timerLockWaiters    timerKind = 20 // The grants of a released lock.
-	timerRemoteOutcome  timerKind = 21 // The commit or abort of another group's transaction.
-	timerExpiries       timerKind = 24 // The confirmations of the timeouts that a fence has delayed.
-	timerPositions      timerKind = 26 // The withdrawal or renewal of the positions of prepared messages, by reference.
+	timerOutcome           timerKind = 7  // The local part of a transaction's commit or abort.
+	timerBlockedWaiters    timerKind = 8  // The answers to reservations and reads after a prepared transaction has ended.
+	timerPublications      timerKind = 9  // The retained publications for a new subscriber.
+	timerCopies            timerKind = 10 // The deletion of an ended subscription's copies.
+	timerLockWaiters       timerKind = 20 // The grants of a released lock.
+	timerRemoteOutcome     timerKind = 21 // The commit or abort of another group's transaction.
+	timerPositions         timerKind = 26 // The withdrawal or renewal of the positions of prepared messages, by reference.
+	timerAllBlockedWaiters timerKind = 28 // The answers to reservations and reads after a barrier.
 )
 
 // Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's budget.
@@ -171,8 +173,12 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.handleOutcome(int(c.group), s.decodeStoredGroupMessage(c.address))
 	case timerLockWait:
 		s.expireLockWait(s.modifyParticipation(subject), uint32(timer.Rank))
-	case timerExpiries:
-		s.resumeExpiries(s.takeContinuation(timer))
+	case timerPrepares:
+		s.visitPrepares()
+	case timerAllBlockedWaiters:
+		s.resumeAllBlockedWaiters(s.takeContinuation(timer))
+	case timerSweep:
+		s.startSweep(subject)
 	case timerWithdrawal:
 		s.withdrawPositions(s.transactions.modifyRecord(subject))
 	case timerPositions:

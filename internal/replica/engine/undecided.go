@@ -25,36 +25,36 @@ const (
 func (s *State) markUndecided(t *Transaction) {
 	if s.HasVersion4() {
 		t.Ending.Sequence = s.takeSequence()
-		s.insertMarks(t)
+		s.insertMarks(&t.local, t.Ending.Sequence)
 	}
 }
 
-// insertMarks gives each mark an upper bound of the amount that the outcome of t can make available.
-func (s *State) insertMarks(t *Transaction) {
+// insertMarks gives each mark an upper bound of the amount that the outcome of p can make available.
+func (s *State) insertMarks(p *participation, sequence uint64) {
 	addAmount := func(address []byte, amount int64) {
-		mark := s.takeMark(t, address)
+		mark := s.takeMark(sequence, address)
 		mark.Value = min(mark.Value+uint64(amount), math.MaxInt64)
 		s.undecidedAccounts.Insert(mark)
 		s.updateMarkSum(mark, 1)
 	}
-	for i := range t.local.effects {
-		if e := &t.local.effects[i]; e.kind == effectAdd && e.delta > 0 {
+	for i := range p.effects {
+		if e := &p.effects[i]; e.kind == effectAdd && e.delta > 0 {
 			addAmount(e.address, e.delta)
 		}
 	}
-	for _, h := range t.local.holds {
+	for _, h := range p.holds {
 		if h.isReservation() {
 			addAmount(h.address, h.amount)
 		}
 	}
 }
 
-// takeMark deletes and returns the mark of t on address. Its amount is zero if there is none.
-func (s *State) takeMark(t *Transaction, address []byte) memory.Item {
+// takeMark deletes and returns the mark with sequence on address. Its amount is zero if there is none.
+func (s *State) takeMark(sequence uint64, address []byte) memory.Item {
 	key := getFenceKey(address)
-	mark, exists := s.undecidedAccounts.SeekKey(key, t.Ending.Sequence)
-	if !exists || mark.Rank != t.Ending.Sequence {
-		return memory.Item{Key: key, Rank: t.Ending.Sequence}
+	mark, exists := s.undecidedAccounts.SeekKey(key, sequence)
+	if !exists || mark.Rank != sequence {
+		return memory.Item{Key: key, Rank: sequence}
 	}
 	s.undecidedAccounts.Delete(mark)
 	s.updateMarkSum(mark, -1)
@@ -93,17 +93,21 @@ func (s *State) getMarkSum(key uint64) int64 {
 	return int64(high<<markSumShift | low&math.MaxUint32)
 }
 
+func (s *State) deleteMarks(p *participation, sequence uint64) {
+	for address := range p.visitAffectedAddresses {
+		if keyspace.GetKind(address) == keyspace.Counter {
+			s.takeMark(sequence, address)
+		}
+	}
+}
+
 // unmarkUndecided follows the release of the local holds of t.
 func (s *State) unmarkUndecided(t *Transaction) {
 	// An unfinished transaction has no marks, but its released reservations may cover a waiter.
 	if t.Ending.Sequence == 0 && s.undecidedWaiters.GetCount() == 0 {
 		return
 	}
-	for address := range t.local.visitAffectedAddresses {
-		if keyspace.GetKind(address) == keyspace.Counter {
-			s.takeMark(t, address)
-		}
-	}
+	s.deleteMarks(&t.local, t.Ending.Sequence)
 	t.Ending.Sequence = 0
 	for address := range t.local.visitAffectedAddresses {
 		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
@@ -136,4 +140,39 @@ func (s *State) moveToUndecidedWaiters(p *participation, h *hold) {
 	s.blockedWaiters.Delete(s.newWaiterItem(p, h))
 	h.blockingTimestamp, p.record.modified = noBlockingTimestamp, true
 	s.undecidedWaiters.Insert(s.newWaiterItem(p, h))
+	s.updateUndecidedAmount(h, (*memory.Set).Insert)
+}
+
+// updateUndecidedAmount inserts or deletes the item of h in State.undecidedAmounts, if it waits only for marks.
+func (s *State) updateUndecidedAmount(h *hold, update func(*memory.Set, memory.Item)) {
+	if h.blockingTimestamp == noBlockingTimestamp {
+		update(&s.undecidedAmounts, memory.Item{Key: getFenceKey(h.address), Rank: uint64(h.amount), Value: h.position})
+	}
+}
+
+// resumeWaitersByAmount grants the smallest reservations that wait for marks, and refuses the largest. It visits two
+// blocked ones at most, however many there are.
+func (s *State) resumeWaitersByAmount(c continuation) (hasBudget bool) {
+	key, addressHash := getFenceKey(c.address), s.hashAddress(c.address)
+	for _, isAscending := range [...]bool{true, false} {
+		for {
+			item, exists := s.undecidedAmounts.SeekKey(key, 0)
+			if !exists {
+				return true
+			}
+			if !isAscending {
+				item, _ = s.undecidedAmounts.SeekBefore(memory.Item{Key: key, Rank: math.MaxUint64})
+			}
+			if s.usedWork >= s.workBudget {
+				s.deferContinuation(c)
+				return false
+			}
+			waiter, _ := s.undecidedWaiters.SeekKey(addressHash, item.Value)
+			if p, h := s.findWaiter(waiter); !s.tryCommittedValue(p, h, h.blockingTimestamp) {
+				break
+			}
+			s.usedWork++
+		}
+	}
+	return true
 }

@@ -39,9 +39,10 @@ func (c Change) ApplyTo(value []byte) []byte {
 // GetValue returns the committed value of a counter or map entry, or nil.
 func (s *State) GetValue(address []byte) []byte { return s.accounts.getValue(address) }
 
-// FindPrepared reports whether a transaction is prepared on address at or below timestamp, and its home.
+// FindPrepared reports whether a transaction is prepared on address at or below timestamp, and its home. It omits those
+// that a later barrier has found undecided.
 func (s *State) FindPrepared(address []byte, timestamp int64) (home int, exists bool) {
-	transaction, exists := s.accounts.findPrepared(address, timestamp)
+	transaction, exists := s.accounts.findPrepared(address, timestamp, s.mayCommitBy)
 	home, _ = splitReference(transaction)
 	return home, exists
 }
@@ -72,7 +73,7 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 		s.answerHold(p, h, s.scratch.choices.allocateElement(), 0)
 		return true
 	}
-	_, isBlocked := a.findPrepared(blockingTimestamp)
+	_, isBlocked := a.findBlockingPrepare(blockingTimestamp, s.mayCommitBy)
 	if isBlocked || s.awaitsUndecided(h, h.amount-(a.amount-a.reserved)) {
 		return false
 	}
@@ -96,7 +97,7 @@ func (s *State) resumeBlockedWaiters(c continuation) {
 
 // resumeWaiterQueue stops at the first waiter on address that is still blocked: the later ones have blocking
 // timestamps at least as high, and follow the same marks. A later one of undecidedWaiters may need a smaller amount, so
-// that queue is searched to the end of the scan budget.
+// that queue is searched to the end of the scan budget, and then by amount.
 func (s *State) resumeWaiterQueue(c continuation, queue *memory.Set) (hasBudget bool) {
 	if queue.GetCount() == 0 {
 		return true
@@ -116,10 +117,10 @@ func (s *State) resumeWaiterQueue(c continuation, queue *memory.Set) (hasBudget 
 			continue
 		}
 		if queue == &s.undecidedWaiters {
-			if !s.scans.takeSeeks(maxSummedMarks) {
-				break
-			}
 			s.usedWork-- // A continuation starts at the first waiter, so blocked waiters must not cause one.
+			if !s.scans.takeSeeks(maxSummedMarks) {
+				return s.resumeWaitersByAmount(c)
+			}
 			continue
 		}
 		if _, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp); isBlocked {

@@ -14,18 +14,31 @@ const wakeUpQuantum = 32
 
 // startWakeUp offers a channel message or a publication's copy to the waiters of its key, in their order.
 func (s *State) startWakeUp(m *storedMessage) {
-	if !m.isCopy() {
+	switch {
+	case m.isCopy():
+		m.Waking = true
+		s.runWakeUpTurn(m, 0)
+	case s.HasVersion4():
+		s.startMatching(m)
+	default:
 		s.startChannelWakeUp(m)
-		return
 	}
-	m.Waking = true
-	s.runWakeUpTurn(m, 0)
 }
+
+// wakeUpStatus is the result of visitWaiters.
+type wakeUpStatus uint8
+
+const (
+	wakeUpComplete wakeUpStatus = iota
+	wakeUpUnfinished
+	// wakeUpStalled means that the next waiter can receive the message, but may get an earlier one.
+	wakeUpStalled
+)
 
 // runWakeUpTurn visits waiters from position on and returns how many. It queues the next turn if needed.
 func (s *State) runWakeUpTurn(m *storedMessage, position uint64) (visitCount int) {
-	position, visitCount, isComplete := s.visitWaiters(m, position, wakeUpQuantum)
-	if isComplete {
+	position, visitCount, status := s.visitWaiters(m, position, wakeUpQuantum)
+	if status == wakeUpComplete {
 		s.endWakeUp(m)
 	} else {
 		s.queueTurn(m.Number, position)
@@ -36,7 +49,7 @@ func (s *State) runWakeUpTurn(m *storedMessage, position uint64) (visitCount int
 // visitWaiters offers m to at most visitLimit waiters from position on.
 func (s *State) visitWaiters(
 	m *storedMessage, position uint64, visitLimit int,
-) (nextPosition uint64, visitCount int, isComplete bool) {
+) (nextPosition uint64, visitCount int, status wakeUpStatus) {
 	addressHash := s.hashAddress(m.Content.Address)
 	if m.isCopy() {
 		s.prefetchWaiters(addressHash, m.Content, position)
@@ -48,13 +61,15 @@ func (s *State) visitWaiters(
 			break
 		}
 		if visitCount == visitLimit {
-			return position, visitCount, false
+			return position, visitCount, wakeUpUnfinished
 		}
 		visitCount++
 		position = item.Rank + 1
-		s.offerMessage(m, item)
+		if isStalled := s.offerMessage(m, item); isStalled {
+			return item.Rank, visitCount, wakeUpStalled
+		}
 	}
-	return position, visitCount, true
+	return position, visitCount, wakeUpComplete
 }
 
 func (s *State) queueTurn(message, position uint64) {
@@ -66,9 +81,17 @@ func (s *State) endWakeUp(m *storedMessage) {
 	s.updateMessageIndex(m)
 }
 
-func (s *State) offerMessage(m *storedMessage, waiter memory.Item) {
+func (s *State) offerMessage(m *storedMessage, waiter memory.Item) (isStalled bool) {
 	p, h := s.findWaiter(waiter)
 	cases := s.scratch.decodeCases(&h.request)
+	if !m.isCopy() && s.HasVersion4() {
+		return s.offerChannelMessage(m, p, h, cases)
+	}
+	s.offerWithoutStall(m, p, h, cases)
+	return false
+}
+
+func (s *State) offerWithoutStall(m *storedMessage, p *participation, h *hold, cases []selectCase) {
 	if h.isScanning() {
 		p.rewindScan(h, cases, m)
 		return
@@ -86,6 +109,9 @@ func (s *State) offerMessage(m *storedMessage, waiter memory.Item) {
 			// An earlier publication whose wake-up has not reached this waiter takes precedence.
 			if earliest, caseIndex, isComplete := s.findEarliestMessage(p, h, cases, i); !isComplete {
 				s.startScan(p, h, cases)
+				return
+			} else if earliest != nil && earliest.IsPrepared {
+				s.blockedReceivers.Insert(memory.Item{Key: s.getCaseKey(c), Rank: h.position, Value: p.getReference()})
 				return
 			} else if earliest != nil {
 				s.grantMessage(p, h, cases, caseIndex, earliest)
@@ -106,9 +132,16 @@ func (s *State) continueWakeUps(budget int) {
 		}
 		s.wakeUps.Delete(turn)
 		budget--
+		if turn.Rank&keyTurnFlag != 0 {
+			budget -= s.runKeyTurn(turn)
+			s.finishCommand()
+			continue
+		}
 		// A copy is deleted with its subscription.
 		switch m := s.messages.findRecord(turn.Rank); {
 		case m == nil:
+		case !m.isCopy() && s.HasVersion4():
+			budget -= s.resumeKey(s.hashAddress(m.Content.Address))
 		case !m.isCopy():
 			budget -= s.runChannelTurn(s.hashAddress(m.Content.Address))
 		default:

@@ -40,6 +40,9 @@
 // Server apply that entry. The first wait ends only when the commit is applied, so the sample contains it. Without
 // that wait T could be below its timestamp, which may come from a group that takes no part in the read.
 //
+// Neither wait includes a prepared transaction whose home group has answered a barrier with a clock above the timestamp of
+// the wait. That transaction was undecided after the wait began, and commits above that clock.
+//
 // A clock or a value leaves the Server only once a peer has confirmed the leader's state; see
 // attestation.OutputGate.
 package read

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -11,6 +12,8 @@ import (
 type lockWait struct {
 	// hasArrived is set once the owner has applied the request from another group.
 	hasArrived bool
+	// arrivalTime is the owner's time of that entry.
+	arrivalTime int64
 	// mustTimeOut is set if another transaction still held the lock when the owner's clock had passed the timeout.
 	mustTimeOut bool
 }
@@ -27,19 +30,21 @@ func (c *Checker) noteLockArrivals(g *groupLog, chunks []*enginepb.Chunk) {
 		decodeMessage(chunk.Content, &content)
 		for _, message := range content.Messages {
 			if message.Operation.GetKind() == programpb.OperationKind_OPERATION_KIND_LOCK {
-				c.noteLockArrival(c.groups[chunk.Group], message)
+				c.noteLockArrival(c.groups[chunk.Group], message, g.time.wall)
 			}
 		}
 	}
 }
 
-func (c *Checker) noteLockArrival(home *groupLog, request *enginepb.GroupMessage) {
+func (c *Checker) noteLockArrival(home *groupLog, request *enginepb.GroupMessage, arrivalTime int64) {
 	stored := home.state.FindTransaction(request.Transaction)
 	if stored == nil {
 		return
 	}
 	for _, wait := range c.transactions[stored.Id].locks {
-		wait.hasArrived = wait.hasArrived || wait.Id == request.Operation.Id
+		if wait.Id == request.Operation.Id {
+			wait.hasArrived, wait.arrivalTime = true, arrivalTime
+		}
 	}
 }
 
@@ -50,15 +55,21 @@ func (c *Checker) markLostLockWaits(g *groupLog) {
 			for _, wait := range t.locks {
 				isQueued := wait.choice == nil && c.getOwner(wait.Address) == g.group && (wait.hasArrived || home == g)
 				if isQueued && g.time.wall >= wait.latestStartTime+wait.getOwnerTimeout(g.group) {
-					wait.mustTimeOut = wait.mustTimeOut || c.hasConflictingHolder(wait)
+					wait.mustTimeOut = wait.mustTimeOut || c.hasConflictingHolder(wait, g.time.wall)
 				}
 			}
 		}
 	}
 }
 
-func (c *Checker) hasConflictingHolder(wait *issuedOperation) bool {
+// hasConflictingHolder counts the timeout of a delayed request from its arrival for a holder that has overtaken it.
+func (c *Checker) hasConflictingHolder(wait *issuedOperation, ownerTime int64) bool {
+	isDelayed := wait.arrivalTime > wait.timerStart.logTime+clockAllowance.Microseconds()
 	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
+		hasOvertaken := isDelayed && cmp.Or(other.arrivalTime, other.latestStartTime) > wait.timerStart.logTime
+		if hasOvertaken && ownerTime < wait.arrivalTime+wait.Timeout {
+			return false
+		}
 		return other.transaction != wait.transaction && (other.Exclusive || wait.Exclusive) && !other.isCancelled &&
 			other.choice != nil && other.mayBeGranted() && c.isRunning(other.transaction)
 	})

@@ -124,9 +124,13 @@ func (c *Checker) checkMessageChoice(t *transaction, operation *programpb.Operat
 	if !m.hasTTL && slices.ContainsFunc(keyParts, func(part string) bool { return c.transactions[part] != nil }) {
 		return // An open transaction extends the default TTL of the keys that name it.
 	}
-	// A publication also expires by the clock of the waiter's group.
+	// The start of a wait is measured by the clock of the waiter's group. So is the expiry of a publication.
 	ownerTime := t.groupTimes[keyspace.GetOwner(selectCase.Address, len(c.groups))]
-	if overdueTime := m.timerStart.getOverdueTime(m.ttl, ownerTime); m.ttl != 0 && overdueTime >= 0 && keyspace.GetKind(selectCase.Address) == keyspace.Channel {
+	overdueTime := m.timerStart.getOverdueTime(m.ttl, ownerTime)
+	if c.getOwner(selectCase.Address) != t.home {
+		overdueTime -= max(0, ownerTime.wall-t.groupTimes[t.home].wall)
+	}
+	if m.ttl != 0 && overdueTime >= 0 && keyspace.GetKind(selectCase.Address) == keyspace.Channel {
 		Fail(CheckMessage, "transaction %q receives message %q, which expired %d µs before its start", t.id, choice.MessageId, overdueTime)
 	}
 }

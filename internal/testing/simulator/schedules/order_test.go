@@ -89,14 +89,20 @@ func TestDefaultTTLLastsWhileRecipientIsOpen(t *testing.T) {
 			s.sendTo(source)
 		}
 		// A stopped group passes days in few events. It restarts between the end of the TTL and that of the sleep.
-		const downtime = workDuration - 10*time.Second
-		for _, node := range s.GetGroup(0) {
-			node.Crash()
-			node.HoldDown(downtime)
+		stopGroup := func(downtime time.Duration) {
+			for _, node := range s.GetGroup(0) {
+				node.Crash()
+				node.HoldDown(downtime)
+			}
+			s.World.RunFor(downtime)
 		}
-		s.World.RunFor(downtime)
-
+		stopGroup(workDuration - 10*time.Second)
 		s.requireReceiptCount(recipient, 2)
+
+		// The recipient could have waited on any key, so it has extended every TTL by a day.
+		stopGroup(24 * time.Hour)
+		s.WaitForLeader(0)
+		s.World.RunFor(settleTime)
 		s.requireReceiptCount(s.startScript(0, newSelect(settleTime, unrelated)), 0)
 	})
 }
