@@ -73,6 +73,9 @@ func (v *verification) checkReplay(execute Executor) error {
 		case isMismatch:
 			v.addMismatch(choiceCount-1, r.completion)
 		case isLast:
+			if r.isSuspended() { // A stride can cover several choices, whose requests only this step reports.
+				v.operations = append(v.operations, r.step.Operations...)
+			}
 			if r.isSuspended() && v.completion.GetErrorCode() == abortcode.LimitExceeded {
 				r, err = v.findOversizedStep(execute, task)
 			}

@@ -53,6 +53,10 @@ func newBranchFile(t *testing.T, branchCount int, afterSleep func(*reprise.Tx), 
 		x.RecordAnswer(id, &programpb.Choice{Status: programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT})
 	}
 	x.RunStep()
+	return newFileOfExecution(t, x, transaction), runtime
+}
+
+func newFileOfExecution(t *testing.T, x *executiontest.Transaction, transaction client.Transaction) *File {
 	task := x.Tasks[len(x.Tasks)-1]
 	transaction.ID, transaction.Audit = "t", &reprisev1.Audit{
 		Program: task.Name, Deployment: "00", Input: apipayload.New(task.Input), Record: task.Record, Completion: x.LastStep.Completion,
@@ -60,7 +64,7 @@ func newBranchFile(t *testing.T, branchCount int, afterSleep func(*reprise.Tx), 
 	file, err := NewFile("cluster", transaction)
 	testkit.RequireNoError(t, err)
 	file.Hash = file.computeHash()
-	return file, runtime
+	return file
 }
 
 func TestStepThatExceedsItsLimitAfterManyChoicesIsVerified(t *testing.T) {
@@ -97,4 +101,24 @@ func TestStepThatNeverRanMayFail(t *testing.T) {
 	requireVerification(t, file, crashAtEnd, "", true)
 	file.Outcome.ErrorCode = abortcode.CPULimit
 	requireVerification(t, file, crashAtEnd, "", false)
+}
+
+func TestTransactionThatIsCancelledAfterAFetchIsVerified(t *testing.T) {
+	for sleepCount := range 8 {
+		runtime := execution.NewRuntime(reprise.NewProgram("quote", func(tx *reprise.Tx, _ int) (int, error) {
+			for range sleepCount {
+				tx.Sleep(time.Hour)
+			}
+			price, err := reprise.NewEndpoint[string, int](settlement.FuelPriceEndpoint).Fetch(tx, "lane")
+			tx.Sleep(time.Hour)
+			return price, err
+		}))
+		x := executiontest.Start(t, runtime, "t", "quote", 0)
+		for id := range sleepCount {
+			x.Answer(id, &programpb.Choice{Status: programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT})
+		}
+		x.Answer(sleepCount, &programpb.Choice{Number: 200, Value: []byte("10")})
+		file := newFileOfExecution(t, x, client.Transaction{Status: client.StatusAborted, ErrorCode: abortcode.Cancelled})
+		requireVerification(t, file, runtime.Execute, "", true)
+	}
 }

@@ -135,14 +135,13 @@ func (s *Scan) AddOpen(slice replica.OpenSlice) error {
 	for number, deployment := range slice.Deployments {
 		deploymentIDs[number] = hex.EncodeToString(deployment.Digest)
 	}
-	var t enginepb.Transaction
 	for _, scanned := range slice.Transactions {
 		if s.isFull() {
 			s.rest = newPosition(scanned.Timer)
 			return nil
 		}
 		s.response.ScannedCount++
-		t = enginepb.Transaction{Pending: t.Pending[:0], Participants: t.Participants[:0]}
+		var t enginepb.Transaction
 		if err := t.UnmarshalVTUnsafe(scanned.Encoded); err != nil {
 			return reprisev1.NewError(rpc.Internal, "open transaction %d does not decode: %v", scanned.Timer.Value, err)
 		}

@@ -67,6 +67,15 @@ func hasRecordedPanic(encoded []byte) bool {
 	})
 }
 
+// hasPanicInError reports whether an encoded Completion has a panic's value in its error message.
+func hasPanicInError(encoded []byte) bool {
+	if !bytes.Contains(encoded, []byte(validationPanicMarker)) {
+		return false
+	}
+	var completion programpb.Completion
+	return completion.UnmarshalVT(encoded) != nil || strings.Contains(completion.ErrorMessage, validationPanicMarker)
+}
+
 // filterTransactions removes the diagnostics that the caller may not see. An element may be nil.
 func (c *caller) filterTransactions(transactions ...*reprisev1.Transaction) {
 	if c.scopes.AllowsAll(token.Administer) {
@@ -83,6 +92,9 @@ func (c *caller) filterTransactions(transactions ...*reprisev1.Transaction) {
 		transaction.Diagnostic, transaction.ErrorMessage = "", removeDiagnostic(transaction.ErrorMessage, markers)
 		if hasRecordedPanic(transaction.Audit.GetRecord()) {
 			transaction.Audit.Record = nil // Its hash covers the reason, so a part of it would be of no use.
+		}
+		if hasPanicInError(transaction.Audit.GetCompletion()) {
+			transaction.Audit.Completion = nil
 		}
 		if message, exists := publicMessages[transaction.ErrorCode]; exists && !transaction.Expired {
 			transaction.ErrorMessage = message + withheldSuffix

@@ -40,3 +40,16 @@ func TestRecordWithAPanicValueIsWithheld(t *testing.T) {
 		}
 	}
 }
+
+func TestCompletionWithAPanicValueIsWithheld(t *testing.T) {
+	const text = validationPanicMarker + ": confidential"
+	for isVisible, completion := range map[bool]*programpb.Completion{
+		false: {ErrorCode: abortcode.InvalidArgument, ErrorMessage: text}, true: {Result: []byte(text)},
+	} {
+		transaction := &reprisev1.Transaction{Audit: &reprisev1.Audit{Completion: wire.Encode(completion)}}
+		readingCaller.filterTransactions(transaction)
+		if bytes.Contains(transaction.Audit.Completion, []byte(text)) != isVisible {
+			t.Errorf("the completion is %q, expected it to be visible: %t", transaction.Audit.Completion, isVisible)
+		}
+	}
+}
