@@ -8,6 +8,10 @@ was refused as a repetition.
 **Fix:** format version 4 stores each deployment's first activation, which now decides. The refusal says that nothing was changed, and
 prints the command with the ID.
 
-**Cost:** one integer per deployment. Two deployments that were activated under version 3 are still ordered by upload.
+**Cost:** one integer per deployment.
+
+**Under version 3** the state must not change, so each replica remembers the first activations that it applies, outside the state hash
+(`TestDryRunDoesNotOrderTheReleasesOfVersion3`). A leader that has loaded a later snapshot still orders by upload
+(`TestKnownIssueSnapshotOfVersion3LosesTheOrderOfReleases`). Accepting every such rollback was rejected, because a repetition would reactivate the faulty release.
 
 **Tests:** `TestRollbackOrdersDeploymentsByFirstActivation`, `TestFirstActivationIsStoredFromVersion4`.

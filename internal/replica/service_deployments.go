@@ -108,7 +108,7 @@ func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) 
 	status := &DeploymentStatus{
 		Deployment: *identifyDeployment(deployment), Group: s.self.Group, Number: deployment.Number,
 		IsPaused: deployment.Paused, ActivationTime: deployment.ActivationTime,
-		FirstActivation:      deployment.FirstActivation,
+		FirstActivation:      s.machine.state.GetFirstActivation(deployment),
 		OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
 	}
 	status.RoutedPrograms, status.RoutedChannels = s.machine.state.ListRoutes(deployment)
