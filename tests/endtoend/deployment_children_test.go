@@ -6,13 +6,16 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // findParentID returns the ID of a parent in group 0 whose invoice has the home childGroup.
@@ -82,7 +85,9 @@ func (h *harness) removeFromChildGroup(id string) {
 func TestDeploymentIsRetainedWhileAnotherGroupUsesIt(t *testing.T) {
 	t.Parallel()
 	first, second := buildVersion(t, "1"), buildVersion(t, "2")
-	h, _ := startVersionedCluster(t, first)
+	settings := topology.Settings{Retention: topology.Duration(time.Second)}
+	c := startProgramCluster(t, first.path, localcluster.Config{GroupCount: 2, Settings: settings})
+	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
 	parent := findParentID("parent", 1)
 	h.startTransaction(parent, "parent", "")
 	content, err := os.ReadFile(second.path)
@@ -94,8 +99,11 @@ func TestDeploymentIsRetainedWhileAnotherGroupUsesIt(t *testing.T) {
 		h.requireNoError(os.WriteFile(second.path, content, 0o700))
 	}
 	h.waitUntil("the unused release is removed", func() bool { return h.countExecutables(second) == 0 })
+	if copyCount := h.countExecutables(first); copyCount != 2*platform.GroupSize {
+		t.Errorf("%d nodes store the parent's release, expected all", copyCount)
+	}
 	h.requireNoError(h.sendApproval(parent, ""))
-	h.requireVersion(parent, "1")
+	h.requireOutcome(parent, "")
 	h.waitUntil("the parent's release is removed", func() bool { return h.countExecutables(first) == 0 })
-	h.requireVersion("invoice-"+parent, "1")
+	h.requireOutcome("invoice-"+parent, "")
 }

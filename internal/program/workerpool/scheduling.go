@@ -85,6 +85,9 @@ func (p *Pool) dispatchIsolatedLocked() {
 	}
 }
 
+// lastWorkerIdleTimeout keeps the executables that are only retained for audits from each occupying a process.
+const lastWorkerIdleTimeout = 10 * time.Minute
+
 // maintainWorkers enforces the start, heartbeat and idle timeouts, and frees the withdrawn tasks.
 func (p *Pool) maintainWorkers() {
 	p.mutex.Lock()
@@ -107,7 +110,7 @@ func (p *Pool) maintainWorkers() {
 					w.kill(errStartTimeout)
 				}
 			case w.job == nil:
-				if index > 0 && w.silentTime > p.config.IdleTimeout {
+				if w.silentTime > p.config.IdleTimeout && (index > 0 || w.silentTime > lastWorkerIdleTimeout) {
 					p.removeWorkerLocked(w)
 				}
 			case w.silentTime > p.getHeartbeatTimeout(w.job):

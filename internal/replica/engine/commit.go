@@ -227,6 +227,9 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount--
 		audit.Deployment = deployment.Digest
+		if s.HasVersion4() {
+			deployment.LastOutcomeTime = s.root.Time
+		}
 	}
 	s.result.Block.Outcomes = append(s.result.Block.Outcomes, outcome)
 	s.result.Block.Audits = append(s.result.Block.Audits, s.blockBuilder.addOutcome(outcome, audit))

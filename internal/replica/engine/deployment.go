@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -185,9 +186,32 @@ func (s *State) ListExpiredDeployments() (expired []*enginepb.Deployment) {
 		}
 		isRecent := deployment.Activation != 0 && newerCount < retainedDeploymentCount
 		isRecentlyStaged := s.root.Time-deployment.StagingTime < stagingRetention.Microseconds()
-		if !isRecent && !isRecentlyStaged && !deployment.Paused && deployment.OpenTransactionCount == 0 {
+		if !isRecent && !isRecentlyStaged && !deployment.Paused && deployment.OpenTransactionCount == 0 &&
+			!s.mayHaveRetainedOutcome(deployment) {
 			expired = append(expired, deployment)
 		}
 	}
 	return expired
+}
+
+// mayHaveRetainedOutcome reports whether an audit that can still be exported may need the executable of deployment.
+func (s *State) mayHaveRetainedOutcome(deployment *enginepb.Deployment) bool {
+	if !s.HasVersion4() {
+		return deployment.Activation != 0
+	}
+	configuration := s.GetConfiguration()
+	return deployment.LastOutcomeTime != 0 &&
+		(configuration == nil || s.root.Time-deployment.LastOutcomeTime <= configuration.Retention)
+}
+
+// estimateLastOutcomeTimes acts at the raise to format version 4, because earlier versions do not record those times.
+func (s *State) estimateLastOutcomeTimes(entryVersion uint32) {
+	if s.HasVersion4() || entryVersion < formatversion.Version4 {
+		return
+	}
+	for _, deployment := range s.root.Deployments {
+		if deployment.Activation != 0 {
+			deployment.LastOutcomeTime = s.root.Time
+		}
+	}
 }

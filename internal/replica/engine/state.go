@@ -95,12 +95,12 @@ type State struct {
 	prepares memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
-	routes      map[route]uint32
+	routes map[route]uint32
 	// observedActivations has the first activations that this State has applied, by deployment. It is not replicated.
 	observedActivations map[uint32]uint64
-	randomSeed  []byte
-	timerMargin int64
-	localQueue  localQueue
+	randomSeed          []byte
+	timerMargin         int64
+	localQueue          localQueue
 	// acceptedStepCount counts the steps of this entry that were not void.
 	acceptedStepCount int
 	// requestsHash covers the requests that this entry lets the leader send.

@@ -16,5 +16,6 @@ func (s *State) GetLastVersion2HistorySequence() uint64 {
 
 func (s *State) raiseFormatVersion(version uint32) {
 	s.resumeImportedWaiters(version)
+	s.estimateLastOutcomeTimes(version)
 	s.root.FormatVersion = max(s.root.FormatVersion, version)
 }

@@ -134,8 +134,9 @@ func TestOldExecutablesAreRemovedOnEveryReplica(t *testing.T) {
 		s.require(s.countExecutableCopies(1) == 5 && s.countExecutableCopies(3) == 5, "a used or recent executable is deleted")
 
 		// The leader dies when the removal commits, and deletes its file after its restart.
-		s.publishNews()
+		s.Migrate(0, simulator.LatestVersion, false) // An outcome on version 1 would retain it.
 		s.injectAtEntry(&s.Hooks.OnCommit, 0, func(entry *enginepb.Entry) bool { return len(entry.DeploymentChanges) > 0 }, func(node *simulator.Node) { node.Crash() })
+		s.publishNews()
 		s.requireOutcome(id, committed)
 		s.WaitUntil("version 1 is deleted", func() bool { return s.findDeployment(1) == nil && s.countExecutableCopies(1) == 0 })
 		s.changeDeployment(4, deploy.Remove)

@@ -1,0 +1,13 @@
+# The cluster deleted the executable of an outcome that could still be exported
+
+**Found by** a model's review of the journal. Four releases within `retention` left an export without the executable that `verify` needs.
+
+**Cause:** automatic removal considered only open transactions and rollbacks.
+
+**Fix:** format version 4 records each deployment's last outcome, and the group keeps the deployment for `retention` after it. Version 3 has no such
+time, so no activated deployment expires under it, and the raise counts as the last outcome. `deployment remove` still removes one at once.
+
+**Cost:** disks and backups hold the executables of one retention period. An executable's last worker now stops after 10 idle minutes, so that they
+occupy no process; that timeout has no test.
+
+**Tests:** `deployment_retention_test.go` in `engine`. Of the two tests of automatic removal, one now sets a short `retention`, and one migrates its transaction.
