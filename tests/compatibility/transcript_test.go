@@ -220,6 +220,7 @@ func removeNewerFields(w *workspace, results []*programpb.TaskResult) {
 		step.HasFetchIds = false
 		for _, operation := range step.Operations {
 			operation.FetchId, operation.FetchIdChoiceCount, operation.FetchIdDependsOnTimeout = 0, 0, false
+			operation.DecodesReply = nil
 		}
 		for _, reading := range step.Readings {
 			reading.ListsDiscardedPaths = false
