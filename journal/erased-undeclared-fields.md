@@ -34,3 +34,12 @@ such as `"active"`, which the previous release accepted. Refusing every object t
 
 `Set` cannot tell that coincidence from a move over another entry. It was refused at first, and then accepted because a check met the coincidence. A second
 independent check, by a model, then committed a carrier with another's IBAN. It is refused again: an abort is the smaller harm.
+
+## Nested objects and names of the first release
+
+Two further independent checks, by models, found these.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A payee that was taken out of a deleted order lost its IBAN. | Pointers and map entries inside a removed struct were not recorded. | They are matched with equal added objects. Treating them like elements would also refuse an unrelated new one. A nested struct that is copied by value is still not followed. | `TestObjectFromARemovedParentKeepsItsFieldsOrIsRefused` |
+| After a rebuild, an element of protocol 1 with a `cbor` tag could not be changed. | Its stored name counted as undeclared. | The merge first gives such members their JSON names. | `TestCBORNamesOfProtocol1AreDeclaredFields` |

@@ -92,7 +92,8 @@ type location struct {
 	path string
 	// valueType is nil if it is unknown, as below an interface.
 	valueType reflect.Type
-	isElement bool
+	// isElement is set in a slice or an array, and isEntry in a Go map.
+	isElement, isEntry bool
 }
 
 // getTargetType returns valueType without pointers, or nil for an interface.
@@ -124,6 +125,7 @@ func (m *merger) locateMember(object location, name string) location {
 	switch target := object.getTargetType(); {
 	case hasKind(target, reflect.Map):
 		member = location{path: object.path + "[]", valueType: target.Elem()} // The type bounds the number of paths.
+		member.isEntry = true
 	case hasKind(target, reflect.Struct): // Most methods MarshalJSON of a struct encode its fields.
 		key := fieldKey{target, name}
 		if _, exists := m.fieldTypes[key]; !exists {
@@ -147,6 +149,9 @@ func (m *merger) mergePayloads(stored, known, updated []byte) ([]byte, error) {
 			if err != nil {
 				return nil, err
 			}
+		}
+		if Split(stored).Encoding == EncodingProtocol1 {
+			roots[0] = m.renameCBORMembers(location{valueType: m.valueType}, roots[0])
 		}
 		merged[partIndex], err = m.mergeRoots(roots[0], roots[1], roots[2])
 		if err != nil {

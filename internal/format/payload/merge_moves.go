@@ -13,6 +13,8 @@ type removedObject struct {
 	// parent is the removed object that contains this one, if any.
 	parent                    *removedObject
 	hasUnknownFields, isMoved bool
+	// isMember is set for a pointer or a map entry inside a removed struct. Only an equal object is taken for it.
+	isMember bool
 }
 
 func (o *removedObject) hasTarget() bool { return o != nil && (o.isMoved || o.parent.hasTarget()) }
@@ -56,7 +58,8 @@ func (s *moveSet) listCandidates(at location, object item) []*removedObject {
 // Keys and field names identify the objects that are not elements.
 func (s *moveSet) checkUnmatched() error {
 	for _, removed := range s.removed {
-		if removed.hasUnknownFields && !removed.hasTarget() && slices.ContainsFunc(s.unmatched, func(added location) bool {
+		isLost := removed.hasUnknownFields && !removed.isMember && !removed.hasTarget()
+		if isLost && slices.ContainsFunc(s.unmatched, func(added location) bool {
 			return (added.isElement || removed.isElement) && mayHaveSameType(added, removed.location)
 		}) {
 			return prependPath(errAmbiguousElement, Abbreviate(removed.path))
@@ -76,8 +79,9 @@ func (m *merger) addRemoved(at location, stored, known item, parent *removedObje
 		}
 		return
 	}
-	if parent == nil || at.isElement || hasKind(parent.getTargetType(), reflect.Map) {
-		parent = &removedObject{location: at, stored: stored, known: known, parent: parent}
+	isMember := parent != nil && !at.isElement && !hasKind(parent.getTargetType(), reflect.Map)
+	if !isMember || at.isEntry || hasKind(at.valueType, reflect.Pointer) {
+		parent = &removedObject{location: at, stored: stored, known: known, parent: parent, isMember: isMember}
 		parent.hasUnknownFields = m.findUnknownField(at, stored, known)
 		m.moves.removed = append(m.moves.removed, parent)
 	}

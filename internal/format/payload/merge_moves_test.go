@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -202,5 +204,51 @@ func TestFormerNamesInMapEntriesTakeLinearTime(t *testing.T) {
 	merged := require(KeepUnknownFields[map[int]countedValue](require(Marshal(stored)), require(Marshal(updated))))
 	if !Equal(merged, require(Marshal(updated))) || decodingCount > 10*entryCount {
 		t.Errorf("%d decodings of %d entries give %.100s", decodingCount, entryCount, require(ToJSON(merged)))
+	}
+}
+
+func TestObjectFromARemovedParentKeepsItsFieldsOrIsRefused(t *testing.T) {
+	type order struct {
+		Payee *leg           `json:"payee,omitempty"`
+		Legs  map[string]leg `json:"legs,omitempty"`
+	}
+	type ledger struct {
+		Orders   map[string]order `json:"orders,omitempty"`
+		Approved *leg             `json:"approved,omitempty"`
+		Queue    []leg            `json:"queue,omitempty"`
+	}
+	const known, complete = `{"carrier":"a"}`, `{"x":1,"carrier":"a"}`
+	require := requireBytes(t)
+	for _, parent := range []string{`{"payee":` + complete + `}`, `{"legs":{"k":` + complete + `}}`} {
+		// An empty expected text stands for an error.
+		for updated, expected := range map[string]string{
+			`{"approved":` + known + `}`:  "",
+			`{"queue":[` + known + `]}`:   `{"queue":[` + complete + `]}`,
+			`{"queue":[{"carrier":"b"}]}`: `{"queue":[{"carrier":"b"}]}`,
+		} {
+			stored := require(FromJSON([]byte(`{"orders":{"o":` + parent + `}}`)))
+			merged, err := KeepUnknownFields[ledger](stored, require(FromJSON([]byte(updated))))
+			if (err != nil) != (expected == "") || err == nil && !Equal(merged, require(FromJSON([]byte(expected)))) {
+				t.Errorf("%s to %s: got %s, %v; expected %q", parent, updated, require(ToJSON(merged)), err, expected)
+			}
+		}
+	}
+}
+
+func TestCBORNamesOfProtocol1AreDeclaredFields(t *testing.T) {
+	type element struct {
+		Amount int `json:"amount" cbor:"a"`
+		Count  int `json:"count" cbor:"1,keyasint"`
+	}
+	require := requireBytes(t)
+	value := []element{{1, 2}, {3, 4}}
+	stored := require(cbor.Marshal(value))
+	for index := range value {
+		value[index].Amount += 10
+		updated := require(Marshal(value))
+		stored = require(KeepUnknownFields[[]element](stored, updated))
+		if !Equal(stored, updated) {
+			t.Fatalf("got %s, expected %s", require(ToJSON(stored)), require(ToJSON(updated)))
+		}
 	}
 }
