@@ -1,7 +1,9 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -24,6 +26,10 @@ type Node struct {
 	self        platform.NodeID
 	authorities *x509.CertPool
 	certificate atomic.Pointer[tls.Certificate]
+	// adoptionTime is when certificate was first loaded. Only the time since then is used.
+	adoptionTime atomic.Pointer[time.Time]
+	// entryPrefix starts the names of the registry's entries for the certificates of this authority.
+	entryPrefix string
 	// registry is nil until SetRegistry.
 	registry atomic.Pointer[Registry]
 }
@@ -37,6 +43,7 @@ func LoadNode(directory, clusterID string, self platform.NodeID) (*Node, error) 
 	}
 	node := &Node{Tokens: token.NewVerifier(tokenKey, clusterID), directory: directory, clusterID: clusterID, self: self, authorities: x509.NewCertPool()}
 	node.authorities.AddCert(authority)
+	node.entryPrefix = fmt.Sprintf("%s%.8x/", certificatePrefix, sha256.Sum256(authority.RawSubjectPublicKeyInfo))
 	if err := node.ReloadCertificate(); err != nil {
 		return nil, err
 	}
@@ -50,18 +57,24 @@ func (n *Node) ReloadCertificate() error {
 	if err != nil {
 		return fmt.Errorf("%w; a node's credentials are in %s", err, GetNodeDirectory("CREDENTIALS", n.self))
 	}
+	previous := n.certificate.Load()
 	certificate, err := tls.X509KeyPair(content, content)
 	if err == nil {
 		err = checkNodeID(certificate.Leaf, n.clusterID, n.self)
 	}
 	if err == nil {
-		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName, CurrentTime: n.getVerificationTime(certificate.Leaf)})
+		// A replacement does not correct the clock, because the machine that issued it may be ahead.
+		now := n.getVerificationTime(cmp.Or(previous, &certificate).Leaf)
+		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName, CurrentTime: now})
 	}
 	if err == nil {
 		err = n.CheckCertificate(certificate.Leaf)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	if previous == nil || !previous.Leaf.Equal(certificate.Leaf) {
+		n.adoptionTime.Store(new(time.Now()))
 	}
 	n.certificate.Store(&certificate)
 	return nil
@@ -71,12 +84,16 @@ func getIssueTime(certificate *x509.Certificate) time.Time {
 	return certificate.NotBefore.Add(backdating)
 }
 
+func (n *Node) getGroupTime() time.Time {
+	if registry := n.registry.Load(); registry != nil {
+		return (*registry).GetTime()
+	}
+	return time.Now()
+}
+
 // getVerificationTime corrects a clock that precedes the issue of the node's own certificate, and so must be behind.
 func (n *Node) getVerificationTime(own *x509.Certificate) time.Time {
-	now := time.Now()
-	if registry := n.registry.Load(); registry != nil {
-		now = (*registry).GetTime()
-	}
+	now := n.getGroupTime()
 	if issueTime := getIssueTime(own); now.Before(issueTime) {
 		return issueTime
 	}

@@ -22,9 +22,14 @@ type Registry interface {
 // SetRegistry makes n refuse retired certificates, and judge their validity by the time of registry.
 func (n *Node) SetRegistry(registry Registry) { n.registry.Store(&registry) }
 
-// NewCertificateEntry returns the entry that retires the predecessors of the certificate in use.
+// NewCertificateEntry returns the entry that retires the predecessors of the certificate in use. Until its issue time,
+// one from a fast clock counts as issued at its adoption, so that a renewal can replace it.
 func (n *Node) NewCertificateEntry() *reprisev1.RegistryEntry {
-	return &reprisev1.RegistryEntry{Name: certificatePrefix + n.self.String(), Revision: n.certificate.Load().Leaf.NotBefore.UnixMicro()}
+	issueTime := getIssueTime(n.certificate.Load().Leaf)
+	if now := n.getGroupTime(); now.Before(issueTime) {
+		issueTime = now.Add(-time.Since(*n.adoptionTime.Load())).Truncate(time.Second)
+	}
+	return &reprisev1.RegistryEntry{Name: n.entryPrefix + n.self.String(), Revision: issueTime.Add(-backdating).UnixMicro()}
 }
 
 // CheckCertificate returns an error if a verified certificate belongs to no node of the cluster, or is retired.
@@ -34,7 +39,7 @@ func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
 	if err != nil || registry == nil {
 		return err
 	}
-	if certificate.NotBefore.UnixMicro() < (*registry).FindEntry(certificatePrefix+id.String()).GetRevision() {
+	if certificate.NotBefore.UnixMicro() < (*registry).FindEntry(n.entryPrefix+id.String()).GetRevision() {
 		return fmt.Errorf("the certificate of node %v from %s %s",
 			id, getIssueTime(certificate).UTC().Format(time.RFC3339), retirementText)
 	}
