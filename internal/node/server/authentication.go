@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net/http"
@@ -81,6 +82,12 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 			response.Header().Set("Connection", "close")
 			refuseRequest(response, request, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "%v", err)), maxDeployRequestBytes)
 			return
+		}
+		if required == accessLongPoll {
+			var cancel context.CancelCauseFunc
+			ctx, cancel = context.WithCancelCause(ctx)
+			defer cancel(nil)
+			go a.watchCertificate(ctx, request.TLS.PeerCertificates[0], cancel)
 		}
 	case required == accessPublic:
 		origin = &caller{}
@@ -198,7 +205,23 @@ func (a *authenticator) watchToken(ctx context.Context, claims *token.Claims, ca
 	}
 }
 
-// preferTokenError returns the reason with which watchToken ended ctx, if it did, and otherwise err.
+// watchCertificate calls cancel when a node's certificate is retired.
+func (a *authenticator) watchCertificate(ctx context.Context, certificate *x509.Certificate, cancel context.CancelCauseFunc) {
+	for {
+		changed := a.registry.GetChangeSignal()
+		if err := a.credentials.CheckCertificate(certificate); err != nil {
+			cancel(reprisev1.NewError(rpc.Unavailable, "%v", err))
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+// preferTokenError returns the reason with which watchToken or watchCertificate ended ctx, if any, and otherwise err.
 func preferTokenError(ctx context.Context, err error) error {
 	if cause, isTokenError := errors.AsType[*reprisev1.Error](context.Cause(ctx)); isTokenError && err != nil {
 		return cause

@@ -162,6 +162,7 @@ func (l *link) attachLocked(field **connection, added *connection) {
 	}
 	*field, l.isDialedNewer = added, field == &l.dialed
 	l.transport.goroutines.Go(func() { l.detachConnection(added, l.readFrames(added)) })
+	l.transport.goroutines.Go(func() { l.watchCertificate(added) })
 }
 
 func (l *link) detachConnection(failed *connection, cause error) {
