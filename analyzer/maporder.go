@@ -77,9 +77,11 @@ type mapLoop struct {
 	updates      []ast.Node
 	// effectErrors holds the variables that receive the error of an SDK call.
 	effectErrors []types.Object
-	hasEffects   bool
-	earlyExit    ast.Node
-	isReported   bool
+	// invariants is the state of hasOtherInvariant.
+	invariants map[string]string
+	hasEffects bool
+	earlyExit  ast.Node
+	isReported bool
 }
 
 func (w *walker) checkMapLoop(loop *ast.RangeStmt) { w.checkLoopWithValue(loop, nil) }
@@ -239,6 +241,7 @@ func (m *mapLoop) checkSyntax(syntax ast.Node, ancestors []ast.Node) {
 		if slices.ContainsFunc(ancestors, isSyntax[*ast.FuncLit]) {
 			return
 		}
+		m.checkInvariantReturn(syntax)
 		for _, result := range syntax.Results {
 			// An effect fails only for an invalid amount, so its error may be returned.
 			if m.referencesObject(result, func(object types.Object) bool { return m.isInner(object) && !slices.Contains(m.effectErrors, object) }) {
@@ -265,7 +268,8 @@ func (m *mapLoop) addAccumulator(target ast.Expr, updates ...ast.Node) {
 }
 
 func (m *mapLoop) checkAssignment(assignment *ast.AssignStmt, target, value ast.Expr, ancestors []ast.Node) {
-	if identifier, isIdentifier := target.(*ast.Ident); isIdentifier && strings.HasPrefix(m.findCalleeID(value), sdkPath+".") {
+	describesEntry := m.findCalleeID(value) == sdkPath+".Errorf" && m.isVarying(value)
+	if identifier, isIdentifier := target.(*ast.Ident); isIdentifier && strings.HasPrefix(m.findCalleeID(value), sdkPath+".") && !describesEntry {
 		m.effectErrors = append(m.effectErrors, m.info.ObjectOf(identifier))
 		return
 	}
@@ -298,15 +302,28 @@ func (m *mapLoop) checkAssignment(assignment *ast.AssignStmt, target, value ast.
 		m.addAccumulator(element.X, target)
 	case !m.isVarying(value) && (element == nil || m.isVarying(element.Index) || m.info.Types[element.Index].Value != nil):
 		m.hasEffects = m.hasEffects || element != nil
+		m.checkInvariantAssignment(assignment, target, value)
 	default:
 		// "if value > target { target = value }" keeps an extreme.
 		for _, ancestor := range ancestors {
 			if condition, isIf := ancestor.(*ast.IfStmt); isIf && comparesOperands(condition.Cond, text, types.ExprString(value)) {
 				m.addAccumulator(target, target, condition.Cond)
+				m.checkEffectsOfExtreme(condition.Body, text)
 				return
 			}
 		}
 		m.addOrderViolation(assignment, "overwrites "+text)
+	}
+}
+
+// checkEffectsOfExtreme reports the effects in body, which runs whenever the variable named text reaches a new extreme.
+func (m *mapLoop) checkEffectsOfExtreme(body ast.Node, text string) {
+	for syntax := range ast.Preorder(body) {
+		id := m.findCalleeID(syntax)
+		name := id[strings.LastIndex(id, ".")+1:]
+		if strings.HasPrefix(id, sdkPath+".") && slices.Contains([]string{"Add", "Transfer", "Withdraw", "Send", "Publish", "Start"}, name) {
+			m.addOrderViolation(syntax, "has an effect that depends on the intermediate value of "+text)
+		}
 	}
 }
 
@@ -342,12 +359,12 @@ func (m *mapLoop) checkCall(call *ast.CallExpr) {
 		m.addOrderViolation(call, description+", whose order is recorded")
 	case getID(function) == sdkPath+".Reservation.GetRemaining" && !m.isPrivate(operand) && m.debitsReservation(operand):
 		m.addOrderViolation(call, description+", whose result depends on the earlier entries")
-	case packagePath == sdkPath && (function.Name() == "Send" || function.Name() == "Publish") && m.isKeyedByValue(operand) &&
+	case isSend(function) && m.isKeyedByValue(operand) &&
 		slices.ContainsFunc(call.Args, m.dependsOnKey):
 		m.addOrderViolation(call, description+" on a key that several entries can have as their value")
 	case packagePath == sdkPath:
 		m.hasEffects = true
-		if (function.Name() == "Send" || function.Name() == "Publish") && !m.isVarying(operand) {
+		if isSend(function) && !m.isVarying(operand) {
 			m.addOrderViolation(call, description+" on one key, which keeps the order of its messages")
 		}
 	case m.rules.isAppender(function):
@@ -358,6 +375,7 @@ func (m *mapLoop) checkCall(call *ast.CallExpr) {
 		conditional := m.newViolation(call, description+", which makes an SDK call whose order is recorded")
 		conditional.IfOrdered = getID(function)
 		m.node.Violations = append(m.node.Violations, conditional)
+		m.checkIndirectSends(call, function)
 		m.visitOperands(call, function, func(operand ast.Expr, location string) {
 			if unary, isAddress := operand.(*ast.UnaryExpr); isAddress {
 				operand = unary.X

@@ -190,6 +190,7 @@ func (w *walker) visitCall(call *ast.CallExpr) {
 	if operand := w.findFirstOperand(call); operand != nil && w.rules.isMutator(function) {
 		w.addWrite(operand, true, write{IsAppend: w.rules.isAppender(function)})
 	}
+	w.visitSend(call, function)
 	w.visitOperands(call, function, func(operand ast.Expr, location string) {
 		w.addWrite(operand, true, write{IfWritten: location})
 		w.checkCallback(call, operand, location)

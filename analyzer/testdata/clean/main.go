@@ -145,3 +145,36 @@ func useDerivedKeys(tx *reprise.Tx, m map[string]int64, partiesByRole map[string
 	}
 	return result
 }
+
+func sendToParty(tx *reprise.Tx, party, text string) { settlementNotices.Key(party).Send(tx, text) }
+
+func creditAndSendToLedger(tx *reprise.Tx, name, text string) {
+	_ = accounts.Add(tx, name, 1)
+	settlementNotices.Key("ledger").Send(tx, text)
+}
+
+func ignoreOrderOfEntries(tx *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	for name, amount := range amounts {
+		sendToParty(tx, name, "paid "+name)
+		creditAndSendToLedger(tx, name, "paid")
+		if amount > 3 {
+			status = "high"
+		} else if status != "high" {
+			status = "low"
+		}
+	}
+	for _, amount := range amounts {
+		if amount == 0 {
+			err := reprise.Errorf("zero", "an amount is zero")
+			return "", err
+		}
+	}
+	for _, amount := range amounts {
+		if amount > 5 {
+			return "invalid", nil
+		} else if amount < 3 {
+			return "invalid", nil
+		}
+	}
+	return status, nil
+}

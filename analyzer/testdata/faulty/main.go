@@ -279,3 +279,43 @@ func sendRoles(tx *reprise.Tx, partiesByRole map[string]string) {
 	}
 	visitRoles(partiesByRole, func(role, party string) { roleNotices.Key(party).Send(tx, role) }) // expect: several entries can have
 }
+
+var errHigh, errLow = reprise.Errorf("high", "high"), reprise.Errorf("low", "low")
+
+func sendToLedger(tx *reprise.Tx, name string) { roleNotices.Key(tx.ID()).Send(tx, name) }
+
+func forwardToLedger(tx *reprise.Tx, name string) { sendToLedger(tx, "paid "+name) }
+
+func dependOnFirstOrLastEntry(tx *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	for name := range amounts { // expect: sends name to one key
+		forwardToLedger(tx, name)
+	}
+	for name, amount := range amounts { // expect: returns a value of the first matching entry
+		if amount > 0 {
+			err := reprise.Errorf("above_limit", "%s", name)
+			return "", err
+		}
+	}
+	for _, amount := range amounts { // expect: overwrites status
+		if amount > 3 {
+			status = "high"
+		} else {
+			status = "low"
+		}
+	}
+	for _, amount := range amounts { // expect: returns another result than an earlier line
+		if amount > 5 {
+			return "", errHigh
+		} else if amount < 3 {
+			return "", errLow
+		}
+	}
+	var maximum int64
+	for name, amount := range amounts { // expect: depends on the intermediate value of maximum
+		if amount > maximum {
+			maximum = amount
+			_ = accounts.Add(tx, name, 1)
+		}
+	}
+	return status, nil
+}
