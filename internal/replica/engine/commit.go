@@ -141,8 +141,11 @@ func (s *State) commitIfReady(t *Transaction) {
 	s.stopWithdrawalTimer(t)
 	commit := s.newGroupMessage(kindCommit, t.Number)
 	commit.timestamp, commit.mayHaveRunInSource = max(t.Ending.Timestamp, s.root.Clock+1), s.mayHaveCommittedInSource(t)
+	if len(t.Ending.MessageOwners) > 0 {
+		commit.startTime = s.getStartTime()
+	}
 	s.sendOutcome(t, commit)
-	s.applyEffects(&t.local, commit.timestamp, commit.mayHaveRunInSource)
+	s.applyEffects(&t.local, commit, commit.mayHaveRunInSource)
 	s.releaseHolds(&t.local, true)
 	s.unmarkUndecided(t)
 	s.deleteAllDeadlines(t)

@@ -77,7 +77,7 @@ func (s *State) handleOutcome(source int, message *groupMessage) {
 		}
 	}
 	if message.kind == kindCommit {
-		s.handleCommit(transaction, message.timestamp, message.mayHaveRunInSource)
+		s.handleCommit(transaction, message)
 	} else {
 		s.handleAbort(transaction)
 	}

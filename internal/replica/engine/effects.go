@@ -84,14 +84,14 @@ func (p *participation) getPreparedCredit(e *effect) int64 {
 }
 
 // applyEffects commits the effects of p, which checkEffects has accepted.
-func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSource bool) {
-	s.root.Clock = max(s.root.Clock, timestamp)
+func (s *State) applyEffects(p *participation, commit *groupMessage, mayHaveRunInSource bool) {
+	s.root.Clock = max(s.root.Clock, commit.timestamp)
 	s.exemptRepeatedChanges(p)
-	hasPreparedMessages := s.endPreparedMessages(p, true)
+	hasPreparedMessages := s.endPreparedMessages(p, commit)
 	hasCheckedStarts := s.endPreparedStarts(p.getReference(), true, mayHaveRunInSource)
 	for i := range p.effects {
 		e := &p.effects[i]
-		change := Change{Address: e.address, Timestamp: timestamp}
+		change := Change{Address: e.address, Timestamp: commit.timestamp}
 		switch e.kind {
 		case effectAdd:
 			a := s.releaseAccount(p, e)
@@ -103,7 +103,7 @@ func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSour
 			s.result.Changes = append(s.result.Changes, change)
 		case effectMessage:
 			if !hasPreparedMessages {
-				s.acceptEffectMessage(e, s.createMessage(s.takeMessagePosition(e.address, 0)))
+				s.acceptEffectMessage(e, s.createMessage(s.takeMessagePosition(e.address, 0)), 0)
 			}
 		case effectStart:
 			if !hasCheckedStarts {
@@ -113,16 +113,16 @@ func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSour
 	}
 }
 
-func (s *State) acceptEffectMessage(e *effect, m *storedMessage) {
+func (s *State) acceptEffectMessage(e *effect, m *storedMessage, age int64) {
 	details := e.decodeDetails()
 	s.acceptMessage(&enginepb.MessageContent{
 		Address: e.address, Id: details.Id, Sender: details.Sender, Payload: details.Value,
 		Attributes: details.Attributes,
-	}, details.Duration, details.Consumers, m)
+	}, details.Duration, age, details.Consumers, m)
 }
 
 func (s *State) discardEffects(p *participation) {
-	s.endPreparedMessages(p, false)
+	s.endPreparedMessages(p, nil)
 	s.endPreparedStarts(p.getReference(), false, false)
 	for i := range p.effects {
 		if e := &p.effects[i]; e.changesAccount() {

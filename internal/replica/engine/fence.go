@@ -90,7 +90,8 @@ func (s *State) prepareMessages(p *participation) {
 }
 
 // endPreparedMessages accepts or discards the messages of p, and reports whether it had reserved positions for them.
-func (s *State) endPreparedMessages(p *participation, committed bool) bool {
+// commit is nil for a discard.
+func (s *State) endPreparedMessages(p *participation, commit *groupMessage) bool {
 	if p.prepareTimestamp == 0 || s.preparedMessages.GetCount() == 0 {
 		return false
 	}
@@ -105,10 +106,10 @@ func (s *State) endPreparedMessages(p *participation, committed bool) bool {
 		if e := &p.effects[i]; e.kind == effectMessage {
 			m := s.messages.modifyRecord(sequences.readNumber())
 			s.fences.Delete(s.newFence(m))
-			if committed {
+			if commit != nil {
 				s.setListed(m, false)
 				m.IsPrepared = false
-				s.acceptEffectMessage(e, m)
+				s.acceptEffectMessage(e, m, s.getCommitAge(commit, m))
 			} else {
 				s.forwardDiscard(m)
 				s.deleteMessage(m)
@@ -121,6 +122,15 @@ func (s *State) endPreparedMessages(p *participation, committed bool) bool {
 		}
 	}
 	return true
+}
+
+// getCommitAge returns the time since the commit of the prepared message m. The commit has followed the prepare, however
+// slow the home group's clock is.
+func (s *State) getCommitAge(commit *groupMessage, m *storedMessage) int64 {
+	if commit.startTime == 0 {
+		return 0
+	}
+	return max(0, s.root.Time-max(commit.startTime, m.AcceptTime))
 }
 
 // needsConfirmation reports whether the home group may refuse the grant of a SELECT.

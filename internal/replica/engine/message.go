@@ -52,7 +52,7 @@ func (s *State) acceptClientMessage(message *enginepb.Message) {
 	receipt := s.scratch.receipts.allocateElement()
 	position := s.takeMessagePosition(message.Content.Address, message.PublicationSequence)
 	receipt.Digest, receipt.ExpiryTime = message.Digest,
-		s.acceptMessage(message.Content, message.Ttl, message.Consumers, s.createMessage(position))
+		s.acceptMessage(message.Content, message.Ttl, 0, message.Consumers, s.createMessage(position))
 	receipt.ContentDigest = message.ContentDigest
 	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
 	s.blockBuilder.addReceipt(receipt)
@@ -65,8 +65,13 @@ func (s *State) createMessage(position messagePosition) *storedMessage {
 }
 
 // acceptMessage completes the unlisted message m for a key that this group owns, and returns its expiry time.
-func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consumers uint32, m *storedMessage) int64 {
-	m.ExpiryTime = s.root.Time + s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
+// age is the part of the TTL that has passed.
+func (s *State) acceptMessage(content *enginepb.MessageContent, ttl, age int64, consumers uint32, m *storedMessage) int64 {
+	remainingTTL := getDuration(ttl, limits.DefaultMessageTTL) - age
+	if remainingTTL > 0 {
+		remainingTTL = s.addMargin(remainingTTL, timerMessage, 0, m.Number)
+	}
+	m.ExpiryTime = s.root.Time + remainingTTL
 	m.Content, m.HasDefaultTtl = content, ttl <= 0
 	if consumers > 1 && m.HasDefaultTtl && s.HasVersion4() {
 		m.ConsumerCount = consumers

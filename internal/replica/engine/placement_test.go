@@ -435,6 +435,30 @@ func TestRecordedAnswerOfACancelledWaitHidesNoMessage(t *testing.T) {
 	c.requireNoLeak()
 }
 
+func TestTTLOfAProgramMessageCountsFromItsCommit(t *testing.T) {
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		for startDelay, expected := range map[time.Duration]string{time.Second: "program", 5 * time.Second: "timeout"} {
+			runForEachGroup(t, func(c placementCluster, home int) {
+				key := c.findKey("key", 1)
+				c.commitUnnoticed(func(tx *reprise.Tx) error {
+					sendMessage := orderChannel.Key(key).Send
+					if kind == keyspace.Topic {
+						sendMessage = orderTopic.Key(key).Publish
+					}
+					sendMessage(tx, orderPayload{}, reprise.WithSender("program"), reprise.WithTTL(2*time.Second))
+					return nil
+				})
+				c.advanceTime(startDelay)
+				receiver := c.runBody(home, newReceiverBody(kind, key, time.Second, expected))
+				c.advanceTime(10 * time.Second)
+				c.isCutOff[2] = false
+				c.advanceTime(time.Second)
+				c.requireOutcome(receiver, "committed")
+			})
+		}
+	}
+}
+
 func TestRetainedMessageReachesNoLaterWait(t *testing.T) {
 	runForEachGroup(t, func(c placementCluster, home int) {
 		key := c.findKey("key", 1)

@@ -76,15 +76,15 @@ func (s *State) refusePrepare(transaction reference, failure *enginepb.Failure) 
 	s.sendMessage(home, reply)
 }
 
-func (s *State) handleCommit(transaction reference, timestamp int64, mayHaveRunInSource bool) {
+func (s *State) handleCommit(transaction reference, commit *groupMessage) {
 	p := s.participations.modifyRecord(transaction)
 	if p == nil || p.prepareTimestamp == 0 {
 		panic(fmt.Sprintf("engine: transaction reference %#x commits at %d without having prepared", transaction,
-			timestamp))
+			commit.timestamp))
 	}
 	// A COMMIT that the backup contains was sent before its home group knew of the restore.
-	mayHaveRunInSource = mayHaveRunInSource || p.prepareTimestamp <= s.root.Restoration.GetLastClock()
-	s.applyEffects(&p.participation, timestamp, mayHaveRunInSource)
+	mayHaveRunInSource := commit.mayHaveRunInSource || p.prepareTimestamp <= s.root.Restoration.GetLastClock()
+	s.applyEffects(&p.participation, commit, mayHaveRunInSource)
 	s.endParticipation(p, true)
 }
 

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -21,7 +23,7 @@ const (
 
 // The kinds of items in State.retained. The values are part of the snapshot format.
 const (
-	// retainedMessage waits for a scanning or blocked waiter or a fence, and is checked once per retentionInterval.
+	// retainedMessage waits for a scanning or blocked waiter, a subscriber or a fence, and is checked once per retentionInterval.
 	retainedMessage = iota
 	// The remaining kinds wait for a barrier.
 	retainedOriginal
@@ -45,12 +47,21 @@ func (s *State) retainMessage(m *storedMessage) bool {
 	case !m.isCopy() && min(m.ExpiryTime, s.root.Time) > s.getPassedBarrierTime():
 		s.addRetained(retainedOriginal, m.Number)
 	case hasKey(&s.scannedAddresses, addressHash) || hasKey(&s.blockedReceivers, addressHash) || s.isBehindFence(m) ||
-		s.isKeptForGracePeriod(m):
+		s.isKeptForGracePeriod(m) || s.awaitsSubscriber(m):
 		s.addRetained(retainedMessage, m.Number)
 	default:
 		return false
 	}
 	return true
+}
+
+// awaitsSubscriber reports whether m is a publication that a subscriber has still to catch up with.
+func (s *State) awaitsSubscriber(m *storedMessage) bool {
+	var list enginepb.Subscribers
+	return s.HasVersion4() && !m.isCopy() && loadRecord(&s.subscribers, m.Content.Address, &list) &&
+		slices.ContainsFunc(list.Subscribers, func(subscriber *enginepb.Subscriber) bool {
+			return !hasReachedPublication(subscriber, m)
+		})
 }
 
 func (s *State) addRetained(kind, subject uint64) {

@@ -88,7 +88,7 @@ func (s *State) updatePositions(transaction reference, action uint32) {
 		s.timers.Insert(newTimer(0, timerPositions, action, transaction))
 		return
 	}
-	s.endPreparedMessages(p, false)
+	s.endPreparedMessages(p, nil)
 	if action == positionsRenewal {
 		s.prepareMessages(p)
 		s.sendOperationMessage(p.home, kindExpired, p.number, positionsOperation)
