@@ -10,6 +10,9 @@ lost in the same way once about 128 MiB were retained.
 **Fix.** Each request carries its start time, and the owner keeps every expired message until all groups have answered a barrier. The cap is gone:
 retained messages count towards the message buffer, whose limit refuses senders.
 
+**Regression.** At first the retained messages stayed in the ordinary index, so during an outage each receiver of their key searched them all. They now have
+their own (`TestRetainedMessagesDoNotProlongALaterSearch`).
+
 **Why a long outage must cost something.** The owner cannot tell a group that is down from one that is cut off and starts waits, on any key. To answer
 those it needs every message that has expired meanwhile. With bounded memory it must either lose an acknowledged message or stop acknowledging.
 

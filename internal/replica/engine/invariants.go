@@ -306,5 +306,7 @@ func (c *invariantChecker) compareContainers() {
 		compare(fmt.Sprint("index ", i), index, e.indexes.listHashed()[i])
 	}
 	compare("startDays", &a.indexes.startDays.days, &e.indexes.startDays.days)
+	compare("retained messages", &a.indexes.messages.retained, &e.indexes.messages.retained)
+	compare("retainedByExpiry", &a.indexes.messages.retainedByExpiry, &e.indexes.messages.retainedByExpiry)
 	compare("outbox", &a.outbox, &e.outbox)
 }

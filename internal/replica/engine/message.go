@@ -94,11 +94,12 @@ func (s *State) setListed(m *storedMessage, listed bool) {
 	if timer := newTimer(m.ExpiryTime, timerMessage, 0, m.Number); listed {
 		s.indexes.messages.addMessage(m)
 		s.scans.invalidateRanges(m.getSequence())
-		if !m.IsPrepared {
+		if !m.IsPrepared && !m.IsRetained {
 			s.timers.Insert(timer)
 		}
 	} else {
 		s.indexes.messages.removeMessage(m)
+		m.IsRetained = false
 		s.timers.Delete(timer)
 	}
 }

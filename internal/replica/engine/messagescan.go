@@ -25,9 +25,10 @@ type rankRange struct{ begin, end uint64 }
 
 // skipKey identifies the keys of a search. holder is zero, or the reference of the transaction that searches.
 type skipKey struct {
-	keys      termStorage
-	termCount int
-	holder    reference
+	keys         termStorage
+	termCount    int
+	retainedRank uint64
+	holder       reference
 }
 
 // scanState is reset for each entry, and is therefore equal on all replicas.
@@ -89,7 +90,8 @@ func (s *State) findMessage(
 ) (found *storedMessage, nextRank uint64, isComplete bool) {
 	x, addressHash := &s.scans, s.getCaseKey(c)
 	index, nextRank := s.indexes.messages.getReceivable(c.address), max(fromRank, uint64(c.afterSequence)+1)
-	pivot, exists := index.SeekKey(addressHash, nextRank)
+	retainedRank := s.findFirstRetainedRank(p, h, addressHash)
+	pivot, exists := s.indexes.messages.seekWithRetained(index, memory.Item{Key: addressHash, Rank: nextRank}, retainedRank)
 	if !exists {
 		return nil, nextRank, true
 	}
@@ -122,10 +124,10 @@ func (s *State) findMessage(
 		if seekCount >= uncachedSeekCount && isCacheable {
 			rank := next.Rank
 			if hasTerms {
-				rank = x.skipRange(skipKey{storage, termCount, 0}, rank)
+				rank = x.skipRange(skipKey{storage, termCount, retainedRank, 0}, rank)
 			}
 			if mayHold {
-				rank = x.skipRange(skipKey{storage, termCount, p.getReference()}, rank)
+				rank = x.skipRange(skipKey{storage, termCount, retainedRank, p.getReference()}, rank)
 			}
 			if rank != next.Rank {
 				next = memory.Item{Rank: rank}
@@ -142,7 +144,7 @@ func (s *State) findMessage(
 			x.remainingSeekCount--
 		}
 		next.Key = keys[seekCount%len(keys)]
-		item, exists := index.Seek(next)
+		item, exists := s.indexes.messages.seekWithRetained(index, next, retainedRank)
 		if !exists {
 			isComplete = true
 			break
@@ -156,10 +158,10 @@ func (s *State) findMessage(
 		return found, nextRank, isComplete
 	}
 	if seekCount >= uncachedSeekCount && isCacheable && hasTerms {
-		x.recordRange(skipKey{storage, termCount, 0}, rankRange{gapBegin, pivot.Rank})
+		x.recordRange(skipKey{storage, termCount, retainedRank, 0}, rankRange{gapBegin, pivot.Rank})
 	}
 	if seekCount >= uncachedSeekCount && mayHold && len(p.holds) > 0 {
-		x.recordRange(skipKey{storage, termCount, p.getReference()}, rankRange{heldBegin, pivot.Rank})
+		x.recordRange(skipKey{storage, termCount, retainedRank, p.getReference()}, rankRange{heldBegin, pivot.Rank})
 	}
 	if s.isOwnRank(c, pivot.Rank) {
 		nextRank = pivot.Rank

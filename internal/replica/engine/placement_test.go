@@ -471,6 +471,28 @@ func TestRetainedMessageReachesNoLaterWait(t *testing.T) {
 	})
 }
 
+func TestRetainedMessagesDoNotProlongALaterSearch(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.isCutOff[0], c.states[1].scanBudget = true, 10
+	delayed := c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Hour, "first"))
+	c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "first", 2*second)
+	for range 100 {
+		c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "expired", second)
+	}
+	c.advanceTime(3 * time.Second)
+	c.queueBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "timeout"))
+	c.applyNext(1)
+	if count := c.states[1].scanningWaiters.GetCount(); count != 0 {
+		t.Fatalf("%d searches have exceeded the scan budget, expected none", count)
+	}
+	c.isCutOff[0] = false
+	c.advanceTime(2 * time.Second)
+	c.requireOutcome(delayed, "committed")
+	c.requireCommitCount(2)
+	c.requireNoLeak()
+}
+
 func TestDelayedWaitReceivesAPublicationAmongManyExpiredOnes(t *testing.T) {
 	const publicationCount, messageBytes = 3000, 60_000 // The product is above 128 MiB.
 	c := newPlacementCluster(t, 2)

@@ -46,6 +46,11 @@ func (s *State) retainMessage(m *storedMessage) bool {
 	switch addressHash := s.hashAddress(m.Content.Address); {
 	case !m.isCopy() && min(m.ExpiryTime, s.root.Time) > s.getPassedBarrierTime():
 		s.addRetained(retainedOriginal, m.Number)
+		// A monotonic timer would still change ExpiryTime, and then calls this function again.
+		if !isTopic(m.Content.Address) && s.getRemainingTTL(m) == 0 {
+			s.setListed(m, false) // The caller lists it again.
+			m.IsRetained = true
+		}
 	case hasKey(&s.scannedAddresses, addressHash) || hasKey(&s.blockedReceivers, addressHash) || s.isBehindFence(m) ||
 		s.isKeptForGracePeriod(m) || s.awaitsSubscriber(m):
 		s.addRetained(retainedMessage, m.Number)

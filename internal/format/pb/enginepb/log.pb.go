@@ -1434,7 +1434,8 @@ type GroupMessage struct {
 	// PREPARE.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
 	// PREPARED and COMMIT: the timestamp. REQUEST: Hold.timeout_time. ANSWER, for a wait that began before format
-	// version 3: when the message was accepted or the lock became free.
+	// version 3: when the message was accepted or the lock became free. EXPIRED: zero, or the remaining time of a
+	// restarted lock wait.
 	Timestamp int64 `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// ANSWER.
 	Choice *programpb.Choice `protobuf:"bytes,7,opt,name=choice,proto3" json:"choice,omitempty"`
@@ -1449,8 +1450,8 @@ type GroupMessage struct {
 	// For COMMIT: Transaction.may_have_run_in_source of the prepared starts. For the REQUEST of a SELECT, from format
 	// version 4: the wait counts as begun at the time of the backup.
 	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
-	// From format version 4 on: when the home group sent the REQUEST of a SELECT or a LOCK, a SUBSCRIBE, a PREPARE, or the
-	// EXPIRE of a wait on topics.
+	// From format version 4 on: when the home group sent the REQUEST of a SELECT or a LOCK, a SUBSCRIBE, a PREPARE, the
+	// COMMIT of a sender, or the EXPIRE of a wait on topics.
 	StartTime     int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

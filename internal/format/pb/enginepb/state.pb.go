@@ -1640,13 +1640,6 @@ type LockState struct {
 	LastHolder uint64 `protobuf:"varint,5,opt,name=last_holder,json=lastHolder,proto3" json:"last_holder,omitempty"`
 	// A continuation serves the waiters.
 	HasContinuation bool `protobuf:"varint,6,opt,name=has_continuation,json=hasContinuation,proto3" json:"has_continuation,omitempty"`
-	// The retention queue has an item for this lock.
-	IsRetained bool `protobuf:"varint,7,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
-	// The lock had no holder before first_grant_time, nor from idle_start_time to idle_end_time. That is the longest such
-	// interval that a delayed request may need.
-	FirstGrantTime int64 `protobuf:"varint,8,opt,name=first_grant_time,json=firstGrantTime,proto3" json:"first_grant_time,omitempty"`
-	IdleStartTime  int64 `protobuf:"varint,9,opt,name=idle_start_time,json=idleStartTime,proto3" json:"idle_start_time,omitempty"`
-	IdleEndTime    int64 `protobuf:"varint,10,opt,name=idle_end_time,json=idleEndTime,proto3" json:"idle_end_time,omitempty"`
 	// Since these times the lock has always had a holder or a waiter, and an exclusive one.
 	BusyTime          int64 `protobuf:"varint,11,opt,name=busy_time,json=busyTime,proto3" json:"busy_time,omitempty"`
 	ExclusiveBusyTime int64 `protobuf:"varint,12,opt,name=exclusive_busy_time,json=exclusiveBusyTime,proto3" json:"exclusive_busy_time,omitempty"`
@@ -1726,34 +1719,6 @@ func (x *LockState) GetHasContinuation() bool {
 	return false
 }
 
-func (x *LockState) GetIsRetained() bool {
-	if x != nil {
-		return x.IsRetained
-	}
-	return false
-}
-
-func (x *LockState) GetFirstGrantTime() int64 {
-	if x != nil {
-		return x.FirstGrantTime
-	}
-	return 0
-}
-
-func (x *LockState) GetIdleStartTime() int64 {
-	if x != nil {
-		return x.IdleStartTime
-	}
-	return 0
-}
-
-func (x *LockState) GetIdleEndTime() int64 {
-	if x != nil {
-		return x.IdleEndTime
-	}
-	return 0
-}
-
 func (x *LockState) GetBusyTime() int64 {
 	if x != nil {
 		return x.BusyTime
@@ -1794,7 +1759,9 @@ type StoredMessage struct {
 	// For a publication at its owner: its sequence minus its number.
 	SequenceOffset uint64 `protobuf:"varint,11,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
 	// Its sender is undecided, so it has neither a payload nor an expiry_time. From format version 4.
-	IsPrepared    bool `protobuf:"varint,50,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
+	IsPrepared bool `protobuf:"varint,50,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
+	// An expired channel message that is listed only for delayed waits. From format version 4.
+	IsRetained    bool `protobuf:"varint,51,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1916,6 +1883,13 @@ func (x *StoredMessage) GetSequenceOffset() uint64 {
 func (x *StoredMessage) GetIsPrepared() bool {
 	if x != nil {
 		return x.IsPrepared
+	}
+	return false
+}
+
+func (x *StoredMessage) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
 	}
 	return false
 }
@@ -2262,7 +2236,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\x04R\amessage\x12!\n" +
 	"\ftimeout_time\x18\x05 \x01(\x03R\vtimeoutTime\x12\x1f\n" +
 	"\vis_rejected\x18\x06 \x01(\bR\n" +
-	"isRejected\"\xe5\x03\n" +
+	"isRejected\"\xce\x02\n" +
 	"\tLockState\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x01 \x01(\rR\tholdCount\x120\n" +
@@ -2271,15 +2245,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x16exclusive_release_time\x18\x04 \x01(\x03R\x14exclusiveReleaseTime\x12\x1f\n" +
 	"\vlast_holder\x18\x05 \x01(\x04R\n" +
 	"lastHolder\x12)\n" +
-	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12\x1f\n" +
-	"\vis_retained\x18\a \x01(\bR\n" +
-	"isRetained\x12(\n" +
-	"\x10first_grant_time\x18\b \x01(\x03R\x0efirstGrantTime\x12&\n" +
-	"\x0fidle_start_time\x18\t \x01(\x03R\ridleStartTime\x12\"\n" +
-	"\ridle_end_time\x18\n" +
-	" \x01(\x03R\vidleEndTime\x12\x1b\n" +
+	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12\x1b\n" +
 	"\tbusy_time\x18\v \x01(\x03R\bbusyTime\x12.\n" +
-	"\x13exclusive_busy_time\x18\f \x01(\x03R\x11exclusiveBusyTime\"\x80\x04\n" +
+	"\x13exclusive_busy_time\x18\f \x01(\x03R\x11exclusiveBusyTime\"\xa1\x04\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -2298,7 +2266,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\x15firstDeferredPosition\x12'\n" +
 	"\x0fsequence_offset\x18\v \x01(\x04R\x0esequenceOffset\x12\x1f\n" +
 	"\vis_prepared\x182 \x01(\bR\n" +
-	"isPrepared\"}\n" +
+	"isPrepared\x12\x1f\n" +
+	"\vis_retained\x183 \x01(\bR\n" +
+	"isRetained\"}\n" +
 	"\fSubscription\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
