@@ -17,7 +17,7 @@ func TestRepeatedDebitsAreExemptOnlyInConvertedGroup(t *testing.T) {
 		}
 		state.beginEntry()
 		state.retainAccounts(p)
-		state.applyEffects(p, 1, false)
+		state.applyEffects(p, &groupMessage{timestamp: 1}, false)
 		state.endEntry()
 		return nil
 	}
