@@ -291,7 +291,7 @@ func (t *accountTable) writeAccount(a *account) {
 		t.lostValues.prepareMisreadWrite(a)
 	}
 	if a.isModified() {
-		if len(a.value) >= minLostValueBytes && t.lostValues != nil {
+		if t.lostValues != nil {
 			t.lostValues.observeWrite(a)
 		}
 		t.data.Replace(a.getKey(), a.stored.encodeValue(t.previousBuffer[:0]), a.encodeValue(t.currentBuffer[:0]))

@@ -69,6 +69,7 @@ func (s *State) internEndpoint(name []byte) string {
 
 func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
 	if t := s.expireOrModifyTransaction(reply.Transaction); t != nil {
+		s.checkFetchIssued(t, reply.Choice.GetOperation())
 		s.setBodyRule(t, reply.Choice)
 		s.recordAnswer(noGroup, t, reply.Choice)
 	}
@@ -91,6 +92,7 @@ func (s *State) applyFetchMismatch(decision *enginepb.Decision) {
 // claimFetch permits attempts. The claim is exclusive to its proposer unless the endpoint is idempotent.
 func (s *State) claimFetch(claim *enginepb.FetchClaim) {
 	t, pending := s.expireOrModifyPending(claim.Transaction, claim.Operation)
+	s.checkFetchIssued(t, claim.Operation)
 	if pending == nil || pending.Claimed {
 		return
 	}
@@ -181,7 +183,8 @@ func (s *State) GetSourceSendTime(number uint64) int64 {
 }
 
 func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
-	_, pending := s.expireOrModifyPending(update.Transaction, update.Operation)
+	t, pending := s.expireOrModifyPending(update.Transaction, update.Operation)
+	s.checkFetchIssued(t, update.Operation)
 	if pending == nil {
 		return
 	}

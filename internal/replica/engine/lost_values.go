@@ -26,12 +26,10 @@ const LostMapValuesRemedy = `see "Lost map values" in docs/upgrade.md`
 const (
 	// minLostValueBytes is the smallest length with a varint of two bytes.
 	minLostValueBytes = 128
-	// The tracker forgets all older values at this limit.
-	maxOlderValueBytes = 32 << 20
-	// olderValueOverheadBytes estimates the memory of an element of olderValues, apart from the value.
-	olderValueOverheadBytes = 64
 	// maxOlderValueCount bounds the older values of one value, which several addresses may have.
 	maxOlderValueCount = 8
+	// maxEarlierValueCount bounds the lists of replacedValues and earlierValues.
+	maxEarlierValueCount = 64
 )
 
 // StepID identifies a step in the log.
@@ -64,8 +62,12 @@ type lostValueTracker struct {
 	// isDamaged is set by the first misread or repair. isSuspect is also set by a write that may have been lost.
 	isDamaged, isSuspect bool
 	// olderValues maps the hash of each value that may have been lost to the values that it has replaced.
-	olderValues     map[uint64][][]byte
-	olderValueBytes int
+	olderValues valueLists
+	// replacedValues maps the hash of an address to its former values. The database of the other release may have had
+	// any of them, so earlierValues has them for each hash of olderValues.
+	replacedValues, earlierValues valueLists
+	// hasShortSuspects is set if olderValues has the hash of a value below minLostValueBytes.
+	hasShortSuspects bool
 	// suspectCounters has the addresses of the counters that a lost value may have overwritten.
 	suspectCounters map[string]bool
 	// stepHistories is indexed by transaction number. term is the Raft term of the present entry.
@@ -76,7 +78,7 @@ type lostValueTracker struct {
 // TrackLostValues must precede Load and Apply for data that the release of format version 3 may have written.
 func (s *State) TrackLostValues(handler LostValueHandler) {
 	s.accounts.lostValues = &lostValueTracker{
-		state: s, handler: handler, olderValues: map[uint64][][]byte{}, suspectCounters: map[string]bool{},
+		state: s, handler: handler, suspectCounters: map[string]bool{},
 		stepHistories: map[uint64]*stepHistory{},
 	}
 }
@@ -113,19 +115,31 @@ func (s *State) resetHashesAtVersion4(entry *enginepb.Entry) {
 	s.root.OutputHash = 0
 	if tracker := s.accounts.lostValues; tracker != nil {
 		tracker.handler.ResetDataHash()
-		tracker.olderValues, tracker.suspectCounters, tracker.stepHistories = nil, nil, nil
+		*tracker = lostValueTracker{state: s, handler: tracker.handler}
 	}
 }
 
-// observeWrite is called before the data store gets the value of a modified map entry.
+// observeWrite is called before the data store gets the value of a modified account.
 func (l *lostValueTracker) observeWrite(a *account) {
+	if l.state.HasVersion4() {
+		return
+	}
+	if len(a.stored.value) > 0 {
+		l.replacedValues.addValue(xxh3.Hash(a.address), a.stored.value, maxEarlierValueCount)
+	}
 	getVarintSize := func(value []byte) int { return protowire.SizeVarint(uint64(len(value))) }
 	growth := getVarintSize(a.value) - getVarintSize(a.stored.value)
-	if l.state.HasVersion4() || growth <= 0 {
+	if growth <= 0 {
 		return
 	}
 	l.isSuspect = true
-	l.addOlderValue(a.value, a.stored.value)
+	valueHash := xxh3.Hash(a.value)
+	l.olderValues.addValue(valueHash, a.stored.value, maxOlderValueCount)
+	for _, value := range l.replacedValues.byHash[xxh3.Hash(a.address)] {
+		if !bytes.Equal(value, a.stored.value) {
+			l.earlierValues.addValue(valueHash, value, maxEarlierValueCount)
+		}
+	}
 	// The last bytes of the length overwrote the first bytes of the address.
 	length := protowire.AppendVarint(nil, uint64(len(a.value)))
 	if prefix := length[len(length)-growth:]; keyspace.GetKind(prefix) == keyspace.Counter {
@@ -133,24 +147,17 @@ func (l *lostValueTracker) observeWrite(a *account) {
 	}
 }
 
-func (l *lostValueTracker) addOlderValue(value, olderValue []byte) {
-	if l.olderValueBytes > maxOlderValueBytes {
-		clear(l.olderValues)
-		l.olderValueBytes = 0
-	}
-	hash := xxh3.Hash(value)
-	known := l.olderValues[hash]
-	isKnown := slices.ContainsFunc(known, func(other []byte) bool { return bytes.Equal(other, olderValue) })
-	if !isKnown && len(known) < maxOlderValueCount {
-		l.olderValues[hash] = append(known, olderValue)
-		l.olderValueBytes += len(olderValue) + olderValueOverheadBytes
-	}
+// isSuspectValue reports whether the other release may have read another value in place of value.
+func (l *lostValueTracker) isSuspectValue(value []byte) bool {
+	return len(value) >= minLostValueBytes || l.hasShortSuspects && len(value) > 0 && l.olderValues.byHash[xxh3.Hash(value)] != nil
 }
 
 // NoteLostValue records that later steps of the log may have read olderValue instead of value. Only
 // LostValueHandler.RepairData may call it.
 func (s *State) NoteLostValue(value, olderValue []byte) {
-	s.accounts.lostValues.addOlderValue(value, olderValue)
+	tracker := s.accounts.lostValues
+	tracker.olderValues.addValue(xxh3.Hash(value), olderValue, maxOlderValueCount)
+	tracker.hasShortSuspects = tracker.hasShortSuspects || len(value) < minLostValueBytes
 }
 
 // adoptMisreadValues is called when the program of t has ended. Each map entry that t writes after a misread gets the

@@ -80,6 +80,7 @@ func (h *stepHistory) visitFields(c *historyCodec) {
 	visitInteger(c, &h.supersededTerm)
 	visitInteger(c, &h.unverifiedFailureTerm)
 	c.visitFlag(&h.isContradicted)
+	c.visitFlag(&h.hasUnexplainedStep)
 	c.visitFlag(&h.hasUnverifiableGrant)
 }
 

@@ -25,8 +25,20 @@ type suspectChoice struct {
 	start, end int
 	// alternatives has that replica's possible choices. The first is an absent value or a refused reservation.
 	alternatives []*programpb.Choice
+	// earlierValues has the values of further alternatives, which are less probable.
+	earlierValues [][]byte
 	// isRegrown is set for a value that has replaced one with a shorter length varint.
 	isRegrown bool
+}
+
+func (c *suspectChoice) addAlternatives(values [][]byte) {
+	for _, value := range values {
+		if len(value) > 0 {
+			alternative := proto.CloneOf(c.alternatives[0])
+			alternative.Value = value
+			c.alternatives = append(c.alternatives, alternative)
+		}
+	}
 }
 
 // decodeChoice returns an empty choice unless the present field of reader is a valid one.
@@ -55,14 +67,14 @@ func listValueReads(record []byte) (reads []*programpb.Choice) {
 
 // visitSuspectChoices yields each read of a value that may have been lost, and each reservation among reservationIDs,
 // with its start and end in record.
-func visitSuspectChoices(record []byte, reservationIDs []uint32) iter.Seq2[*programpb.Choice, [2]int] {
+func (l *lostValueTracker) visitSuspectChoices(record []byte, reservationIDs []uint32) iter.Seq2[*programpb.Choice, [2]int] {
 	return func(yield func(*programpb.Choice, [2]int) bool) {
 		for reader := wire.NewReader(record); reader.Next(); {
-			if len(reader.Bytes) < minLostValueBytes && len(reservationIDs) == 0 {
+			if len(reader.Bytes) < minLostValueBytes && len(reservationIDs) == 0 && !l.hasShortSuspects {
 				continue
 			}
 			choice := decodeChoice(&reader)
-			isSuspect := isValueRead(choice) && len(choice.Value) >= minLostValueBytes ||
+			isSuspect := isValueRead(choice) && l.isSuspectValue(choice.Value) ||
 				choice.Kind == operationReserve && slices.Contains(reservationIDs, choice.Operation)
 			if isSuspect && !yield(choice, [2]int{reader.Start, reader.End}) {
 				return
@@ -71,8 +83,8 @@ func visitSuspectChoices(record []byte, reservationIDs []uint32) iter.Seq2[*prog
 	}
 }
 
-func hasSuspectChoice(record []byte, reservationIDs []uint32) bool {
-	for range visitSuspectChoices(record, reservationIDs) {
+func (l *lostValueTracker) hasSuspectChoice(record []byte, reservationIDs []uint32) bool {
+	for range l.visitSuspectChoices(record, reservationIDs) {
 		return true
 	}
 	return false
@@ -80,21 +92,16 @@ func hasSuspectChoice(record []byte, reservationIDs []uint32) bool {
 
 // listSuspectChoices returns the suspect choices of record at or after offset, in order.
 func (l *lostValueTracker) listSuspectChoices(record []byte, offset int, reservationIDs []uint32) (list []suspectChoice) {
-	for choice, bounds := range visitSuspectChoices(record[offset:], reservationIDs) {
+	for choice, bounds := range l.visitSuspectChoices(record[offset:], reservationIDs) {
 		suspect := suspectChoice{start: offset + bounds[0], end: offset + bounds[1]}
-		olderValues := l.olderValues[xxh3.Hash(choice.Value)]
+		valueHash := xxh3.Hash(choice.Value)
 		choice.Value = nil
 		if choice.Kind == operationReserve {
 			choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INSUFFICIENT_FUNDS
 		}
 		suspect.alternatives = []*programpb.Choice{choice}
-		for _, value := range olderValues {
-			if len(value) > 0 {
-				alternative := proto.CloneOf(choice)
-				alternative.Value = value
-				suspect.alternatives, suspect.isRegrown = append(suspect.alternatives, alternative), true
-			}
-		}
+		suspect.addAlternatives(l.olderValues.byHash[valueHash])
+		suspect.isRegrown, suspect.earlierValues = len(suspect.alternatives) > 1, l.earlierValues.byHash[valueHash]
 		list = append(list, suspect)
 	}
 	return list
@@ -116,6 +123,7 @@ type variantSearch struct {
 // isTruncated means that there is none within the bounds, which searchCount searches share, but that more variants exist.
 //
 // It tries the absence of all values. It then tries 1, 2, ... misreads among the regrown values, and then among all.
+// Last, it adds the earlierValues to the alternatives of choices, and repeats that search.
 func findVariant(
 	record []byte, choices []suspectChoice, searchCount int, isMatch func(variant []byte) bool,
 ) (variant []byte, hasRefusal, isTruncated bool) {
@@ -134,8 +142,15 @@ func findVariant(
 	}
 	isFound := v.testSelection() || v.searchChoices(regrownIndexes, searchCount) ||
 		len(otherIndexes) > 0 && v.searchChoices(append(regrownIndexes, otherIndexes...), searchCount)
+	isTruncated = v.isTruncated
+	if !isFound && slices.ContainsFunc(choices, func(c suspectChoice) bool { return len(c.earlierValues) > 0 }) {
+		for index := range choices {
+			choices[index].addAlternatives(choices[index].earlierValues)
+		}
+		isFound = v.searchChoices(append(regrownIndexes, otherIndexes...), searchCount)
+	}
 	if !isFound {
-		return nil, false, v.isTruncated
+		return nil, false, isTruncated
 	}
 	return v.variant, slices.ContainsFunc(v.selected, func(c *programpb.Choice) bool { return c.GetKind() == operationReserve }), false
 }

@@ -30,6 +30,8 @@ type stepHistory struct {
 	// hasUnverifiableGrant is set if a step on a suspect reservation has cancelled pending operations. The hash of a
 	// repetition may cover their answers, which this replica lacks.
 	hasUnverifiableGrant bool
+	// hasUnexplainedStep is set from a void step that is not merely stale to the next accepted step.
+	hasUnexplainedStep bool
 	// supersededTerm is the latest term whose leader was outvoted, or zero. All its further steps are void.
 	supersededTerm uint64
 	// unverifiedFailureTerm is the term of a void step with a Failure whose variants exceeded the search, or zero. Such a
@@ -125,8 +127,14 @@ func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted
 		history.unverifiedFailureTerm = 0
 		accepted.start, reservationIDs = history.coveredLength, history.reservationIDs
 	}
-	isSuspect := hasSuspectChoice(t.Record[accepted.start:], reservationIDs)
+	isSuspect := tracker.hasSuspectChoice(t.Record[accepted.start:], reservationIDs)
+	// Most void steps ran before the latest answers.
+	if !isMatch && (!isSuspect && !tracker.isSuspect ||
+		findRecordPrefix(t.Record, accepted.start, accepted.removeCounts(step.RecordHash)) > 0) {
+		return false
+	}
 	if !isMatch && (!isSuspect || !tracker.adoptMisreadRecord(t, &accepted, reservationIDs, step.Failure != nil)) {
+		tracker.findOrCreateHistory(t.Number).hasUnexplainedStep = true
 		return false
 	}
 	if isSuspect {
@@ -135,6 +143,10 @@ func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted
 	}
 	if history != nil {
 		history.coveredLength, history.term, history.isContradicted = len(t.Record), tracker.term, step.Failure != nil
+		history.hasUnexplainedStep = false
+		if len(history.steps)+len(history.reservationIDs) == 0 && history.supersededTerm == 0 {
+			delete(tracker.stepHistories, t.Number)
+		}
 	}
 	return true
 }
@@ -148,10 +160,6 @@ func (s *State) observeCancellation(t *Transaction) {
 
 // adoptMisreadRecord reports whether it has replaced the record of t by a variant with the hash of step.
 func (l *lostValueTracker) adoptMisreadRecord(t *Transaction, step *acceptedStep, reservationIDs []uint32, hasFailure bool) bool {
-	// Most void steps ran before the latest answers.
-	if findRecordPrefix(t.Record, step.start, step.removeCounts(step.id.RecordHash)) > 0 {
-		return false
-	}
 	choices := l.listSuspectChoices(t.Record, step.start, reservationIDs)
 	variant, hasRefusal, isTruncated := findVariant(t.Record, choices, 1, func(variant []byte) bool {
 		return t.HashRecord(variant) == step.id.RecordHash
@@ -274,6 +282,19 @@ func (s *State) checkDecision(number uint64) {
 func (s *State) checkProgramEnded(t *Transaction) {
 	if t != nil && t.Phase == phaseRunning && s.mayHaveLostMapValues() {
 		s.failAssertion("the log ends transaction %q, but this replica cannot derive the values that it has read; "+
+			"restore a backup, and %s", t.Id, LostMapValuesRemedy)
+	}
+}
+
+// checkFetchIssued is called for a command on a fetch of t, which may be nil. A leader logs it only after it has applied
+// the step that issues the fetch. If that step was void here, executing it again would repeat the request.
+func (s *State) checkFetchIssued(t *Transaction, operationID uint32) {
+	// An executable without the SDK can issue any operation ID.
+	if t == nil || operationID < t.OperationCount || !s.mayHaveLostMapValues() || t.FindPending(operationID) != nil {
+		return
+	}
+	if history := s.findStepHistory(t.Number); history != nil && history.hasUnexplainedStep {
+		s.failAssertion("transaction %q has sent a request, but this replica cannot derive the values that it has read; "+
 			"restore a backup, and %s", t.Id, LostMapValuesRemedy)
 	}
 }

@@ -139,11 +139,11 @@ func (e *damagedEntry) applySelection(store *datastore.Store, memory Memory, isV
 			finding.OtherValues = append(finding.OtherValues, value)
 		}
 	}
-	if bytes.Equal(stored, selected.value) {
-		memory.NoteLostValue(stored, nil) // Unless the selection is verified, a lost value may hide this one.
-	} else {
+	if !bytes.Equal(stored, selected.value) {
 		memory.NoteLostValue(selected.value, stored)
 		store.Put(selected.address, selected.value)
+	} else if !isVerified {
+		memory.NoteLostValue(stored, nil) // A lost value may hide this one.
 	}
 	return finding
 }
