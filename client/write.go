@@ -38,7 +38,7 @@ type Message struct {
 	Payload    any
 	Attributes map[string]string
 	// TTL is how long the message is kept, rounded up to milliseconds. Zero keeps it for 7 days, and beyond that
-	// while a part of Key is the ID of an open transaction.
+	// while a part of Key is the ID of an open transaction, or one that had started by then may still receive it.
 	TTL time.Duration
 	// Consumers is how many receivers of a channel get the message. Zero means one.
 	Consumers uint32

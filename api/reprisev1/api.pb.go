@@ -476,7 +476,8 @@ type MessageRequest struct {
 	Sender     string            `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
 	Payload    *Payload          `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	Attributes map[string]string `protobuf:"bytes,6,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Zero keeps the message for 7 days, and beyond that while a part of its key is the ID of an open transaction.
+	// Zero keeps the message for 7 days, and beyond that while a part of its key is the ID of an open transaction,
+	// or one that had started by then may still receive it.
 	TtlMs int64 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Channels only: how many receivers get the message. Zero means one.
 	Consumers     uint32 `protobuf:"varint,8,opt,name=consumers,proto3" json:"consumers,omitempty"`
