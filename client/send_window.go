@@ -5,10 +5,9 @@ import "time"
 const (
 	minWindowBytes = 64 << 10
 	maxWindowBytes = maxBatchesInFlight * maxBatchBytes
-	// A batch that takes at most fastBatchDuration enlarges the window, and one that has no answer after
-	// slowBatchDuration reduces it. Both are well below the timeout of an attempt.
-	fastBatchDuration = 2 * time.Second
-	slowBatchDuration = 5 * time.Second
+	// A batch that is answered within fastBatchDuration enlarges the window, and one that ends later without an answer
+	// reduces it. That is below the timeout of the status probes, which queue behind the batches and then cancel them.
+	fastBatchDuration = time.Second
 	windowDivisor     = 4
 )
 
@@ -25,10 +24,10 @@ func (w *sendWindow) addBatch(byteCount int) { w.inFlightBytes += byteCount }
 
 func (w *sendWindow) removeBatch(byteCount int, startTime, now time.Time, isAnswered bool) {
 	switch duration := now.Sub(startTime); {
-	case duration <= fastBatchDuration:
+	case isAnswered && duration <= fastBatchDuration:
 		w.limitBytes = min(w.limitBytes+byteCount, maxWindowBytes)
 	// Batches that were in flight together count once.
-	case !isAnswered && duration > slowBatchDuration && !startTime.Before(w.reductionTime):
+	case !isAnswered && duration > fastBatchDuration && !startTime.Before(w.reductionTime):
 		w.limitBytes, w.reductionTime = max(w.inFlightBytes/windowDivisor, minWindowBytes), now
 	}
 	w.inFlightBytes -= byteCount

@@ -25,3 +25,21 @@ func TestSendWindowConvergesToTheBandwidth(t *testing.T) {
 		t.Errorf("the window has %d bytes on a fast link, expected %d", window.getFreeBytes(), maxWindowBytes)
 	}
 }
+
+func TestSendWindowShrinksWhenProbesTimeOut(t *testing.T) {
+	const probeFailureDelay, bytesPerSecond = 1700 * time.Millisecond, 500_000
+	window, now, answeredCount := sendWindow{limitBytes: maxWindowBytes}, time.Now(), 0
+	for range 20 {
+		byteCount, startTime := window.getFreeBytes(), now
+		duration := time.Duration(byteCount) * time.Second / bytesPerSecond
+		now = now.Add(min(duration, probeFailureDelay))
+		window.addBatch(byteCount)
+		window.removeBatch(byteCount, startTime, now, duration < probeFailureDelay)
+		if duration < probeFailureDelay {
+			answeredCount++
+		}
+	}
+	if answeredCount < 10 {
+		t.Errorf("%d of 20 batches are answered, expected at least 10", answeredCount)
+	}
+}

@@ -27,7 +27,7 @@ const (
 // followTopology learns the addresses of replaced machines until the client is closed. seedAddresses stay among
 // the sources, because a DNS name or a load balancer may outlast every machine.
 func (c *Client) followTopology(seedAddresses []string) {
-	for isCurrent := true; ; isCurrent = c.refreshTopology(seedAddresses) {
+	for isCurrent, hasFailure := true, false; ; isCurrent = c.refreshTopology(seedAddresses, hasFailure) {
 		if !contexttime.Sleep(c.lifetime, minRefreshInterval) {
 			return
 		}
@@ -36,14 +36,16 @@ func (c *Client) followTopology(seedAddresses []string) {
 			case <-c.lifetime.Done():
 				return
 			case <-c.router.GetFailureSignal():
+				hasFailure = true
 			case <-time.After(maxRefreshInterval - minRefreshInterval):
+				hasFailure = false
 			}
 		}
 	}
 }
 
-// refreshTopology reports whether a random node answered.
-func (c *Client) refreshTopology(seedAddresses []string) bool {
+// refreshTopology reports whether a random node answered. It replaces one gateway by another only if hasFailure is set.
+func (c *Client) refreshTopology(seedAddresses []string, hasFailure bool) bool {
 	addresses := slices.Clone(seedAddresses)
 	for _, group := range c.GetTopology().Groups {
 		addresses = append(addresses, group.Addresses...)
@@ -64,7 +66,7 @@ func (c *Client) refreshTopology(seedAddresses []string) bool {
 		if index >= len(seedAddresses) && address != c.gatewayAddress {
 			address = ""
 		}
-		if c.gatewayAddress != "" && c.gatewayAddress != address {
+		if c.gatewayAddress != "" && c.gatewayAddress != address && (hasFailure || address == "") {
 			c.gatewayAddress = address
 			c.router.SetGateway(address)
 		}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -122,4 +123,33 @@ func TestClientDetectsTunnelWithAddressOfFollower(t *testing.T) {
 	defer cancel()
 	_, err = c.Start(ctx, client.StartRequest{ID: cluster.NewID("c", 0), Program: servertest.Program})
 	testkit.RequireNoError(t, err)
+}
+
+func TestClientLeavesATunnelThatOnlyReturnsTheTopology(t *testing.T) {
+	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 1})
+	proxy := startTunnelServer(t, cluster, false)
+	var addresses []string
+	var isolatedIndex atomic.Int64
+	for index := range int64(2) {
+		tunnel := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if isolatedIndex.Load() == index && request.URL.Path == reprisev1connect.RepriseServiceSubmitProcedure {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			proxy.Config.Handler.ServeHTTP(writer, request)
+		}))
+		defer tunnel.Close()
+		addresses = append(addresses, tunnel.Listener.Addr().String())
+	}
+	// A client that changes its tunnel only at the periodic refresh needs at least 35 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	c, err := client.New(ctx, addresses)
+	testkit.RequireNoError(t, err)
+	defer c.Close()
+	for round := range int64(8) {
+		isolatedIndex.Store(round % 2)
+		_, err = c.Start(ctx, client.StartRequest{ID: fmt.Sprint("c", round), Program: servertest.Program})
+		testkit.RequireNoError(t, err)
+	}
 }

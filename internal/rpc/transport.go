@@ -24,6 +24,8 @@ const (
 	maxIdleConnectionsPerNode = 64
 	connectionBufferBytes     = 32 << 10
 	pingTimeout               = 2 * time.Second
+	// Without maxHTTP2ConnectionsPerNode, net/http dials once per request until the first connection is established.
+	maxHTTP2ConnectionsPerNode = 16
 )
 
 // Transport holds a process's connections to nodes. Every outgoing request passes through it.
@@ -48,6 +50,7 @@ func NewTransport(credentials Credentials) *Transport {
 		WriteBufferSize:     connectionBufferBytes,
 	}
 	http2 := http1.Clone()
+	http2.MaxConnsPerHost = maxHTTP2ConnectionsPerNode
 	http2.Protocols = new(http.Protocols)
 	http2.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
 	if credentials.TLS == nil {

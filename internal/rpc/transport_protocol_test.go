@@ -1,9 +1,15 @@
 package rpc
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -30,5 +36,37 @@ func TestOnlyQueriesUseHTTP2WithTLS(t *testing.T) {
 		if response.ProtoMajor != expectedVersion {
 			t.Errorf("%s used %s, expected major version %d", procedure, response.Proto, expectedVersion)
 		}
+	}
+}
+
+func TestConcurrentWaitsShareTheirFirstConnections(t *testing.T) {
+	const waitCount = 300
+	var connectionCount atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	transport := NewTransport(Credentials{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig})
+	defer transport.CloseIdleConnections()
+	dial := transport.http2.DialTLSContext
+	transport.http2.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connectionCount.Add(1)
+		time.Sleep(200 * time.Millisecond)
+		return dial(ctx, network, address)
+	}
+	var waits errgroup.Group
+	for range waitCount {
+		waits.Go(func() error {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+reprisev1connect.RepriseServiceWaitProcedure, nil)
+			response, err := httpClient{transport: transport}.Do(request)
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		})
+	}
+	testkit.RequireNoError(t, waits.Wait())
+	if count := connectionCount.Load(); count > waitCount/10 {
+		t.Errorf("%d waits have opened %d connections", waitCount, count)
 	}
 }

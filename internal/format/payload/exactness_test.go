@@ -60,6 +60,7 @@ func TestInvalidTextBehindMarshalJSONIsRefused(t *testing.T) {
 	}
 	for _, value := range []any{
 		textLabel{"\ufffd"}, []json.RawMessage{[]byte(`"\ufffd"`)}, []any{textLabel{`\ufffd`}, []byte{0xff}},
+		[]any{json.RawMessage(`"\ufffd"`), []byte{0xff}},
 	} {
 		if _, err := Marshal(value); err != nil {
 			t.Errorf("%+v has the error %v", value, err)

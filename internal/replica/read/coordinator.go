@@ -14,8 +14,8 @@ import (
 const (
 	// readTimeout is the age after which a read gets no further attempt.
 	readTimeout = 4 * time.Second
-	// readAttemptTimeout leaves a leader the time to say why its session has not ended.
-	readAttemptTimeout = sessionTimeout + 100*time.Millisecond
+	// readAttemptTimeout leaves a leader the time to say why its session has not ended, which it does at a tick.
+	readAttemptTimeout = sessionTimeout + 500*time.Millisecond
 	// readResendInterval is when an unanswered request is repeated, in case it was lost or the leader has changed.
 	readResendInterval = 500 * time.Millisecond
 	minReadRetryDelay  = 2 * time.Millisecond

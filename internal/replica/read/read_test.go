@@ -232,7 +232,8 @@ func TestReadProbesAGroupWhosePresumedLeaderRefuses(t *testing.T) {
 func TestExpiredSessionNamesTheHomeOfThePreparedTransaction(t *testing.T) {
 	f := newFixture(t)
 	f.groups[0].prepareTransaction()
-	f.startRead(accounts, sessionTimeout+sampleDelay)
+	const tickInterval = 200 * time.Millisecond
+	f.startRead(accounts, sessionTimeout+sampleDelay+tickInterval)
 	f.groups[0].server.HandleTick(f.loop.Now())
 	f.expectUnavailable("the verdict of group 7")
 }

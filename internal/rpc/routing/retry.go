@@ -70,19 +70,31 @@ func (r *Router) runAttempt(ctx context.Context, current call, slotOffset int) *
 		return rpc.DecodeError(current.invoke(ctx, r.config.Local, new(attempt)))
 	}
 	if gateways := r.gateways.Load(); gateways != nil && !current.bypassesGateway {
-		return rpc.DecodeError((*gateways)[current.group].runAttempt(ctx, current))
+		err := rpc.DecodeError((*gateways)[current.group].runAttempt(ctx, current))
+		if isNodeFailure(ctx, err) {
+			r.signalFailure()
+		}
+		return err
 	}
 	members := r.groups[current.group]
 	slot := (members.getLeaderSlot() + slotOffset) % len(members.watchdogs)
 	err := rpc.DecodeError(members.watchdogs[slot].runAttempt(ctx, current))
-	if rpc.IsRetryable(err) && err.Code != rpc.Overloaded && ctx.Err() == nil && !current.acceptsFollower {
+	if isNodeFailure(ctx, err) && !current.acceptsFollower {
 		members.recordFailure(slot, err)
-		select {
-		case r.failures <- struct{}{}:
-		default:
-		}
+		r.signalFailure()
 	}
 	return err
+}
+
+func isNodeFailure(ctx context.Context, err *reprisev1.Error) bool {
+	return rpc.IsRetryable(err) && err.Code != rpc.Overloaded && ctx.Err() == nil
+}
+
+func (r *Router) signalFailure() {
+	select {
+	case r.failures <- struct{}{}:
+	default:
+	}
 }
 
 // shouldRetry reports whether this router's configuration retries a failure with code.

@@ -1,0 +1,11 @@
+# A change of leader opened one connection per wait
+
+**Found by** an independent check of the clients and connectors, by a model.
+
+**How it showed.** With 8,000 calls of `Wait` over TLS, a leader's crash took the client to 2,961-8,182 descriptors, and commits paused for 4 to 13 s on three busy cores.
+
+**Cause.** While net/http has no established HTTP/2 connection to a host, it dials for each request.
+
+**Fix.** The HTTP/2 transport has a limit of 16 connections per node. Each carries 4,096 streams, which exceeds a node's limits on requests.
+
+**Test.** `TestConcurrentWaitsShareTheirFirstConnections`, which failed before the fix.

@@ -1,0 +1,11 @@
+# The client chose between tunnels at random
+
+**Found by** an independent check of the clients and connectors, by a model.
+
+**How it showed.** With two tunnels, one of them to a partitioned node, 6 and 7 reads in 100 s failed after their whole timeout.
+
+**Cause.** Each refresh of the topology switched to the tunnel that had answered it, and a failed call through a tunnel started no refresh.
+
+**Fix.** A failed call starts a refresh, and only such a refresh changes the tunnel.
+
+**Test.** `TestClientLeavesATunnelThatOnlyReturnsTheTopology`, which failed before the fix.
