@@ -19,11 +19,13 @@ entries of a Go map now share one path.
 The first version also refused an entry that had become equal to a deleted one. An independent check, by a model, showed that decrementing the
 quantities 1 and 2 then aborts.
 
-**What remains.** `Set` gets only the new value. Exchanging two structs with the quantities 1 and 2 gives the same value as moving one unit between
-them, so no merge is right for both, and a refusal aborts the second, ordinary update. Objects that differ only in numbers and booleans therefore keep the
-fields of their keys; see `TestKnownIssueExchangedNumbersKeepTheFieldsOfTheirKeys`. Where strings change, an exchange, a rotation, or a move that
-clears its source is refused (`TestExchangedObjectsDoNotGetEachOthersFields`). That also refuses two otherwise equal objects that exchange a state
-such as `"active"`, which the previous release accepted. Refusing every object that takes another's former value would also refuse states that advance together.
+**Copies and exchanges.** `Set` gets only the new value. Exchanging two structs with the quantities 1 and 2 gives the same value as moving one unit between
+them, so no merge is right for both. An earlier version refused only cycles of changed strings, and an independent check, by a model, then committed three
+updates that gave a carrier another's IBAN. `Set` now refuses every object that takes the nonzero declared part of another stored object with different
+undeclared fields (`TestExchangedObjectsDoNotGetEachOthersFields`). That also refuses coincidences, such as a state or a quantity that becomes equal to
+another entry's, which the previous release accepted.
+
+**What remains.** An object that is moved and changed equals an update in place. See `TestKnownIssueMovedAndChangedObjectGetsTheFieldsOfItsKey`.
 
 **Cost.** More work for a `Set` whose stored value has undeclared fields; not measured. A program that replaces an undecodable object must call `Delete` first.
 

@@ -1,72 +1,98 @@
 package payload
 
-import "bytes"
+import (
+	"bytes"
+	"reflect"
+)
 
 // An object outside a slice keeps its unknown fields when its known part changes. That is wrong if the program has
-// exchanged it with another, or has moved another over it and cleared that one. The update alone cannot prove either,
-// so it is refused. Objects whose strings are unchanged are exempt: a transfer between two amounts can exchange them.
+// copied another object over it. The update alone cannot distinguish a copy from a coincidence, so both are refused.
 
-// changedObject is an object in which the update changes a string.
-type changedObject struct {
+// storedObject is an object of the stored value, with its known part.
+type storedObject struct {
 	location
-	stored, known, updated, merged item
+	stored, known item
 }
 
-func appendStrings(buffer []byte, value item) []byte {
-	if value.major == majorText {
-		return append(buffer, value.encoded...)
-	}
-	for index, child := range value.children {
-		if value.major != majorMap || index%2 == 1 {
-			buffer = appendStrings(buffer, child)
-		}
-	}
-	return buffer
+// changedObject is an object whose known part the update changes.
+type changedObject struct {
+	storedObject
+	updated, merged item
 }
 
 func (s *moveSet) addChanged(object changedObject) {
-	if !bytes.Equal(appendStrings(nil, object.known), appendStrings(nil, object.updated)) {
+	if !bytes.Equal(object.known.encoded, object.updated.encoded) {
 		s.changed = append(s.changed, object)
 	}
 }
 
-// checkExchanges refuses an object that has got the known part of another, and would get other unknown fields than
-// that had.
-func (m *merger) checkExchanges() error {
-	sources := map[string]*changedObject{}
-	for index, object := range m.moves.changed {
-		sources[string(object.known.encoded)] = &m.moves.changed[index]
+// sourceIndex holds the objects that a program may have copied, without duplicates.
+type sourceIndex struct {
+	byKnownPart map[string][]storedObject
+	isIndexed   map[objectKey]bool
+}
+
+type objectKey struct {
+	valueType reflect.Type
+	encoded   string
+}
+
+func newSourceIndex() sourceIndex {
+	return sourceIndex{map[string][]storedObject{}, map[objectKey]bool{}}
+}
+
+func (i sourceIndex) addSource(object storedObject) {
+	if key := (objectKey{object.valueType, string(object.stored.encoded)}); !i.isIndexed[key] {
+		i.isIndexed[key] = true
+		i.byKnownPart[string(object.known.encoded)] = append(i.byKnownPart[string(object.known.encoded)], object)
 	}
-	findSource := func(object *changedObject) *changedObject {
-		if source := sources[string(object.updated.encoded)]; source != nil && mayHaveSameType(object.location, source.location) {
-			return source
+}
+
+// visitStoredObjects calls visit for each object in stored that has a known part.
+func (m *merger) visitStoredObjects(at location, stored, known item, visit func(storedObject)) {
+	switch {
+	case stored.major != known.major:
+	case stored.major == majorArray:
+		for index := range min(len(stored.children), len(known.children)) {
+			m.visitStoredObjects(at.locateElement(), stored.children[index], known.children[index], visit)
 		}
-		return nil
+	case stored.major == majorMap:
+		visit(storedObject{at, stored, known})
+		storedValues := matchMembers(known, stored)
+		for name, value := range known.visitMembers {
+			m.visitStoredObjects(m.locateMember(at, name), storedValues[name], value, visit)
+		}
 	}
-	// A chain of sources that ends with a new value is an ordinary update, such as states that all advance.
-	endsWithNewValue := map[*changedObject]bool{}
-	var followChain func(*changedObject) bool
-	followChain = func(object *changedObject) bool {
-		if _, isVisited := endsWithNewValue[object]; !isVisited {
-			endsWithNewValue[object] = false
-			if source := findSource(object); source != nil {
-				endsWithNewValue[object] = followChain(source)
-			} else {
-				endsWithNewValue[object] = !bytes.Equal(object.updated.encoded, m.reencodeMember(object.location, nil).encoded)
-			}
-		}
-		return endsWithNewValue[object]
+}
+
+// checkCopies refuses an object that has got the known part of another object in root, and would get other unknown
+// fields than that has.
+func (m *merger) checkCopies(root storedObject) error {
+	allSources, changedSources := newSourceIndex(), newSourceIndex()
+	m.visitStoredObjects(root.location, root.stored, root.known, allSources.addSource)
+	for _, object := range m.moves.changed {
+		changedSources.addSource(object.storedObject)
 	}
 	for _, object := range m.moves.changed {
-		source := findSource(&object)
-		if source == nil || followChain(source) {
+		sources := allSources.byKnownPart[string(object.updated.encoded)]
+		// The zero value is no evidence of a copy.
+		if len(sources) == 0 || bytes.Equal(object.updated.encoded, m.reencodeMember(location{valueType: object.getTargetType()}, nil).encoded) {
 			continue
 		}
-		moved, err := m.mergeItems(object.location, source.stored, source.known, source.known)
-		if err != nil || !bytes.Equal(moved.encoded, object.merged.encoded) &&
-			(m.findUnknownField(source.location, source.stored, source.known) ||
-				m.findUnknownField(object.location, object.stored, object.known)) {
-			return prependPath(errAmbiguousElement, Abbreviate(object.path))
+		hasUnknownFields := m.findUnknownField(object.location, object.stored, object.known)
+		if !hasUnknownFields {
+			// The copy gets no wrong field, and an unchanged source keeps its own.
+			sources = changedSources.byKnownPart[string(object.updated.encoded)]
+		}
+		for _, source := range sources {
+			if !mayHaveSameType(object.location, source.location) ||
+				!hasUnknownFields && !m.findUnknownField(source.location, source.stored, source.known) {
+				continue
+			}
+			moved, err := m.mergeItems(object.location, source.stored, source.known, source.known)
+			if err != nil || !bytes.Equal(moved.encoded, object.merged.encoded) {
+				return prependPath(errAmbiguousElement, Abbreviate(object.path))
+			}
 		}
 	}
 	return nil

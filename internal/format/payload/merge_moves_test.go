@@ -102,13 +102,20 @@ func TestExchangedObjectsDoNotGetEachOthersFields(t *testing.T) {
 		stored, updated string
 		isRefused       bool
 	}{
-		"exchange":             {stored, `{"k":{"n":"b"},"l":{"n":"a"},"m":{"n":"c"}}`, true},
-		"rotation":             {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"a"}}`, true},
-		"move and clear":       {stored, `{"k":{"n":"b"},"l":{"n":""},"m":{"n":"c"}}`, true},
-		"equal unknown fields": {stored, `{"k":{"n":"a"},"l":{"n":"c"},"m":{"n":"b"}}`, false},
-		"advancing states":     {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"d"}}`, false},
-		"transfer": {
-			`{"k":{"n":"a","c":1,"x":1},"l":{"n":"a","c":2,"x":2}}`, `{"k":{"n":"a","c":2},"l":{"n":"a","c":1}}`, false,
+		"exchange":                    {stored, `{"k":{"n":"b"},"l":{"n":"a"},"m":{"n":"c"}}`, true},
+		"rotation":                    {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"a"}}`, true},
+		"move and clear":              {stored, `{"k":{"n":"b"},"l":{"n":""},"m":{"n":"c"}}`, true},
+		"equal unknown fields":        {stored, `{"k":{"n":"a"},"l":{"n":"c"},"m":{"n":"b"}}`, false},
+		"move and refill":             {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"d"}}`, true},
+		"copy":                        {stored, `{"k":{"n":"b"},"l":{"n":"b"},"m":{"n":"c"}}`, true},
+		"new values":                  {stored, `{"k":{"n":"d"},"l":{"n":"d"},"m":{"n":"c"}}`, false},
+		"zero value":                  {`{"k":{"n":"a","x":1},"l":{"n":"","x":2}}`, `{"k":{"n":""},"l":{"n":""}}`, false},
+		"copy without unknown fields": {`{"k":{"n":"a"},"l":{"n":"b","x":2}}`, `{"k":{"n":"b"},"l":{"n":"b"}}`, false},
+		"exchange beside an equal object": {
+			`{"k":{"n":"a","x":1},"l":{"n":"b","x":2},"m":{"n":"a","x":1}}`, `{"k":{"n":"b"},"l":{"n":"a"},"m":{"n":"d"}}`, true,
+		},
+		"exchanged numbers": {
+			`{"k":{"n":"a","c":1,"x":1},"l":{"n":"a","c":2,"x":2}}`, `{"k":{"n":"a","c":2},"l":{"n":"a","c":1}}`, true,
 		},
 	} {
 		_, err := KeepUnknownFields[map[string]line](require(FromJSON([]byte(test.stored))), require(FromJSON([]byte(test.updated))))
@@ -118,14 +125,15 @@ func TestExchangedObjectsDoNotGetEachOthersFields(t *testing.T) {
 	}
 }
 
-func TestKnownIssueExchangedNumbersKeepTheFieldsOfTheirKeys(t *testing.T) {
+// The program assigns l to k and renames it. Renaming k in place gives the same update, and must keep the field of k.
+func TestKnownIssueMovedAndChangedObjectGetsTheFieldsOfItsKey(t *testing.T) {
 	require := requireBytes(t)
 	stored := require(FromJSON([]byte(`{"k":{"ID":7,"x":1},"l":{"ID":8,"x":2}}`)))
-	updated := require(FromJSON([]byte(`{"k":{"ID":8},"l":{"ID":7}}`)))
-	expected := require(FromJSON([]byte(`{"k":{"ID":8,"x":2},"l":{"ID":7,"x":1}}`)))
+	updated := require(FromJSON([]byte(`{"k":{"ID":9},"l":{"ID":8}}`)))
+	expected := require(FromJSON([]byte(`{"k":{"ID":9,"x":2},"l":{"ID":8,"x":2}}`)))
 	var violation error
 	if merged, err := KeepUnknownFields[map[string]struct{ ID int }](stored, updated); err == nil && !Equal(merged, expected) {
-		violation = fmt.Errorf("the exchange gives %s", require(ToJSON(merged)))
+		violation = fmt.Errorf("the move gives %s", require(ToJSON(merged)))
 	}
 	testkit.ExpectFailure(t, violation)
 }
