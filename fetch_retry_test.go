@@ -121,3 +121,16 @@ func TestRetryWithTwoTimesKeepsItsFetchID(t *testing.T) {
 		t.Errorf("the fetch IDs are %v after a retry, expected %v", actual, expected)
 	}
 }
+
+func TestOnlyANamedRetryKeepsItsFetchIDAfterARefusal(t *testing.T) {
+	for requestID, expected := range map[string]bool{"payout": true, "": false} {
+		x := startProgram(t, func(tx *reprise.Tx) (any, error) {
+			_, _ = datedPayments.WithRequestID(requestID).Fetch(tx, datedPayment{})
+			return datedPayments.WithRequestID(requestID).Fetch(tx, datedPayment{})
+		})
+		x.Answer(0, &programpb.Choice{Status: programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED, Number: 402})
+		if actual := x.Operations[0].FetchId == x.Operations[1].FetchId; actual != expected {
+			t.Errorf("with the request ID %q the retry keeps its fetch ID: %t, expected %t", requestID, actual, expected)
+		}
+	}
+}

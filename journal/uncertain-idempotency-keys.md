@@ -2,6 +2,8 @@
 
 Found by two independent checks of [the first fix](idempotency-key-after-restore.md), by models.
 
+[A later check](held-request-timeouts.md) changed the rules for timeouts, migrations and backups of version 3 that this entry describes.
+
 **Symptom.** Payments ran twice after a restore if messages came in another order, a `tx.Go` depended on a timeout, a retry had another body, or
 the source had raised its format version after the backup.
 

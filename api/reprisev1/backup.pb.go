@@ -34,6 +34,8 @@ const (
 	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND        UncertainKeyPolicy = 1
 	// They get an unknown outcome.
 	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNKNOWN UncertainKeyPolicy = 2
+	// They wait, by the operator's decision.
+	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_HOLD UncertainKeyPolicy = 3
 )
 
 // Enum value maps for UncertainKeyPolicy.
@@ -42,11 +44,13 @@ var (
 		0: "UNCERTAIN_KEY_POLICY_UNSPECIFIED",
 		1: "UNCERTAIN_KEY_POLICY_SEND",
 		2: "UNCERTAIN_KEY_POLICY_UNKNOWN",
+		3: "UNCERTAIN_KEY_POLICY_HOLD",
 	}
 	UncertainKeyPolicy_value = map[string]int32{
 		"UNCERTAIN_KEY_POLICY_UNSPECIFIED": 0,
 		"UNCERTAIN_KEY_POLICY_SEND":        1,
 		"UNCERTAIN_KEY_POLICY_UNKNOWN":     2,
+		"UNCERTAIN_KEY_POLICY_HOLD":        3,
 	}
 )
 
@@ -854,8 +858,11 @@ type RestoreStatus struct {
 	// The idempotent endpoints that have a key_retention.
 	KeyRetentionEndpoints []string           `protobuf:"bytes,15,rep,name=key_retention_endpoints,json=keyRetentionEndpoints,proto3" json:"key_retention_endpoints,omitempty"`
 	UncertainKeyPolicy    UncertainKeyPolicy `protobuf:"varint,16,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
-	// The requests that wait because uncertain_key_policy is unspecified.
-	HeldRequestCount uint64 `protobuf:"varint,17,opt,name=held_request_count,json=heldRequestCount,proto3" json:"held_request_count,omitempty"`
+	// The requests that wait because of uncertain_key_policy or endpoint_policies.
+	HeldRequestCount uint64            `protobuf:"varint,17,opt,name=held_request_count,json=heldRequestCount,proto3" json:"held_request_count,omitempty"`
+	EndpointPolicies []*EndpointPolicy `protobuf:"bytes,18,rep,name=endpoint_policies,json=endpointPolicies,proto3" json:"endpoint_policies,omitempty"`
+	// An endpoint is idempotent, and a key or all further keys of a transaction have become uncertain since the restore.
+	HasUncertainKeys bool `protobuf:"varint,19,opt,name=has_uncertain_keys,json=hasUncertainKeys,proto3" json:"has_uncertain_keys,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1009,6 +1016,20 @@ func (x *RestoreStatus) GetHeldRequestCount() uint64 {
 	return 0
 }
 
+func (x *RestoreStatus) GetEndpointPolicies() []*EndpointPolicy {
+	if x != nil {
+		return x.EndpointPolicies
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetHasUncertainKeys() bool {
+	if x != nil {
+		return x.HasUncertainKeys
+	}
+	return false
+}
+
 type ResumeRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Programs run again, but timers stay held until a further call.
@@ -1018,8 +1039,12 @@ type ResumeRestoreRequest struct {
 	RepeatRequests bool `protobuf:"varint,2,opt,name=repeat_requests,json=repeatRequests,proto3" json:"repeat_requests,omitempty"`
 	// Replaces the present policy unless it is unspecified, also while the timers run.
 	UncertainKeyPolicy UncertainKeyPolicy `protobuf:"varint,3,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Each replaces the policy of its endpoint, also while the timers run.
+	EndpointPolicies []*EndpointPolicy `protobuf:"bytes,4,rep,name=endpoint_policies,json=endpointPolicies,proto3" json:"endpoint_policies,omitempty"`
+	// The source cluster raised its format version to 4 after the backup, and before the starts that follow.
+	RepeatUpgrade bool `protobuf:"varint,5,opt,name=repeat_upgrade,json=repeatUpgrade,proto3" json:"repeat_upgrade,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumeRestoreRequest) Reset() {
@@ -1073,6 +1098,74 @@ func (x *ResumeRestoreRequest) GetUncertainKeyPolicy() UncertainKeyPolicy {
 	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
 }
 
+func (x *ResumeRestoreRequest) GetEndpointPolicies() []*EndpointPolicy {
+	if x != nil {
+		return x.EndpointPolicies
+	}
+	return nil
+}
+
+func (x *ResumeRestoreRequest) GetRepeatUpgrade() bool {
+	if x != nil {
+		return x.RepeatUpgrade
+	}
+	return false
+}
+
+// EndpointPolicy applies to every request to an idempotent endpoint from a transaction that the source cluster of a
+// restore may have run, whether or not its key is uncertain.
+type EndpointPolicy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Endpoint      string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Policy        UncertainKeyPolicy     `protobuf:"varint,2,opt,name=policy,proto3,enum=reprise.v1.UncertainKeyPolicy" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndpointPolicy) Reset() {
+	*x = EndpointPolicy{}
+	mi := &file_reprise_v1_backup_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndpointPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndpointPolicy) ProtoMessage() {}
+
+func (x *EndpointPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_backup_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndpointPolicy.ProtoReflect.Descriptor instead.
+func (*EndpointPolicy) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_backup_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *EndpointPolicy) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *EndpointPolicy) GetPolicy() UncertainKeyPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
+}
+
 type ResumeRestoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1081,7 +1174,7 @@ type ResumeRestoreResponse struct {
 
 func (x *ResumeRestoreResponse) Reset() {
 	*x = ResumeRestoreResponse{}
-	mi := &file_reprise_v1_backup_proto_msgTypes[16]
+	mi := &file_reprise_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1186,7 @@ func (x *ResumeRestoreResponse) String() string {
 func (*ResumeRestoreResponse) ProtoMessage() {}
 
 func (x *ResumeRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_backup_proto_msgTypes[16]
+	mi := &file_reprise_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1199,7 @@ func (x *ResumeRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRestoreResponse.ProtoReflect.Descriptor instead.
 func (*ResumeRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 var File_reprise_v1_backup_proto protoreflect.FileDescriptor
@@ -1166,7 +1259,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x18ReleaseCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x1b\n" +
 	"\x19ReleaseCheckpointResponse\"\x19\n" +
-	"\x17GetRestoreStatusRequest\"\xb6\x06\n" +
+	"\x17GetRestoreStatusRequest\"\xad\a\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12,\n" +
@@ -1185,17 +1278,25 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x10repeats_requests\x18\x0e \x01(\bR\x0frepeatsRequests\x126\n" +
 	"\x17key_retention_endpoints\x18\x0f \x03(\tR\x15keyRetentionEndpoints\x12P\n" +
 	"\x14uncertain_key_policy\x18\x10 \x01(\x0e2\x1e.reprise.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12,\n" +
-	"\x12held_request_count\x18\x11 \x01(\x04R\x10heldRequestCount\"\xb2\x01\n" +
+	"\x12held_request_count\x18\x11 \x01(\x04R\x10heldRequestCount\x12G\n" +
+	"\x11endpoint_policies\x18\x12 \x03(\v2\x1a.reprise.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
+	"\x12has_uncertain_keys\x18\x13 \x01(\bR\x10hasUncertainKeys\"\xa2\x02\n" +
 	"\x14ResumeRestoreRequest\x12\x1f\n" +
 	"\vhold_timers\x18\x01 \x01(\bR\n" +
 	"holdTimers\x12'\n" +
 	"\x0frepeat_requests\x18\x02 \x01(\bR\x0erepeatRequests\x12P\n" +
-	"\x14uncertain_key_policy\x18\x03 \x01(\x0e2\x1e.reprise.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\"\x17\n" +
-	"\x15ResumeRestoreResponse*{\n" +
+	"\x14uncertain_key_policy\x18\x03 \x01(\x0e2\x1e.reprise.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12G\n" +
+	"\x11endpoint_policies\x18\x04 \x03(\v2\x1a.reprise.v1.EndpointPolicyR\x10endpointPolicies\x12%\n" +
+	"\x0erepeat_upgrade\x18\x05 \x01(\bR\rrepeatUpgrade\"d\n" +
+	"\x0eEndpointPolicy\x12\x1a\n" +
+	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x126\n" +
+	"\x06policy\x18\x02 \x01(\x0e2\x1e.reprise.v1.UncertainKeyPolicyR\x06policy\"\x17\n" +
+	"\x15ResumeRestoreResponse*\x9a\x01\n" +
 	"\x12UncertainKeyPolicy\x12$\n" +
 	" UNCERTAIN_KEY_POLICY_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19UNCERTAIN_KEY_POLICY_SEND\x10\x01\x12 \n" +
-	"\x1cUNCERTAIN_KEY_POLICY_UNKNOWN\x10\x022\x9b\x05\n" +
+	"\x1cUNCERTAIN_KEY_POLICY_UNKNOWN\x10\x02\x12\x1d\n" +
+	"\x19UNCERTAIN_KEY_POLICY_HOLD\x10\x032\x9b\x05\n" +
 	"\rBackupService\x12F\n" +
 	"\fGetBackupCut\x12\x1f.reprise.v1.GetBackupCutRequest\x1a\x15.reprise.v1.BackupCut\x12D\n" +
 	"\vBeginBackup\x12\x1e.reprise.v1.BeginBackupRequest\x1a\x15.reprise.v1.BackupCut\x12T\n" +
@@ -1219,7 +1320,7 @@ func file_reprise_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_reprise_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_v1_backup_proto_goTypes = []any{
 	(UncertainKeyPolicy)(0),           // 0: reprise.v1.UncertainKeyPolicy
 	(*GetBackupCutRequest)(nil),       // 1: reprise.v1.GetBackupCutRequest
@@ -1238,7 +1339,8 @@ var file_reprise_v1_backup_proto_goTypes = []any{
 	(*GetRestoreStatusRequest)(nil),   // 14: reprise.v1.GetRestoreStatusRequest
 	(*RestoreStatus)(nil),             // 15: reprise.v1.RestoreStatus
 	(*ResumeRestoreRequest)(nil),      // 16: reprise.v1.ResumeRestoreRequest
-	(*ResumeRestoreResponse)(nil),     // 17: reprise.v1.ResumeRestoreResponse
+	(*EndpointPolicy)(nil),            // 17: reprise.v1.EndpointPolicy
+	(*ResumeRestoreResponse)(nil),     // 18: reprise.v1.ResumeRestoreResponse
 }
 var file_reprise_v1_backup_proto_depIdxs = []int32{
 	6,  // 0: reprise.v1.GetCheckpointResponse.checkpoint:type_name -> reprise.v1.Checkpoint
@@ -1246,28 +1348,31 @@ var file_reprise_v1_backup_proto_depIdxs = []int32{
 	8,  // 2: reprise.v1.Checkpoint.state_files:type_name -> reprise.v1.CheckpointFile
 	8,  // 3: reprise.v1.Checkpoint.executables:type_name -> reprise.v1.CheckpointFile
 	0,  // 4: reprise.v1.RestoreStatus.uncertain_key_policy:type_name -> reprise.v1.UncertainKeyPolicy
-	0,  // 5: reprise.v1.ResumeRestoreRequest.uncertain_key_policy:type_name -> reprise.v1.UncertainKeyPolicy
-	1,  // 6: reprise.v1.BackupService.GetBackupCut:input_type -> reprise.v1.GetBackupCutRequest
-	2,  // 7: reprise.v1.BackupService.BeginBackup:input_type -> reprise.v1.BeginBackupRequest
-	4,  // 8: reprise.v1.BackupService.GetCheckpoint:input_type -> reprise.v1.GetCheckpointRequest
-	9,  // 9: reprise.v1.BackupService.DownloadFile:input_type -> reprise.v1.DownloadFileRequest
-	10, // 10: reprise.v1.BackupService.DownloadHistory:input_type -> reprise.v1.DownloadHistoryRequest
-	12, // 11: reprise.v1.BackupService.ReleaseCheckpoint:input_type -> reprise.v1.ReleaseCheckpointRequest
-	14, // 12: reprise.v1.BackupService.GetRestoreStatus:input_type -> reprise.v1.GetRestoreStatusRequest
-	16, // 13: reprise.v1.BackupService.ResumeRestore:input_type -> reprise.v1.ResumeRestoreRequest
-	3,  // 14: reprise.v1.BackupService.GetBackupCut:output_type -> reprise.v1.BackupCut
-	3,  // 15: reprise.v1.BackupService.BeginBackup:output_type -> reprise.v1.BackupCut
-	5,  // 16: reprise.v1.BackupService.GetCheckpoint:output_type -> reprise.v1.GetCheckpointResponse
-	11, // 17: reprise.v1.BackupService.DownloadFile:output_type -> reprise.v1.BackupData
-	11, // 18: reprise.v1.BackupService.DownloadHistory:output_type -> reprise.v1.BackupData
-	13, // 19: reprise.v1.BackupService.ReleaseCheckpoint:output_type -> reprise.v1.ReleaseCheckpointResponse
-	15, // 20: reprise.v1.BackupService.GetRestoreStatus:output_type -> reprise.v1.RestoreStatus
-	17, // 21: reprise.v1.BackupService.ResumeRestore:output_type -> reprise.v1.ResumeRestoreResponse
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	17, // 5: reprise.v1.RestoreStatus.endpoint_policies:type_name -> reprise.v1.EndpointPolicy
+	0,  // 6: reprise.v1.ResumeRestoreRequest.uncertain_key_policy:type_name -> reprise.v1.UncertainKeyPolicy
+	17, // 7: reprise.v1.ResumeRestoreRequest.endpoint_policies:type_name -> reprise.v1.EndpointPolicy
+	0,  // 8: reprise.v1.EndpointPolicy.policy:type_name -> reprise.v1.UncertainKeyPolicy
+	1,  // 9: reprise.v1.BackupService.GetBackupCut:input_type -> reprise.v1.GetBackupCutRequest
+	2,  // 10: reprise.v1.BackupService.BeginBackup:input_type -> reprise.v1.BeginBackupRequest
+	4,  // 11: reprise.v1.BackupService.GetCheckpoint:input_type -> reprise.v1.GetCheckpointRequest
+	9,  // 12: reprise.v1.BackupService.DownloadFile:input_type -> reprise.v1.DownloadFileRequest
+	10, // 13: reprise.v1.BackupService.DownloadHistory:input_type -> reprise.v1.DownloadHistoryRequest
+	12, // 14: reprise.v1.BackupService.ReleaseCheckpoint:input_type -> reprise.v1.ReleaseCheckpointRequest
+	14, // 15: reprise.v1.BackupService.GetRestoreStatus:input_type -> reprise.v1.GetRestoreStatusRequest
+	16, // 16: reprise.v1.BackupService.ResumeRestore:input_type -> reprise.v1.ResumeRestoreRequest
+	3,  // 17: reprise.v1.BackupService.GetBackupCut:output_type -> reprise.v1.BackupCut
+	3,  // 18: reprise.v1.BackupService.BeginBackup:output_type -> reprise.v1.BackupCut
+	5,  // 19: reprise.v1.BackupService.GetCheckpoint:output_type -> reprise.v1.GetCheckpointResponse
+	11, // 20: reprise.v1.BackupService.DownloadFile:output_type -> reprise.v1.BackupData
+	11, // 21: reprise.v1.BackupService.DownloadHistory:output_type -> reprise.v1.BackupData
+	13, // 22: reprise.v1.BackupService.ReleaseCheckpoint:output_type -> reprise.v1.ReleaseCheckpointResponse
+	15, // 23: reprise.v1.BackupService.GetRestoreStatus:output_type -> reprise.v1.RestoreStatus
+	18, // 24: reprise.v1.BackupService.ResumeRestore:output_type -> reprise.v1.ResumeRestoreResponse
+	17, // [17:25] is the sub-list for method output_type
+	9,  // [9:17] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_backup_proto_init() }
@@ -1281,7 +1386,7 @@ func file_reprise_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_backup_proto_rawDesc), len(file_reprise_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

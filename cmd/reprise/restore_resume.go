@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -29,14 +30,30 @@ const (
 	stateRunning    = "running"
 )
 
-// The values of --non-idempotent-requests and --uncertain-keys.
+// The values of --uncertain-keys and --endpoint-requests. --non-idempotent-requests takes the first two.
 const (
 	requestsUnknown = "unknown"
 	requestsSend    = "send"
+	requestsHold    = "hold"
 )
 
 // uncertainKeyPolicies is indexed by reprisev1.UncertainKeyPolicy.
-var uncertainKeyPolicies = []string{"", requestsSend, requestsUnknown}
+var uncertainKeyPolicies = []string{"", requestsSend, requestsUnknown, requestsHold}
+
+func formatKeyPolicy(policy reprisev1.UncertainKeyPolicy) string {
+	if policy < 0 || int(policy) >= len(uncertainKeyPolicies) {
+		return policy.String()
+	}
+	return uncertainKeyPolicies[policy]
+}
+
+func parseKeyPolicy(flagName, text string) (reprisev1.UncertainKeyPolicy, error) {
+	index := slices.Index(uncertainKeyPolicies, strings.ToLower(text))
+	if index <= 0 {
+		return 0, fmt.Errorf("%s is %q, expected %s, %s or %s", flagName, text, requestsHold, requestsUnknown, requestsSend)
+	}
+	return reprisev1.UncertainKeyPolicy(index), nil
+}
 
 type restoreStatusOutput struct {
 	BackupID                string          `json:"backup_id"`
@@ -44,6 +61,7 @@ type restoreStatusOutput struct {
 	OverdueTimeoutCount     uint64          `json:"overdue_timeout_count"`
 	OverdueMessageCount     uint64          `json:"overdue_message_count"`
 	HeldRequestCount        uint64          `json:"held_request_count"`
+	HasUncertainKeys        bool            `json:"has_uncertain_keys"`
 	NonIdempotentEndpoints  []string        `json:"non_idempotent_endpoints"`
 	KeyRetentionEndpoints   []string        `json:"key_retention_endpoints"`
 	Groups                  []restoredGroup `json:"groups"`
@@ -65,6 +83,13 @@ type restoredGroup struct {
 	NonIdempotentRequests string `json:"non_idempotent_requests"`
 	// UncertainKeys is empty until the operator decides.
 	UncertainKeys string `json:"uncertain_keys"`
+	// EndpointRequests has the values of --endpoint-requests that are in effect, as ENDPOINT=POLICY.
+	EndpointRequests []string `json:"endpoint_requests"`
+}
+
+func (g restoredGroup) mayHoldRequests() bool {
+	holdsEndpoint := slices.ContainsFunc(g.EndpointRequests, func(text string) bool { return strings.HasSuffix(text, "="+requestsHold) })
+	return g.FormatVersion >= formatversion.Version4 && (g.UncertainKeys == "" || g.UncertainKeys == requestsHold || holdsEndpoint)
 }
 
 // checkRestored returns an error unless every group was restored.
@@ -108,9 +133,11 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 		} else if !status.IsPaused && status.FormatVersion >= formatversion.Version4 {
 			group.NonIdempotentRequests = requestsUnknown
 		}
-		if index := int(status.UncertainKeyPolicy); index < len(uncertainKeyPolicies) {
-			group.UncertainKeys = uncertainKeyPolicies[index]
+		group.UncertainKeys, group.EndpointRequests = formatKeyPolicy(status.UncertainKeyPolicy), []string{}
+		for _, decision := range status.EndpointPolicies {
+			group.EndpointRequests = append(group.EndpointRequests, decision.Endpoint+"="+formatKeyPolicy(decision.Policy))
 		}
+		output.HasUncertainKeys = output.HasUncertainKeys || status.HasUncertainKeys
 		output.HeldRequestCount += status.HeldRequestCount
 		output.BackupID, output.Groups = status.BackupId, append(output.Groups, group)
 		output.OverdueTransactionCount += status.OverdueTransactionCount
@@ -141,12 +168,17 @@ func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *cl
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d\t%s\t%s\n", group.Group, group.State,
 			group.BackupTime.Format(time.RFC3339), group.OpenTransactionCount,
 			group.OverdueTransactionCount, group.OverdueTimeoutCount, group.OverdueMessageCount,
-			cmp.Or(group.NonIdempotentRequests, "-"), cmp.Or(group.UncertainKeys, "-"))
+			cmp.Or(group.NonIdempotentRequests, "-"),
+			strings.Join(append([]string{cmp.Or(group.UncertainKeys, "-")}, group.EndpointRequests...), " "))
 	}
 	explainOverdueTimers(table, status)
 	if status.HeldRequestCount > 0 {
 		fmt.Fprintf(table, "\nHeld requests: %d. The source cluster may have sent them under other idempotency keys. "+
-			"They wait for 'reprise restore resume' with --uncertain-keys=unknown or =send.\n", status.HeldRequestCount)
+			"They wait for 'reprise restore resume' with unknown or send in --uncertain-keys or --endpoint-requests.\n", status.HeldRequestCount)
+	}
+	if slices.ContainsFunc(status.Groups, restoredGroup.mayHoldRequests) {
+		fmt.Fprint(table, "\nFurther requests of restored transactions can be held for as long as those are open. "+
+			"That raises the alarm 'restore'; see \"Uncertain keys\" in docs/backup.md.\n")
 	}
 	return table.Flush()
 }
@@ -194,6 +226,24 @@ type resumeFlags struct {
 	clusterFlags
 	isSourceStopped, holdsTimers, abortsOverdue bool
 	nonIdempotentRequests, uncertainKeys        string
+	endpointRequests                            map[string]string
+	repeatsUpgrade                              bool
+}
+
+// newRequest returns a request that lacks only RepeatRequests.
+func (f *resumeFlags) newRequest() (request *reprisev1.ResumeRestoreRequest, err error) {
+	request = &reprisev1.ResumeRestoreRequest{HoldTimers: f.holdsTimers, RepeatUpgrade: f.repeatsUpgrade}
+	for _, endpoint := range slices.Sorted(maps.Keys(f.endpointRequests)) {
+		policy, err := parseKeyPolicy("--endpoint-requests for "+endpoint, f.endpointRequests[endpoint])
+		if err != nil {
+			return nil, err
+		}
+		request.EndpointPolicies = append(request.EndpointPolicies, &reprisev1.EndpointPolicy{Endpoint: endpoint, Policy: policy})
+	}
+	if f.uncertainKeys != "" {
+		request.UncertainKeyPolicy, err = parseKeyPolicy("--uncertain-keys", f.uncertainKeys)
+	}
+	return request, err
 }
 
 func newRestoreResumeCommand() *cobra.Command {
@@ -212,9 +262,9 @@ overdue transactions can still commit.`,
 			if !slices.Contains([]string{"", requestsUnknown, requestsSend}, options.nonIdempotentRequests) {
 				return fmt.Errorf("--non-idempotent-requests is %q, expected %s or %s", options.nonIdempotentRequests, requestsUnknown, requestsSend)
 			}
-			policy := slices.Index(uncertainKeyPolicies, strings.ToLower(options.uncertainKeys))
-			if policy < 0 {
-				return fmt.Errorf("--uncertain-keys is %q, expected %s or %s", options.uncertainKeys, requestsUnknown, requestsSend)
+			request, err := options.newRequest()
+			if err != nil {
+				return err
 			}
 			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				status, err := getRestoreStatus(ctx, cluster)
@@ -226,8 +276,7 @@ overdue transactions can still commit.`,
 				if err := options.checkDecisions(status); err != nil {
 					return fmt.Errorf("nothing was changed:\n%w", err)
 				}
-				request := &reprisev1.ResumeRestoreRequest{HoldTimers: options.holdsTimers, RepeatRequests: options.nonIdempotentRequests == requestsSend}
-				request.UncertainKeyPolicy = reprisev1.UncertainKeyPolicy(policy)
+				request.RepeatRequests = options.nonIdempotentRequests == requestsSend
 				if err := cluster.ResumeRestore(ctx, request); err != nil {
 					return fmt.Errorf("some groups may still be paused; repeating the command is safe: %w", err)
 				}
@@ -244,7 +293,11 @@ overdue transactions can still commit.`,
 	flags.StringVar(&options.nonIdempotentRequests, "non-idempotent-requests", "",
 		"`POLICY` for requests that the source cluster may have sent after the backup: unknown (the program gets ErrOutcomeUnknown) or send")
 	flags.StringVar(&options.uncertainKeys, "uncertain-keys", "",
-		"`POLICY` for requests that the source cluster may have sent under another idempotency key: unknown or send; until then they wait")
+		"`POLICY` for requests that the source cluster may have sent under another idempotency key: hold, unknown or send")
+	flags.StringToStringVar(&options.endpointRequests, "endpoint-requests", nil,
+		"`ENDPOINT=POLICY` for every request of a restored transaction to an idempotent endpoint: hold, unknown or send")
+	flags.BoolVar(&options.repeatsUpgrade, "repeat-upgrade", false,
+		"state that the source cluster raised its format version to 4 before the starts that are repeated next")
 	command.MarkFlagsMutuallyExclusive("hold-timers", "abort-overdue")
 	return command
 }
@@ -279,6 +332,11 @@ func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 	if status.OverdueTimeoutCount > 0 && !f.holdsTimers && !f.abortsOverdue {
 		err = errors.Join(err, fmt.Errorf("- %d transactions are past a timeout; pass --hold-timers and let the "+
 			"clients repeat their writes, or --abort-overdue if they have", status.OverdueTimeoutCount))
+	}
+	isUndecided := slices.ContainsFunc(status.Groups, func(group restoredGroup) bool { return group.UncertainKeys == "" })
+	if (status.HasUncertainKeys || status.HeldRequestCount > 0) && isUndecided && f.uncertainKeys == "" && !f.holdsTimers {
+		err = errors.Join(err, fmt.Errorf("- transactions have uncertain idempotency keys; %d requests are held, and more can follow; "+
+			"pass --uncertain-keys=%s to decide later, =%s or =%s", status.HeldRequestCount, requestsHold, requestsUnknown, requestsSend))
 	}
 	endpoints := slices.Concat(status.NonIdempotentEndpoints, status.KeyRetentionEndpoints)
 	if len(endpoints) > 0 && f.nonIdempotentRequests == "" {

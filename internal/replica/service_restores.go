@@ -1,6 +1,11 @@
 package replica
 
 import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -39,6 +44,8 @@ type RestoreStatus struct {
 	RepeatsRequests        bool
 	UncertainKeyPolicy     enginepb.UncertainKeyPolicy
 	HeldRequestCount       int
+	EndpointPolicies       []*enginepb.EndpointPolicy
+	HasUncertainKeys       bool
 	// Overdue is zero unless HoldsTimers is set.
 	Overdue engine.OverdueScan
 }
@@ -53,6 +60,8 @@ func (s *RestoreService) GetRestoreStatus(done func(*RestoreStatus, *request.Err
 			IsPaused: restoration.GetIsPaused(), HoldsTimers: restoration.GetHoldsTimers(),
 			OpenTransactionCount: state.GetUsage().OpenTransactionCount, FormatVersion: state.GetFormatVersion(),
 			RepeatsRequests: restoration.GetRepeatsRequests(), UncertainKeyPolicy: restoration.GetUncertainKeyPolicy(),
+			EndpointPolicies: proto.CloneOf(restoration).GetEndpointPolicies(),
+			HasUncertainKeys: restoration.GetHasUncertainKeys() && len(s.listIdempotentEndpoints()) > 0,
 		}
 		if leader := s.leadership.leader; leader != nil {
 			status.HeldRequestCount = leader.GetReport().HeldRequestCount
@@ -81,7 +90,17 @@ func (s *RestoreService) completeStatus(status *RestoreStatus, done func(*Restor
 	done(status, nil)
 }
 
-// ResumeRestore ends the pause of a restored group. Once the timers are running, it only sets UncertainKeyPolicy.
+func (s *RestoreService) listIdempotentEndpoints() (names []string) {
+	for _, declaration := range s.configuration.getConfiguration().Endpoints {
+		if declaration.Idempotent {
+			names = append(names, declaration.Name)
+		}
+	}
+	return names
+}
+
+// ResumeRestore ends the pause of a restored group. Once the timers are running, it only sets the decisions about
+// idempotency keys.
 func (s *RestoreService) ResumeRestore(resumption *enginepb.Resumption, done func(*request.Error)) {
 	if err := s.leadership.checkServing(); err != nil {
 		done(err)
@@ -92,8 +111,20 @@ func (s *RestoreService) ResumeRestore(resumption *enginepb.Resumption, done fun
 		return
 	}
 	if !s.machine.state.GetRestoration().ChecksKeys {
-		resumption.UncertainKeyPolicy = 0 // The format version may lack this field.
+		if len(resumption.EndpointPolicies) > 0 {
+			done(request.NewError(request.FailedPrecondition,
+				"group %d was restored by an earlier release, and cannot hold the requests to an endpoint", s.self.Group))
+			return
+		}
+		resumption.UncertainKeyPolicy, resumption.RepeatsUpgrade = 0, false // The format version may lack these fields.
 	}
+	for _, decision := range resumption.EndpointPolicies {
+		if names := s.listIdempotentEndpoints(); !slices.Contains(names, decision.Endpoint) {
+			done(request.NewError(request.InvalidArgument, "%q is not among the idempotent endpoints %q", decision.Endpoint, names))
+			return
+		}
+	}
+	endpointPolicies := fmt.Sprint(resumption.EndpointPolicies)
 	holdsTimers, repeatsRequests, policy := resumption.HoldsTimers, resumption.RepeatsRequests, resumption.UncertainKeyPolicy
 	s.leadership.leader.ResumeRestore(resumption, func(isApplied bool) {
 		if !isApplied {
@@ -101,7 +132,7 @@ func (s *RestoreService) ResumeRestore(resumption *enginepb.Resumption, done fun
 			return
 		}
 		s.logger.Info("resumed after a restore", "hold_timers", holdsTimers, "repeat_requests", repeatsRequests,
-			"uncertain_key_policy", policy)
+			"uncertain_key_policy", policy, "endpoint_policies", endpointPolicies)
 		done(nil)
 	})
 }

@@ -219,7 +219,7 @@ func removeNewerFields(w *workspace, results []*programpb.TaskResult) {
 		step := decodeStep(w, result)
 		step.HasFetchIds = false
 		for _, operation := range step.Operations {
-			operation.FetchId, operation.FetchIdChoiceCount, operation.FetchIdDependsOnTimeout = 0, 0, false
+			operation.FetchId, operation.FetchIdChoiceCount = 0, 0
 			operation.DecodesReply = nil
 		}
 		for _, reading := range step.Readings {

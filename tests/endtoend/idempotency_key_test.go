@@ -118,6 +118,11 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	bank.mutex.Lock()
 	bank.failingPayee = ""
 	bank.mutex.Unlock()
+	// The keys of "old" count the operations of all its branches, so they are certain only if one branch remains.
+	h.waitUntil("the pending request has its reply", func() bool {
+		description, err := h.client.DescribeTransaction(h.ctx, "old")
+		return err == nil && len(description.Waits) == 1
+	})
 	h.startTransaction("new", "pay", payees["new"])
 	h.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
 	triggerPayments("later", "a", "b")
@@ -125,7 +130,7 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	h.cluster.Stop()
 
 	h, _ = startRestoredCluster(t, backupDirectory, config)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--uncertain-keys=send")
+	h.requireCommand(true, "running", "restore", "resume", "--source-stopped")
 	triggerPayments("later", "b", "a")
 	finishTransactions()
 	expected := []string{
@@ -167,7 +172,8 @@ func TestRequestWithAnUncertainKeyWaitsForTheOperator(t *testing.T) {
 	}
 	h.startTransaction("refused", "pay", []string{"a"})
 	h.startTransaction("sent", "pay", []string{"b"})
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped")
+	h.requireCommand(false, "pass --uncertain-keys=hold", "restore", "resume", "--source-stopped")
+	h.requireCommand(true, "Further requests", "restore", "resume", "--source-stopped", "--uncertain-keys=hold")
 	for _, key := range []string{"a", "refused", "sent"} {
 		sendProof(key)
 	}
@@ -176,10 +182,11 @@ func TestRequestWithAnUncertainKeyWaitsForTheOperator(t *testing.T) {
 		return err == nil && statuses[0].HeldRequestCount == 1
 	})
 	h.requireCommand(true, "Held requests: 1.", "restore", "status")
-	h.requireCommand(false, "expected unknown or send", "restore", "resume", "--uncertain-keys=drop")
+	h.requireCommand(false, "expected hold, unknown or send", "restore", "resume", "--uncertain-keys=drop")
 	h.requireCommand(true, "running", "restore", "resume", "--uncertain-keys=unknown")
 	h.requireOutcome("refused", "outcome_unknown")
-	h.requireCommand(true, "running", "restore", "resume", "--uncertain-keys=send")
+	h.requireCommand(false, "not among the idempotent endpoints", "restore", "resume", "--endpoint-requests=bnak=hold")
+	h.requireCommand(true, "unknown bank=send", "restore", "resume", "--endpoint-requests=bank=send")
 	sendProof("b")
 	h.requireOutcome("sent", "")
 	if count := bank.getRequestCount("a"); count != 0 {

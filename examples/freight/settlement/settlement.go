@@ -39,7 +39,7 @@ func Settle(tx *reprise.Tx, c Contract) (Receipt, error) {
 
 	feed := FuelPrice
 	if c.QuoteTimeoutMillis > 0 {
-		feed = feed.WithRequestID("quote").WithTimeout(time.Duration(c.QuoteTimeoutMillis) * time.Millisecond)
+		feed = feed.WithTimeout(time.Duration(c.QuoteTimeoutMillis) * time.Millisecond)
 	}
 	quote, err := feed.Fetch(tx, QuoteRequest{Contract: tx.ID(), Lane: c.Lane})
 	if err != nil {

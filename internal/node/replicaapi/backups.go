@@ -64,6 +64,11 @@ func convertFiles(files []replica.CheckpointFile) (converted []*reprisev1.Checkp
 func GetRestoreStatus(r *replica.Replica, done Callback[*reprisev1.RestoreStatus]) {
 	r.Restores.GetRestoreStatus(convertAnswer(done, func(status *replica.RestoreStatus) *reprisev1.RestoreStatus {
 		overdue := &status.Overdue
+		var endpointPolicies []*reprisev1.EndpointPolicy
+		for _, decision := range status.EndpointPolicies {
+			endpointPolicies = append(endpointPolicies,
+				&reprisev1.EndpointPolicy{Endpoint: decision.Endpoint, Policy: reprisev1.UncertainKeyPolicy(decision.Policy)})
+		}
 		return &reprisev1.RestoreStatus{
 			Group: uint32(status.Group), BackupId: status.BackupID, BackupTimeMicros: status.BackupTime,
 			IsPaused: status.IsPaused, HoldsTimers: status.HoldsTimers, FormatVersion: status.FormatVersion,
@@ -74,6 +79,7 @@ func GetRestoreStatus(r *replica.Replica, done Callback[*reprisev1.RestoreStatus
 			KeyRetentionEndpoints:  status.KeyRetentionEndpoints, RepeatsRequests: status.RepeatsRequests,
 			UncertainKeyPolicy: reprisev1.UncertainKeyPolicy(status.UncertainKeyPolicy),
 			HeldRequestCount:   uint64(status.HeldRequestCount),
+			EndpointPolicies:   endpointPolicies, HasUncertainKeys: status.HasUncertainKeys,
 		}
 	}))
 }
@@ -84,11 +90,20 @@ func ResumeRestore(
 ) {
 	resumption := &enginepb.Resumption{
 		HoldsTimers: options.HoldTimers, RepeatsRequests: options.RepeatRequests,
-		UncertainKeyPolicy: enginepb.UncertainKeyPolicy(options.UncertainKeyPolicy),
+		UncertainKeyPolicy: enginepb.UncertainKeyPolicy(options.UncertainKeyPolicy), RepeatsUpgrade: options.RepeatUpgrade,
 	}
 	if _, isDefined := reprisev1.UncertainKeyPolicy_name[int32(options.UncertainKeyPolicy)]; !isDefined {
 		done(nil, rpc.ToAPIError(request.NewError(request.InvalidArgument, "uncertain_key_policy %d is not defined", options.UncertainKeyPolicy)))
 		return
+	}
+	for _, decision := range options.EndpointPolicies {
+		if _, isDefined := reprisev1.UncertainKeyPolicy_name[int32(decision.Policy)]; !isDefined || decision.Policy == 0 {
+			done(nil, rpc.ToAPIError(request.NewError(request.InvalidArgument,
+				"the policy of endpoint %q is %d, expected SEND, UNKNOWN or HOLD", decision.Endpoint, decision.Policy)))
+			return
+		}
+		resumption.EndpointPolicies = append(resumption.EndpointPolicies,
+			&enginepb.EndpointPolicy{Endpoint: decision.Endpoint, Policy: enginepb.UncertainKeyPolicy(decision.Policy)})
 	}
 	r.Restores.ResumeRestore(resumption, func(err *request.Error) {
 		done(&reprisev1.ResumeRestoreResponse{}, rpc.ToAPIError(err))

@@ -121,7 +121,7 @@ func (e *Execution) countVariableChoice(answered *operation) {
 // assignFetchID takes the first request of a sequence for the same request in every execution.
 func (e *Execution) assignFetchID(request *programpb.Operation, requestID string) {
 	isNamed := requestID != ""
-	request.FetchIdChoiceCount, request.FetchIdDependsOnTimeout = e.fetches.variableChoiceCount, !isNamed && request.Timeout != 0
+	request.FetchIdChoiceCount = e.fetches.variableChoiceCount
 	if retried := e.takeUnprocessedFetch(request, requestID); retried.id != 0 {
 		request.FetchId = retried.id
 		if isNamed {
@@ -151,7 +151,8 @@ func (e *Execution) AwaitFetch(request *programpb.Operation, requestID string, l
 		e.AwaitChoice(request)
 	}
 	choice := &e.workspace.choice
-	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED && choice.Number == 0 {
+	// A service may store a refusal under its key. Only a named retry keeps that key, because another name avoids it.
+	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED && (choice.Number == 0 || requestID != "") {
 		e.addUnprocessedFetch(request, requestID)
 	}
 	return choice
@@ -162,7 +163,7 @@ func replaceBody(request *programpb.Operation, body []byte) *programpb.Operation
 	return &programpb.Operation{
 		Kind: request.Kind, Endpoint: request.Endpoint, Timeout: request.Timeout, FetchId: request.FetchId, Body: body,
 		DecodesReply:       request.DecodesReply,
-		FetchIdChoiceCount: request.FetchIdChoiceCount, FetchIdDependsOnTimeout: request.FetchIdDependsOnTimeout,
+		FetchIdChoiceCount: request.FetchIdChoiceCount,
 	}
 }
 

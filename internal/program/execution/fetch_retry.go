@@ -14,7 +14,7 @@ import (
 
 // A retry reuses the ID of a fetch that the service has not processed, because that first attempt may succeed after a
 // restore. Another request must not take the ID, or the two would then exchange their keys. Bodies cannot tell every
-// retry from another request, so safety rests on Operation.FetchIdDependsOnTimeout instead of on this comparison.
+// retry from another request, but request IDs can.
 
 // repetitionKey is equal for a fetch and its retry.
 type repetitionKey struct {

@@ -13,7 +13,7 @@ func TestRequestEncoderKnowsEveryField(t *testing.T) {
 	fieldCount := (&programpb.Operation{}).ProtoReflect().Descriptor().Fields().Len() +
 		(&programpb.SelectCase{}).ProtoReflect().Descriptor().Fields().Len() +
 		(&programpb.Attribute{}).ProtoReflect().Descriptor().Fields().Len()
-	if expected := 15 + 5 + 2; fieldCount != expected {
+	if expected := 14 + 5 + 2; fieldCount != expected {
 		t.Errorf("the messages have %d fields, but appendRequest was written for %d", fieldCount, expected)
 	}
 }
@@ -35,7 +35,7 @@ func FuzzRequestEncodingEqualsGeneratedCode(f *testing.F) {
 		}
 		expected := wire.Encode(request)
 		request.Id, request.Digest, request.ContinuedOperation, request.FetchId = 1, 2, 3, 4
-		request.FetchIdChoiceCount, request.FetchIdDependsOnTimeout = 5, true
+		request.FetchIdChoiceCount = 5
 		if actual := appendRequest(nil, request); !bytes.Equal(actual, expected) {
 			t.Errorf("the encoding is %x, expected %x", actual, expected)
 		}

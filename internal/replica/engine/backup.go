@@ -25,8 +25,8 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 	if s.BeginsBackupEpoch(entry) {
 		s.root.BackupCut = &enginepb.BackupCut{Epoch: entry.BackupCut.Epoch, Slot: entry.BackupCut.Slot}
 	}
-	if policy := entry.Resumption.GetUncertainKeyPolicy(); policy != 0 && s.root.Restoration.GetChecksKeys() {
-		s.root.Restoration.UncertainKeyPolicy = policy
+	if entry.Resumption != nil && s.root.Restoration.GetChecksKeys() {
+		s.applyKeyDecisions(entry.Resumption, max(s.root.Time, entry.Time))
 	}
 	if restoration, resumption := s.root.Restoration, entry.Resumption; resumption != nil &&
 		restoration.GetHoldsTimers() {
@@ -48,11 +48,11 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 // Every replica of that group calls it once, before its first entry. It raises the format version to 4, because
 // version 3 lacks the rules that make a restore safe.
 func (s *State) MarkRestored(backupID string) {
-	predecessors, predatesFetchIDs := s.ListRestorations(), s.startsWithoutFetchIDs()
+	predecessors, hadVersion4 := s.ListRestorations(), s.HasVersion4()
 	s.raiseFormatVersion(formatversion.Version4)
 	s.beginRestoration(backupID)
-	restoration := s.root.Restoration
-	restoration.Predecessors, restoration.ChecksKeys, restoration.PredatesFetchIds = predecessors, true, predatesFetchIDs
+	s.root.Restoration.Predecessors = predecessors
+	s.beginKeyChecks(hadVersion4)
 	s.rescheduleProbes()
 }
 

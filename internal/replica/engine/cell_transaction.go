@@ -25,6 +25,8 @@ const (
 	pendingHasFetchState
 	pendingHasFetchID
 	pendingHasUncertainKey
+	pendingHasFetchTimeout
+	pendingHasPermittingRestore
 )
 
 // appendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
@@ -111,7 +113,8 @@ func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 	hasRequest := len(pending.Endpoint)+len(pending.Body) > 0
 	buffer = append(buffer, encodeFlag(pendingIsClaimed, pending.Claimed)|encodeFlag(pendingHasRequest, hasRequest)|
 		encodeFlag(pendingHasFetchState, pending.Fetch != nil)|encodeFlag(pendingHasFetchID, pending.FetchId != 0)|
-		encodeFlag(pendingHasUncertainKey, pending.HasUncertainKey))
+		encodeFlag(pendingHasUncertainKey, pending.HasUncertainKey)|encodeFlag(pendingHasFetchTimeout, pending.FetchTimeout != 0)|
+		encodeFlag(pendingHasPermittingRestore, pending.PermittingRestore != 0))
 	buffer = appendWord(appendNumber(appendNumber(buffer, pending.Id), pending.Kind), pending.Digest)
 	buffer = appendNumber(buffer, pending.TimeoutTime)
 	buffer = appendNumbers(appendNumbers(buffer, pending.Groups), pending.UnconfirmedGroups)
@@ -123,6 +126,12 @@ func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 	}
 	if pending.FetchId != 0 {
 		buffer = appendWord(buffer, pending.FetchId)
+	}
+	if pending.FetchTimeout != 0 {
+		buffer = appendNumber(buffer, pending.FetchTimeout)
+	}
+	if pending.PermittingRestore != 0 {
+		buffer = appendNumber(buffer, pending.PermittingRestore)
 	}
 	return buffer
 }
@@ -141,5 +150,11 @@ func readPending(r *cellReader, pending *enginepb.PendingOperation) {
 	}
 	if flags&pendingHasFetchID != 0 {
 		pending.FetchId = r.readWord()
+	}
+	if flags&pendingHasFetchTimeout != 0 {
+		pending.FetchTimeout = r.readInt64()
+	}
+	if flags&pendingHasPermittingRestore != 0 {
+		pending.PermittingRestore = r.readUint32()
 	}
 }

@@ -19,13 +19,16 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 	if t.UsesFetchIds {
 		pending.FetchId = issued.fetchID
 	}
-	t.markUncertainKey(pending, issued)
+	if s.HasVersion4() {
+		pending.FetchTimeout = max(0, issued.timeout)
+	}
+	s.markUncertainKey(t, pending, issued)
 	if s.GetConfiguration() != nil {
 		pending.Fetch = s.fetchStates.New()
 		if s.HasVersion4() {
 			pending.Fetch.DecodesReply = issued.decodesReply
 		}
-		if s.isIdempotent(pending.Endpoint) {
+		if s.isIdempotent(pending.Endpoint) && !s.IsRequestHeld(t, pending) {
 			pending.Fetch.FirstSendTime = s.getSendTime() // The first attempt then needs no claim.
 		}
 	}
@@ -41,15 +44,27 @@ func (s *State) isIdempotent(endpoint string) bool {
 	})
 }
 
-// expireFetch is called once, when the timeout of a pending fetch has passed.
+// isNonIdempotent is false for an endpoint that is not configured.
+func (s *State) isNonIdempotent(endpoint string) bool {
+	return slices.ContainsFunc(s.GetConfiguration().GetEndpoints(), func(declared *enginepb.EndpointDeclaration) bool {
+		return declared.Name == endpoint && !declared.Idempotent
+	})
+}
+
+// expireFetch is called when the timeout of a pending fetch has passed.
 func (s *State) expireFetch(t *Transaction, pending *enginepb.PendingOperation) {
+	if s.isTimerHeld(t, pending) {
+		t.stopFetchTimer(pending)
+		return
+	}
 	choice := &programpb.Choice{Operation: pending.Id}
 	switch state := pending.Fetch; {
 	case state.GetUnverifiedReply() != nil:
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
 		choice.Number = int64(state.UnverifiedReply.HttpStatus)
 		choice.Detail = "the timeout expired before a configured key verified the reply"
-	case state == nil || state.FirstSendTime != 0 || s.mustNotRepeatFetches(t.Number) || s.HasUncertainKey(t, pending):
+	case state == nil || state.FirstSendTime != 0 || s.mustNotRepeatFetches(t.Number),
+		s.checksKeys(t) && !s.isNonIdempotent(pending.Endpoint):
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
 		choice.Detail = "the timeout expired"
 	default:
@@ -95,6 +110,9 @@ func (s *State) claimFetch(claim *enginepb.FetchClaim) {
 	s.checkFetchIssued(t, claim.Operation)
 	if pending == nil || pending.Claimed {
 		return
+	}
+	if s.IsRequestHeld(t, pending) {
+		s.releaseHeldRequest(t, pending)
 	}
 	pending.Claimed = !s.isIdempotent(pending.Endpoint)
 	if state := pending.Fetch; state != nil {

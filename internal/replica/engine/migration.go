@@ -180,7 +180,7 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 	t.Deployment, t.CancellationDisabled = target.Number, t.CancellationDisabled || migration.CancellationDisabled
 	s.indexes.startDays.updateCount(t, 1)
 	t.Runnable = t.Runnable || migration.NeedsStep
-	t.HasUncertainKeys = s.checksKeys(t) // The source cluster may have run another program from here on.
+	s.observeRestoredMigration(t)
 	if t.Runnable {
 		s.reportRunnable(t)
 	}

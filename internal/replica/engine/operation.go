@@ -28,7 +28,6 @@ const (
 
 	operationFetchIDChoiceCountTag = 12*wire.TagStride + wire.VarintTag
 	operationDecodesReplyTag       = 13*wire.TagStride + wire.VarintTag
-	operationFetchIDTimeoutTag     = 14*wire.TagStride + wire.VarintTag
 
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
 	caseAddressTag       = 2*wire.TagStride + wire.BytesTag
@@ -61,8 +60,7 @@ type operation struct {
 	continuedOperation uint32
 	decodesReply       *bool
 
-	fetchIDChoiceCount      uint32
-	fetchIDDependsOnTimeout bool
+	fetchIDChoiceCount uint32
 	// decodedCases is set by decodedStep.
 	decodedCases []selectCase
 }
@@ -99,8 +97,6 @@ func (o *operation) decodeFields(encoded []byte) bool {
 			o.fetchID = reader.Number
 		case operationFetchIDChoiceCountTag:
 			o.fetchIDChoiceCount = uint32(reader.Number)
-		case operationFetchIDTimeoutTag:
-			o.fetchIDDependsOnTimeout = reader.Number != 0
 		case operationDecodesReplyTag:
 			o.decodesReply = new(reader.Number != 0)
 		case operationContinuedTag:

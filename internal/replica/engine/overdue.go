@@ -87,7 +87,7 @@ func (s *State) countOverdueTimer(scan *OverdueScan, timer memory.Item) {
 func (s *State) findOverdueOperation(scan *OverdueScan, t *Transaction) *enginepb.PendingOperation {
 	index := slices.IndexFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
 		timer := newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number)
-		return pending.TimeoutTime != 0 && s.isOverdue(scan, timer)
+		return pending.TimeoutTime != 0 && s.isOverdue(scan, timer) && !s.isTimerHeld(t, pending)
 	})
 	if index < 0 || s.isOverdue(scan, newTimer(t.getDeadline(), timerDeadline, 0, t.Number)) {
 		return nil

@@ -219,7 +219,7 @@ func (s *State) extendRecord(t *Transaction, encoded []byte) {
 }
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
-	s.observeRestoredChoice(t, pending)
+	s.observeRestoredChoice(t, pending, choice.Status)
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
 	s.extendRecord(t, s.encodeBuffer)
 	if t.Phase == phaseAborting {

@@ -1,22 +1,60 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
 // An idempotency key is uncertain if the source cluster of a restore may have sent the same request under another key.
-// Apply marks such fetches, and the leader treats them by Restoration.UncertainKeyPolicy.
+// Apply marks such fetches, and held_requests.go applies the operator's decisions to them.
 
 // checksKeys is false below format version 4, because a restore that sets ChecksKeys also raises the version.
 func (s *State) checksKeys(t *Transaction) bool {
 	return s.root.Restoration.GetChecksKeys() && (s.precedesResumption(t.Number) || t.MayHaveRunInSource)
 }
 
-// HasUncertainKey reports whether the key of a pending fetch of t is uncertain.
-func (s *State) HasUncertainKey(t *Transaction, pending *enginepb.PendingOperation) bool {
-	// Without a fetch ID, every retry has another key.
-	return s.checksKeys(t) && (pending.HasUncertainKey || pending.FetchId == 0 && pending.TimeoutTime != 0)
+// beginKeyChecks completes a new Restoration. hadVersion4 describes the backup.
+func (s *State) beginKeyChecks(hadVersion4 bool) {
+	restoration := s.root.Restoration
+	restoration.ChecksKeys, restoration.PredatesFetchIds, restoration.ChildrenPredateFetchIds = true, !hadVersion4, !hadVersion4
+	if !hadVersion4 || len(restoration.Predecessors) == 0 {
+		return
+	}
+	previous := restoration.Predecessors[len(restoration.Predecessors)-1]
+	restoration.PredatesFetchIds = previous.PredatesFetchIds && previous.HoldsTimers
+	restoration.ChildrenPredateFetchIds = previous.ChildrenPredateFetchIds &&
+		(previous.HoldsTimers || s.root.Time < previous.InheritanceEndTime)
+	restoration.HasUncertainKeys = previous.HasUncertainKeys && previous.HoldsTimers
+	for _, decision := range previous.EndpointPolicies {
+		if decision.Policy != policySend {
+			restoration.EndpointPolicies = append(restoration.EndpointPolicies,
+				&enginepb.EndpointPolicy{Endpoint: decision.Endpoint, Policy: policyHold})
+		}
+	}
+}
+
+// hasUncertainKey reports whether the key of a pending fetch of t is uncertain, or the operator treats it so.
+func (s *State) hasUncertainKey(t *Transaction, pending *enginepb.PendingOperation) bool {
+	return s.checksKeys(t) && (pending.HasUncertainKey || findEndpointPolicy(s.root.Restoration, pending.Endpoint) != nil)
+}
+
+// markFurtherKeys makes the keys of all further fetches of t uncertain.
+func (s *State) markFurtherKeys(t *Transaction) {
+	t.HasUncertainKeys, s.root.Restoration.HasUncertainKeys = true, true
+}
+
+// markChangedProgram is markFurtherKeys for a release at releaseTime. One that follows the end of the restore withdraws an
+// earlier decision for unknown outcomes, which would otherwise let that release abort t.
+func (s *State) markChangedProgram(t *Transaction, releaseTime int64) {
+	restoration := s.root.Restoration
+	if !t.HasUncertainKeys && !restoration.HoldsTimers && restoration.UncertainKeyPolicy == policyUnknown &&
+		releaseTime > max(restoration.DecisionTime, restoration.ResumptionTime) {
+		restoration.UncertainKeyPolicy = policyHold
+	}
+	s.markFurtherKeys(t)
 }
 
 // chooseKeyDerivation is called for the first step of t. The source cluster of a restore may have run that step under
@@ -26,20 +64,41 @@ func (s *State) chooseKeyDerivation(t *Transaction, step *decodedStep) {
 	if !s.checksKeys(t) {
 		return
 	}
-	isNewRelease := s.GetDeployment(t.Deployment).GetActivationTime() > s.root.Restoration.BackupTime
-	t.UsesFetchIds = step.hasFetchIDs && (isNewRelease || !s.root.Restoration.PredatesFetchIds)
-	t.HasUncertainKeys = t.HasUncertainKeys || isNewRelease || !t.UsesFetchIds
+	restoration := s.root.Restoration
+	if restoration.PredatesFetchIds || t.MayHaveRunInSource && restoration.ChildrenPredateFetchIds {
+		t.UsesFetchIds = false
+	}
+	if !t.UsesFetchIds {
+		s.markFurtherKeys(t)
+	} else if activationTime := s.GetDeployment(t.Deployment).GetActivationTime(); activationTime > restoration.BackupTime {
+		s.markChangedProgram(t, activationTime)
+	}
 }
 
-// startsWithoutFetchIDs reports whether chooseKeyDerivation can still ignore the fetch IDs of a step.
-func (s *State) startsWithoutFetchIDs() bool {
+// observeRestoredMigration is called after t has migrated. The source cluster of a restore may have run another program
+// from here on.
+func (s *State) observeRestoredMigration(t *Transaction) {
+	if s.checksKeys(t) && s.mayLagBehindSource(t) {
+		s.markChangedProgram(t, s.root.Time)
+	}
+}
+
+// mayLagBehindSource reports whether the source cluster of a restore may have run t beyond its present record. Once the
+// timers run, the clients have repeated their messages, and the timers of the backup fire no later than in the source.
+func (s *State) mayLagBehindSource(t *Transaction) bool {
 	restoration := s.root.Restoration
-	return !s.HasVersion4() || restoration.GetPredatesFetchIds() &&
-		(restoration.HoldsTimers || s.root.Time < restoration.InheritanceEndTime+maxStartDelay.Microseconds())
+	if restoration.HoldsTimers {
+		return true
+	}
+	hasNewTimers := t.FirstRestoredChoice != 0 || t.StartTime > restoration.BackupTime
+	return s.root.Time < restoration.InheritanceEndTime &&
+		(t.Runnable || slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+			return pending.Kind != operationSelect || pending.TimeoutTime != 0 && hasNewTimers
+		}))
 }
 
 // observeRestoredChoice is called before the answer to pending is recorded.
-func (s *State) observeRestoredChoice(t *Transaction, pending *enginepb.PendingOperation) {
+func (s *State) observeRestoredChoice(t *Transaction, pending *enginepb.PendingOperation, status programpb.ChoiceStatus) {
 	if !s.checksKeys(t) {
 		return
 	}
@@ -52,8 +111,11 @@ func (s *State) observeRestoredChoice(t *Transaction, pending *enginepb.PendingO
 	// Without fetch IDs a key derives from the operation's number, and the SDK does not state on what that depends.
 	isOverdueWait := pending.Kind == operationSelect && len(pending.Groups) > 0 &&
 		pending.TimeoutTime != 0 && pending.TimeoutTime <= s.root.Time
-	if !t.UsesFetchIds && (isOverdueWait || len(t.Pending) > 1 || pending.Kind == operationFetch) {
-		t.HasUncertainKeys = true
+	// While the timers are held, t repeats what the source did at another time and on other data.
+	isGrantedReservation := pending.Kind == operationReserve && status == programpb.ChoiceStatus_CHOICE_STATUS_OK
+	isRepeatedReading := s.root.Restoration.HoldsTimers && pending.Kind != operationSelect && !isGrantedReservation
+	if !t.UsesFetchIds && (isOverdueWait || isRepeatedReading || len(t.Pending) > 1 || pending.Kind == operationFetch) {
+		s.markFurtherKeys(t)
 	}
 }
 
@@ -67,10 +129,21 @@ func (s *State) observeRestoredTimeout(t *Transaction, issued *operation) {
 	if len(first.Predecessors) > 0 {
 		first = first.Predecessors[0]
 	}
-	t.HasUncertainKeys = t.HasUncertainKeys || issued.timeout <= s.root.Time-first.BackupTime
+	if issued.timeout <= s.root.Time-first.BackupTime {
+		s.markFurtherKeys(t)
+	}
 }
 
-func (t *Transaction) markUncertainKey(pending *enginepb.PendingOperation, issued *operation) {
+// markUncertainKey is called for a new fetch.
+func (s *State) markUncertainKey(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
+	if !s.checksKeys(t) {
+		return
+	}
+	restoration := s.root.Restoration
 	dependsOnRestoredChoice := t.FirstRestoredChoice != 0 && issued.fetchIDChoiceCount >= t.FirstRestoredChoice
-	pending.HasUncertainKey = t.HasUncertainKeys || t.UsesFetchIds && (dependsOnRestoredChoice || issued.fetchIDDependsOnTimeout)
+	pending.HasUncertainKey = t.HasUncertainKeys || t.UsesFetchIds && dependsOnRestoredChoice
+	restoration.HasUncertainKeys = restoration.HasUncertainKeys || pending.HasUncertainKey && s.isIdempotent(pending.Endpoint)
+	if GetRequestPolicy(restoration, pending.Endpoint) == policySend {
+		pending.PermittingRestore = s.getRestoreNumber()
+	}
 }

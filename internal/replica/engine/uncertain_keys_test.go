@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 )
 
@@ -34,7 +32,7 @@ func newPaymentCluster(t *testing.T, version uint32, run body) *paymentCluster {
 		for _, fetch := range result.Fetches {
 			text := strings.Trim(string(fetch.Operation.Body), `"`)
 			c.keys[text] = signing.NewIdempotencyKey("cluster", "t", fetch.Operation.Id, fetch.Operation.FetchId)
-			if state.HasUncertainKey(fetch.Transaction, fetch.Operation) {
+			if state.IsRequestHeld(fetch.Transaction, fetch.Operation) {
 				c.uncertainBodies = append(c.uncertainBodies, text)
 			}
 		}
@@ -58,6 +56,8 @@ func (c *paymentCluster) runEvents(script string) *paymentCluster {
 			c.time += time.Minute.Microseconds()
 		case "resume":
 			c.resumeAllGroups(false)
+		case "repeat-upgrade":
+			c.next[0].Resumption = &enginepb.Resumption{HoldsTimers: true, RepeatsUpgrade: true}
 		case "raise":
 			c.setFormatVersion(formatversion.Version4)
 		case "deploy":
@@ -78,6 +78,15 @@ func (c *paymentCluster) runEvents(script string) *paymentCluster {
 func payPayee(tx *reprise.Tx, payee string) { _, _ = restoredBank.Fetch(tx, payee) }
 
 func receiveSender(tx *reprise.Tx) string { return restoredChannel.Key("t").Receive(tx).Sender }
+
+// payAfterReading issues one more operation before its request if the message is late.
+func payAfterReading(tx *reprise.Tx) {
+	payee := receiveSender(tx)
+	if tx.Now().After(time.UnixMicro(initialTime).Add(time.Minute)) {
+		_, _, _ = restoredEntries.Get(tx, "penalty")
+	}
+	payPayee(tx, payee)
+}
 
 func isMessageLate(tx *reprise.Tx) bool {
 	return tx.Select(restoredChannel.Key("t"), reprise.After(time.Hour)) == 1
@@ -117,31 +126,38 @@ func TestRestoredRequestHasTheKeyOfTheSourceOrIsUncertain(t *testing.T) {
 		payPayee(tx, "a")
 	}
 	payAfterLaterGracePeriod := func(tx *reprise.Tx) { receiveSender(tx); payAfterGracePeriod(tx) }
+	payWithTimeout := func(tx *reprise.Tx) { _, _ = restoredBank.WithTimeout(time.Second).Fetch(tx, receiveSender(tx)) }
 	payInSequence := func(tx *reprise.Tx) { payPayee(tx, "a"); payPayee(tx, "b") }
 	for name, test := range map[string]struct {
 		version                             uint32
 		run                                 body
 		source, restored, expectedUncertain string
 	}{
-		"one request":                    {4, payOnce, "start a", "start restore a", ""},
-		"repeated start":                 {4, payOnce, "start a", "restore start a", ""},
-		"sequence without other choices": {4, payInSequence, "start", "restore start", ""},
-		"held timeout":                   {4, payAfterGracePeriod, "start timeout a", "start restore a", ""},
-		"reordered messages":             {4, payEach, "start a b c", "start a restore c b", "c b"},
-		"second restore":                 {4, payEach, "start a b c", "start a restore resume restore c b", "c b"},
-		"one branch per message":         {4, payInBranches, "start a b", "restore start b a", ""},
-		"named requests":                 {4, payEachByName, "start a b c", "start restore c b a", ""},
-		"new transaction":                {4, payEach, "start a b c", "restore resume start a b c", ""},
-		"conditional branch":             {4, payAfterConditionalBranch, "start timeout a b", "start restore a b", "b"},
-		"condition in the backup":        {4, payAfterConditionalBranch, "start timeout a b", "start timeout a restore b", ""},
-		"deployment":                     {4, payOnce, "start a", "restore deploy start a", "a"},
-		"migration":                      {4, payOnce, "start a", "start restore deploy migrate a", "a"},
-		"version 3":                      {3, payOnce, "start raise a", "start restore a", ""},
-		"version 3, held timeout":        {3, payAfterGracePeriod, "start timeout a", "start restore a", "a"},
-		"version 3, later timeout":       {3, payAfterLaterGracePeriod, "start b timeout a", "start restore b a", "a"},
-		"version 3, distant timeout":     {3, payWithinADay, "start a", "start restore a", ""},
-		"unrepeated raise":               {3, payOnce, "raise start a", "restore start a", "a"},
-		"unrepeated raise, two restores": {3, payOnce, "raise start a", "restore restore start a", "a"},
+		"one request":                       {4, payOnce, "start a", "start restore a", ""},
+		"repeated start":                    {4, payOnce, "start a", "restore start a", ""},
+		"sequence without other choices":    {4, payInSequence, "start", "restore start", ""},
+		"held timeout":                      {4, payAfterGracePeriod, "start timeout a", "start restore a", ""},
+		"reordered messages":                {4, payEach, "start a b c", "start a restore c b", "c b"},
+		"second restore":                    {4, payEach, "start a b c", "start a restore resume restore c b", "c b"},
+		"one branch per message":            {4, payInBranches, "start a b", "restore start b a", ""},
+		"named requests":                    {4, payEachByName, "start a b c", "start restore c b a", ""},
+		"new transaction":                   {4, payEach, "start a b c", "restore resume start a b c", ""},
+		"conditional branch":                {4, payAfterConditionalBranch, "start timeout a b", "start restore a b", "b"},
+		"condition in the backup":           {4, payAfterConditionalBranch, "start timeout a b", "start timeout a restore b", ""},
+		"deployment":                        {4, payOnce, "start a", "restore deploy start a", "a"},
+		"migration":                         {4, payOnce, "start a", "start restore deploy migrate a", "a"},
+		"one timed request":                 {4, payWithTimeout, "start a", "start restore a", ""},
+		"later migration":                   {4, payOnce, "start a", "start restore resume deploy migrate a", ""},
+		"version 3, one timed request":      {3, payWithTimeout, "start a", "start restore a", ""},
+		"version 3, repeated reading":       {3, payAfterReading, "start a", "start restore a", "a"},
+		"version 3, first reading":          {3, payAfterReading, "start timeout a", "start restore resume a", ""},
+		"version 3, backup after a restore": {3, payOnce, "restore resume start a", "restore resume restore start a", ""},
+		"version 3":                         {3, payOnce, "start raise a", "start restore a", ""},
+		"version 3, held timeout":           {3, payAfterGracePeriod, "start timeout a", "start restore a", "a"},
+		"version 3, later timeout":          {3, payAfterLaterGracePeriod, "start b timeout a", "start restore b a", "a"},
+		"version 3, distant timeout":        {3, payWithinADay, "start a", "start restore a", ""},
+		"unrepeated raise":                  {3, payOnce, "raise start a", "restore start a", "a"},
+		"unrepeated raise, two restores":    {3, payOnce, "raise start a", "restore restore start a", "a"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			source := newPaymentCluster(t, test.version, test.run).runEvents(test.source)
@@ -161,35 +177,12 @@ func TestRestoredRequestHasTheKeyOfTheSourceOrIsUncertain(t *testing.T) {
 
 func TestRepeatedStartGetsTheKeysOfItsReleaseAfterABackupOfVersion3(t *testing.T) {
 	run := func(tx *reprise.Tx) { payPayee(tx, "a") }
-	for source, restored := range map[string]string{"start": "restore start", "raise deploy start": "restore deploy start"} {
+	for source, restored := range map[string]string{
+		"start": "restore start", "deploy start": "restore deploy start", "raise deploy start": "restore repeat-upgrade deploy start",
+	} {
 		expected := newPaymentCluster(t, 3, run).runEvents(source).keys["a"]
 		if actual := newPaymentCluster(t, 3, run).runEvents(restored).keys["a"]; actual != expected || actual == "" {
 			t.Errorf("after %q the key is %q, expected %q", restored, actual, expected)
-		}
-	}
-}
-
-// The source cluster may have retried the request with another body, and so under another key.
-func TestPendingRequestWithATimeoutIsUncertainAndNeverCertainlyFails(t *testing.T) {
-	for _, version := range []uint32{3, 4} {
-		c := newPaymentCluster(t, version, func(tx *reprise.Tx) {
-			_, _ = restoredBank.WithTimeout(time.Minute).Fetch(tx, "attempt 1")
-			receiveSender(tx)
-		})
-		c.next[0].Configuration = &enginepb.Configuration{}
-		c.startTransaction("t", "program", 0, 0)
-		c.runRound()
-		c.next[0].FetchReplies = nil
-		c.restoreAndHoldTimers()
-		if transaction := c.findTransaction(); !c.states[0].HasUncertainKey(transaction, transaction.Pending[0]) {
-			t.Errorf("version %d: the key is not uncertain", version)
-		}
-		c.next[0].Resumption = &enginepb.Resumption{RepeatsRequests: true}
-		c.runUntilIdle()
-		var record programpb.Record
-		decodeMessage(c.findTransaction().Record, &record)
-		if actual := fmt.Sprint(record.Choices); !strings.Contains(actual, "OUTCOME_UNKNOWN") {
-			t.Errorf("version %d: the choices are %s, expected an unknown outcome", version, actual)
 		}
 	}
 }

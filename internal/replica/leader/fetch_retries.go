@@ -29,8 +29,8 @@ type fetchRetry struct {
 	firstConflictTime time.Duration
 	// isStalled is set while the service refuses or defers a job that has waited for minOutageDuration.
 	isStalled bool
-	// wasHeld is set once withholdRequest has postponed the job.
-	wasHeld bool
+	// awaitsDecision is set while applyRequestPolicy postpones the job.
+	awaitsDecision bool
 	// unverifiedReply, unless nil, does not match the value checkedKeys of Endpoint.PublicKeys.
 	unverifiedReply *platform.FetchResult
 	checkedKeys     string
@@ -78,8 +78,8 @@ func (f *fetchScheduler) removeRetry(job *fetchJob) {
 		return
 	}
 	job.setStalled(false)
-	if job.retry.wasHeld {
-		f.heldCount--
+	if job.retry.awaitsDecision {
+		job.queue.heldCount--
 	}
 	if job.hasUnverifiedReply() {
 		job.queue.unverifiedCount--

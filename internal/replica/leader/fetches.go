@@ -67,8 +67,6 @@ type fetchScheduler struct {
 	secrets       secretVotes
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
 	ownedClaimCount int
-	// heldCount counts the jobs whose fetchRetry has wasHeld.
-	heldCount int
 	// lastClaimEndTime is when the last of those jobs ended, or zero.
 	lastClaimEndTime time.Duration
 	// isDraining is set by beginDrain, and isClaimingPaused by Leader.PauseClaims.
@@ -93,6 +91,8 @@ type endpointQueue struct {
 	faults             [EndpointFaultCount]faultSeries
 	// stalledCount counts the jobs whose fetchRetry has isStalled, and unverifiedCount those with an unverifiedReply.
 	stalledCount, unverifiedCount int
+	// heldCount counts the jobs whose fetchRetry has awaitsDecision.
+	heldCount int
 	// lacksKeyRetention is set if waitForKeyRetention has recorded the last EndpointMissing.
 	lacksKeyRetention bool
 }
@@ -324,7 +324,7 @@ func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 
 // startFetch takes the next action for job. The order of the cases matters: each relies on the earlier ones.
 func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) {
-	if endpoint.Idempotent && !job.ownsClaim {
+	if endpoint.Idempotent && !job.ownsClaim && !job.IsHeld {
 		f.addUnloggedAttempts(job)
 	}
 	switch hasReply := job.hasUnverifiedReply(); {
@@ -343,8 +343,8 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 		f.postponeJob(job)
 	case job.firstSendTime != 0 && !endpoint.Idempotent:
 		f.proposeUnknownOutcome(job, "the endpoint is no longer idempotent, and an earlier attempt may have reached it")
-	case job.HasUncertainKey && endpoint.Idempotent && !f.permitsUncertainKeys():
-		f.withholdRequest(job)
+	case job.IsHeld && endpoint.Idempotent:
+		f.applyRequestPolicy(job)
 	case endpoint.KeyRetention == 0 && f.mayForgetKey(job, endpoint):
 		f.waitForKeyRetention(job)
 	case f.mayForgetKey(job, endpoint):

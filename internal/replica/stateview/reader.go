@@ -47,7 +47,7 @@ func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOper
 		HasState: state != nil, FirstSendTime: state.GetFirstSendTime(), RetryTime: state.GetRetryTime(),
 		UnverifiedReply: state.GetUnverifiedReply(), SourceSendTime: r.state.GetSourceSendTime(t.Number),
 		FetchID: operation.FetchId, DecodesReply: decodesReply,
-		HasUncertainKey: r.state.HasUncertainKey(t, operation),
+		IsHeld: r.state.IsRequestHeld(t, operation),
 	}
 }
 
@@ -165,4 +165,9 @@ func ListFetchKeys(fetches []engine.Fetch) []FetchKey {
 		keys[i] = FetchKey{fetch.Transaction.Number, fetch.Operation.Id}
 	}
 	return keys
+}
+
+// GetRequestPolicy returns the operator's decision about the held requests to endpoint.
+func (s *Summary) GetRequestPolicy(endpoint string) enginepb.UncertainKeyPolicy {
+	return engine.GetRequestPolicy(s.Restoration, endpoint)
 }

@@ -104,8 +104,8 @@ type Fetch struct {
 	DecodesReply *bool
 	// SourceSendTime is engine.State.GetSourceSendTime.
 	SourceSendTime int64
-	// HasUncertainKey is engine.State.HasUncertainKey.
-	HasUncertainKey bool
+	// IsHeld is engine.State.IsRequestHeld.
+	IsHeld bool
 }
 
 // GetKey returns the key of the operation.

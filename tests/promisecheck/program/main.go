@@ -83,7 +83,7 @@ func settleContract(tx *reprise.Tx, input schema.Input) (schema.Result, error) {
 	}
 	endpoint := endpoints[input.Endpoint]
 	if input.FetchTimeoutMillis > 0 {
-		endpoint = endpoint.WithRequestID("quote").WithTimeout(time.Duration(input.FetchTimeoutMillis) * time.Millisecond)
+		endpoint = endpoint.WithTimeout(time.Duration(input.FetchTimeoutMillis) * time.Millisecond)
 	}
 	quote, err := endpoint.Fetch(tx, request)
 	if err != nil {

@@ -35,6 +35,8 @@ const (
 	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND        UncertainKeyPolicy = 1
 	// They get an unknown outcome.
 	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNKNOWN UncertainKeyPolicy = 2
+	// They wait, by the operator's decision.
+	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_HOLD UncertainKeyPolicy = 3
 )
 
 // Enum value maps for UncertainKeyPolicy.
@@ -43,11 +45,13 @@ var (
 		0: "UNCERTAIN_KEY_POLICY_UNSPECIFIED",
 		1: "UNCERTAIN_KEY_POLICY_SEND",
 		2: "UNCERTAIN_KEY_POLICY_UNKNOWN",
+		3: "UNCERTAIN_KEY_POLICY_HOLD",
 	}
 	UncertainKeyPolicy_value = map[string]int32{
 		"UNCERTAIN_KEY_POLICY_UNSPECIFIED": 0,
 		"UNCERTAIN_KEY_POLICY_SEND":        1,
 		"UNCERTAIN_KEY_POLICY_UNKNOWN":     2,
+		"UNCERTAIN_KEY_POLICY_HOLD":        3,
 	}
 )
 
@@ -708,8 +712,12 @@ type Resumption struct {
 	RepeatsRequests bool `protobuf:"varint,2,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
 	// Replaces the present policy unless it is zero, also while the timers run. From format version 4.
 	UncertainKeyPolicy UncertainKeyPolicy `protobuf:"varint,3,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.engine.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Each replaces the policy of its endpoint, also while the timers run.
+	EndpointPolicies []*EndpointPolicy `protobuf:"bytes,4,rep,name=endpoint_policies,json=endpointPolicies,proto3" json:"endpoint_policies,omitempty"`
+	// The source cluster raised its format version to 4 after the backup, and before the starts that follow.
+	RepeatsUpgrade bool `protobuf:"varint,5,opt,name=repeats_upgrade,json=repeatsUpgrade,proto3" json:"repeats_upgrade,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Resumption) Reset() {
@@ -763,6 +771,74 @@ func (x *Resumption) GetUncertainKeyPolicy() UncertainKeyPolicy {
 	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
 }
 
+func (x *Resumption) GetEndpointPolicies() []*EndpointPolicy {
+	if x != nil {
+		return x.EndpointPolicies
+	}
+	return nil
+}
+
+func (x *Resumption) GetRepeatsUpgrade() bool {
+	if x != nil {
+		return x.RepeatsUpgrade
+	}
+	return false
+}
+
+// EndpointPolicy applies to every request to an idempotent endpoint from a transaction that the source cluster of a
+// restore may have run, whether or not its key is uncertain.
+type EndpointPolicy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Endpoint      string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Policy        UncertainKeyPolicy     `protobuf:"varint,2,opt,name=policy,proto3,enum=reprise.engine.v1.UncertainKeyPolicy" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndpointPolicy) Reset() {
+	*x = EndpointPolicy{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndpointPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndpointPolicy) ProtoMessage() {}
+
+func (x *EndpointPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndpointPolicy.ProtoReflect.Descriptor instead.
+func (*EndpointPolicy) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EndpointPolicy) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *EndpointPolicy) GetPolicy() UncertainKeyPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
+}
+
 // DeploymentChange registers an executable if manifest is set, and performs action otherwise.
 type DeploymentChange struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -777,7 +853,7 @@ type DeploymentChange struct {
 
 func (x *DeploymentChange) Reset() {
 	*x = DeploymentChange{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +865,7 @@ func (x *DeploymentChange) String() string {
 func (*DeploymentChange) ProtoMessage() {}
 
 func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +878,7 @@ func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentChange.ProtoReflect.Descriptor instead.
 func (*DeploymentChange) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeploymentChange) GetDigest() []byte {
@@ -850,7 +926,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +938,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +951,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Migration) GetTransaction() uint64 {
@@ -933,7 +1009,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1021,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1034,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Exclusion) GetSlot() uint32 {
@@ -993,7 +1069,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1081,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1094,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Acknowledgment) GetGroup() uint32 {
@@ -1055,7 +1131,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1143,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1156,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Start) GetId() string {
@@ -1157,7 +1233,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1245,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1258,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Message) GetContent() *MessageContent {
@@ -1240,7 +1316,7 @@ type MessageContent struct {
 
 func (x *MessageContent) Reset() {
 	*x = MessageContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1328,7 @@ func (x *MessageContent) String() string {
 func (*MessageContent) ProtoMessage() {}
 
 func (x *MessageContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1341,7 @@ func (x *MessageContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageContent.ProtoReflect.Descriptor instead.
 func (*MessageContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MessageContent) GetAddress() []byte {
@@ -1318,7 +1394,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1406,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1419,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Chunk) GetGroup() uint32 {
@@ -1378,7 +1454,7 @@ type ChunkContent struct {
 
 func (x *ChunkContent) Reset() {
 	*x = ChunkContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1466,7 @@ func (x *ChunkContent) String() string {
 func (*ChunkContent) ProtoMessage() {}
 
 func (x *ChunkContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1479,7 @@ func (x *ChunkContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkContent.ProtoReflect.Descriptor instead.
 func (*ChunkContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChunkContent) GetClock() int64 {
@@ -1459,7 +1535,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1547,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1560,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupMessage) GetKind() GroupMessageKind {
@@ -1588,7 +1664,7 @@ type DeadlockProbe struct {
 
 func (x *DeadlockProbe) Reset() {
 	*x = DeadlockProbe{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1676,7 @@ func (x *DeadlockProbe) String() string {
 func (*DeadlockProbe) ProtoMessage() {}
 
 func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1689,7 @@ func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockProbe.ProtoReflect.Descriptor instead.
 func (*DeadlockProbe) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeadlockProbe) GetWaits() []*LockWait {
@@ -1636,7 +1712,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1724,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1737,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockWait) GetHome() uint32 {
@@ -1710,7 +1786,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1798,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1811,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecipientQuery) GetMessage() uint64 {
@@ -1804,7 +1880,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1892,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1905,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -1913,7 +1989,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2001,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2014,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Failure) GetCode() string {
@@ -1965,7 +2041,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2053,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2066,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -2019,7 +2095,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2107,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2120,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -2082,7 +2158,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2170,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2183,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -2175,7 +2251,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2263,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2276,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Decision) GetTransaction() uint64 {
@@ -2290,12 +2366,17 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"isComplete\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xb3\x01\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xac\x02\n" +
 	"\n" +
 	"Resumption\x12!\n" +
 	"\fholds_timers\x18\x01 \x01(\bR\vholdsTimers\x12)\n" +
 	"\x10repeats_requests\x18\x02 \x01(\bR\x0frepeatsRequests\x12W\n" +
-	"\x14uncertain_key_policy\x18\x03 \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\"\xbd\x01\n" +
+	"\x14uncertain_key_policy\x18\x03 \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12N\n" +
+	"\x11endpoint_policies\x18\x04 \x03(\v2!.reprise.engine.v1.EndpointPolicyR\x10endpointPolicies\x12'\n" +
+	"\x0frepeats_upgrade\x18\x05 \x01(\bR\x0erepeatsUpgrade\"k\n" +
+	"\x0eEndpointPolicy\x12\x1a\n" +
+	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12=\n" +
+	"\x06policy\x18\x02 \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x06policy\"\xbd\x01\n" +
 	"\x10DeploymentChange\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.reprise.program.v1.ManifestR\bmanifest\x12;\n" +
@@ -2426,11 +2507,12 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +
 	"\bmismatch\x18\x03 \x01(\tR\bmismatch\x12,\n" +
 	"\x0ffetch_operation\x18\x04 \x01(\rH\x00R\x0efetchOperation\x88\x01\x01B\x12\n" +
-	"\x10_fetch_operation*{\n" +
+	"\x10_fetch_operation*\x9a\x01\n" +
 	"\x12UncertainKeyPolicy\x12$\n" +
 	" UNCERTAIN_KEY_POLICY_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19UNCERTAIN_KEY_POLICY_SEND\x10\x01\x12 \n" +
-	"\x1cUNCERTAIN_KEY_POLICY_UNKNOWN\x10\x02*\x8b\x01\n" +
+	"\x1cUNCERTAIN_KEY_POLICY_UNKNOWN\x10\x02\x12\x1d\n" +
+	"\x19UNCERTAIN_KEY_POLICY_HOLD\x10\x03*\x8b\x01\n" +
 	"\x10DeploymentAction\x12\x1e\n" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
@@ -2474,7 +2556,7 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(UncertainKeyPolicy)(0),     // 0: reprise.engine.v1.UncertainKeyPolicy
 	(DeploymentAction)(0),       // 1: reprise.engine.v1.DeploymentAction
@@ -2483,78 +2565,81 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*MessageRepair)(nil),       // 4: reprise.engine.v1.MessageRepair
 	(*BackupCut)(nil),           // 5: reprise.engine.v1.BackupCut
 	(*Resumption)(nil),          // 6: reprise.engine.v1.Resumption
-	(*DeploymentChange)(nil),    // 7: reprise.engine.v1.DeploymentChange
-	(*Migration)(nil),           // 8: reprise.engine.v1.Migration
-	(*Exclusion)(nil),           // 9: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),      // 10: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),               // 11: reprise.engine.v1.Start
-	(*Message)(nil),             // 12: reprise.engine.v1.Message
-	(*MessageContent)(nil),      // 13: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),               // 14: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),        // 15: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),        // 16: reprise.engine.v1.GroupMessage
-	(*DeadlockProbe)(nil),       // 17: reprise.engine.v1.DeadlockProbe
-	(*LockWait)(nil),            // 18: reprise.engine.v1.LockWait
-	(*RecipientQuery)(nil),      // 19: reprise.engine.v1.RecipientQuery
-	(*TopicMessage)(nil),        // 20: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 21: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 22: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 23: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 24: reprise.engine.v1.Step
-	(*Decision)(nil),            // 25: reprise.engine.v1.Decision
-	(*ShardMap)(nil),            // 26: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 27: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 28: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 29: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 30: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 31: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 32: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 33: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 34: reprise.program.v1.Choice
+	(*EndpointPolicy)(nil),      // 7: reprise.engine.v1.EndpointPolicy
+	(*DeploymentChange)(nil),    // 8: reprise.engine.v1.DeploymentChange
+	(*Migration)(nil),           // 9: reprise.engine.v1.Migration
+	(*Exclusion)(nil),           // 10: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),      // 11: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),               // 12: reprise.engine.v1.Start
+	(*Message)(nil),             // 13: reprise.engine.v1.Message
+	(*MessageContent)(nil),      // 14: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),               // 15: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),        // 16: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),        // 17: reprise.engine.v1.GroupMessage
+	(*DeadlockProbe)(nil),       // 18: reprise.engine.v1.DeadlockProbe
+	(*LockWait)(nil),            // 19: reprise.engine.v1.LockWait
+	(*RecipientQuery)(nil),      // 20: reprise.engine.v1.RecipientQuery
+	(*TopicMessage)(nil),        // 21: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 22: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 23: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 24: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 25: reprise.engine.v1.Step
+	(*Decision)(nil),            // 26: reprise.engine.v1.Decision
+	(*ShardMap)(nil),            // 27: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 28: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 29: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 30: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 31: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 32: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 33: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 34: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 35: reprise.program.v1.Choice
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	7,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
-	9,  // 1: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
-	10, // 2: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
-	11, // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
-	12, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
-	14, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	22, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	24, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
-	8,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	23, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	25, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	8,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
+	10, // 1: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
+	11, // 2: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
+	12, // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
+	13, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
+	15, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
+	23, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	25, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	9,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
+	24, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	26, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
 	5,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	6,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
-	26, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	27, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	28, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	29, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	27, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	28, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	29, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	30, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
 	4,  // 17: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
 	0,  // 18: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	30, // 19: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	1,  // 20: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	24, // 21: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	13, // 22: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	31, // 23: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	16, // 24: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	2,  // 25: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	32, // 26: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	33, // 27: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	34, // 28: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	21, // 29: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	20, // 30: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	17, // 31: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	19, // 32: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	18, // 33: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	13, // 34: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	34, // 35: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	21, // 36: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	7,  // 19: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	0,  // 20: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	31, // 21: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	1,  // 22: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	25, // 23: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	14, // 24: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	32, // 25: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	17, // 26: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	2,  // 27: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	33, // 28: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	34, // 29: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	35, // 30: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	22, // 31: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	21, // 32: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	18, // 33: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	20, // 34: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	19, // 35: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	14, // 36: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	35, // 37: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	22, // 38: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2565,14 +2650,14 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_start_proto_init()
-	file_reprise_engine_v1_log_proto_msgTypes[22].OneofWrappers = []any{}
+	file_reprise_engine_v1_log_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

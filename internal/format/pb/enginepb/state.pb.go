@@ -355,10 +355,18 @@ type Restoration struct {
 	// Requests with an uncertain idempotency key follow uncertain_key_policy. Restores by earlier releases lack it.
 	ChecksKeys         bool               `protobuf:"varint,12,opt,name=checks_keys,json=checksKeys,proto3" json:"checks_keys,omitempty"`
 	UncertainKeyPolicy UncertainKeyPolicy `protobuf:"varint,13,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.engine.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
-	// At the backup, the source cluster started transactions without uses_fetch_ids, whatever their SDK.
+	// At the backup, the source cluster started the transactions of clients without uses_fetch_ids, whatever their SDK.
 	PredatesFetchIds bool `protobuf:"varint,14,opt,name=predates_fetch_ids,json=predatesFetchIds,proto3" json:"predates_fetch_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The same for the transactions that programs start.
+	ChildrenPredateFetchIds bool `protobuf:"varint,15,opt,name=children_predate_fetch_ids,json=childrenPredateFetchIds,proto3" json:"children_predate_fetch_ids,omitempty"`
+	// They take precedence over uncertain_key_policy.
+	EndpointPolicies []*EndpointPolicy `protobuf:"bytes,16,rep,name=endpoint_policies,json=endpointPolicies,proto3" json:"endpoint_policies,omitempty"`
+	// A key or all further keys of a transaction have become uncertain since the restore.
+	HasUncertainKeys bool `protobuf:"varint,17,opt,name=has_uncertain_keys,json=hasUncertainKeys,proto3" json:"has_uncertain_keys,omitempty"`
+	// When uncertain_key_policy was last set.
+	DecisionTime  int64 `protobuf:"varint,18,opt,name=decision_time,json=decisionTime,proto3" json:"decision_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -487,6 +495,34 @@ func (x *Restoration) GetPredatesFetchIds() bool {
 		return x.PredatesFetchIds
 	}
 	return false
+}
+
+func (x *Restoration) GetChildrenPredateFetchIds() bool {
+	if x != nil {
+		return x.ChildrenPredateFetchIds
+	}
+	return false
+}
+
+func (x *Restoration) GetEndpointPolicies() []*EndpointPolicy {
+	if x != nil {
+		return x.EndpointPolicies
+	}
+	return nil
+}
+
+func (x *Restoration) GetHasUncertainKeys() bool {
+	if x != nil {
+		return x.HasUncertainKeys
+	}
+	return false
+}
+
+func (x *Restoration) GetDecisionTime() int64 {
+	if x != nil {
+		return x.DecisionTime
+	}
+	return 0
 }
 
 // Stream is the position of the chunk streams to and from one group.
@@ -1357,8 +1393,12 @@ type PendingOperation struct {
 	// If the source cluster of a restore has run the transaction, it may have sent this request under another idempotency
 	// key. From format version 4.
 	HasUncertainKey bool `protobuf:"varint,16,opt,name=has_uncertain_key,json=hasUncertainKey,proto3" json:"has_uncertain_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The timeout of a fetch, in microseconds. timeout_time is zero once it has passed during a hold. From format version 4.
+	FetchTimeout int64 `protobuf:"varint,17,opt,name=fetch_timeout,json=fetchTimeout,proto3" json:"fetch_timeout,omitempty"`
+	// The number, from 1, of the restore whose operator has permitted sending this fetch. From format version 4.
+	PermittingRestore uint32 `protobuf:"varint,18,opt,name=permitting_restore,json=permittingRestore,proto3" json:"permitting_restore,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PendingOperation) Reset() {
@@ -1473,6 +1513,20 @@ func (x *PendingOperation) GetHasUncertainKey() bool {
 		return x.HasUncertainKey
 	}
 	return false
+}
+
+func (x *PendingOperation) GetFetchTimeout() int64 {
+	if x != nil {
+		return x.FetchTimeout
+	}
+	return 0
+}
+
+func (x *PendingOperation) GetPermittingRestore() uint32 {
+	if x != nil {
+		return x.PermittingRestore
+	}
+	return 0
 }
 
 // Participation is what one transaction holds or waits for in one group.
@@ -2102,7 +2156,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x120\n" +
 	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
 	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
-	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\"\xec\x04\n" +
+	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\"\xcc\x06\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -2121,7 +2175,11 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\vchecks_keys\x18\f \x01(\bR\n" +
 	"checksKeys\x12W\n" +
 	"\x14uncertain_key_policy\x18\r \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12,\n" +
-	"\x12predates_fetch_ids\x18\x0e \x01(\bR\x10predatesFetchIds\"\x95\x03\n" +
+	"\x12predates_fetch_ids\x18\x0e \x01(\bR\x10predatesFetchIds\x12;\n" +
+	"\x1achildren_predate_fetch_ids\x18\x0f \x01(\bR\x17childrenPredateFetchIds\x12N\n" +
+	"\x11endpoint_policies\x18\x10 \x03(\v2!.reprise.engine.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
+	"\x12has_uncertain_keys\x18\x11 \x01(\bR\x10hasUncertainKeys\x12#\n" +
+	"\rdecision_time\x18\x12 \x01(\x03R\fdecisionTime\"\x95\x03\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -2210,7 +2268,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
-	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xa1\x03\n" +
+	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xf5\x03\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2224,7 +2282,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x12unconfirmed_groups\x18\n" +
 	" \x03(\rR\x11unconfirmedGroups\x12\x19\n" +
 	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\x12*\n" +
-	"\x11has_uncertain_key\x18\x10 \x01(\bR\x0fhasUncertainKey\"\xa1\x01\n" +
+	"\x11has_uncertain_key\x18\x10 \x01(\bR\x0fhasUncertainKey\x12#\n" +
+	"\rfetch_timeout\x18\x11 \x01(\x03R\ffetchTimeout\x12-\n" +
+	"\x12permitting_restore\x18\x12 \x01(\rR\x11permittingRestore\"\xa1\x01\n" +
 	"\rParticipation\x12-\n" +
 	"\x05holds\x18\x01 \x03(\v2\x17.reprise.engine.v1.HoldR\x05holds\x12+\n" +
 	"\x11prepare_timestamp\x18\x02 \x01(\x03R\x10prepareTimestamp\x124\n" +
@@ -2331,13 +2391,14 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*ShardMap)(nil),             // 20: reprise.engine.v1.ShardMap
 	(*Configuration)(nil),        // 21: reprise.engine.v1.Configuration
 	(UncertainKeyPolicy)(0),      // 22: reprise.engine.v1.UncertainKeyPolicy
-	(*programpb.Manifest)(nil),   // 23: reprise.program.v1.Manifest
-	(*Failure)(nil),              // 24: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 25: reprise.program.v1.OperationKind
-	(*FetchState)(nil),           // 26: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),     // 27: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 28: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 29: reprise.engine.v1.MessageContent
+	(*EndpointPolicy)(nil),       // 23: reprise.engine.v1.EndpointPolicy
+	(*programpb.Manifest)(nil),   // 24: reprise.program.v1.Manifest
+	(*Failure)(nil),              // 25: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0), // 26: reprise.program.v1.OperationKind
+	(*FetchState)(nil),           // 27: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),     // 28: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),  // 29: reprise.program.v1.Operation
+	(*MessageContent)(nil),       // 30: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2349,27 +2410,28 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	21, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
 	2,  // 7: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
 	22, // 8: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	23, // 9: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 10: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	10, // 11: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	9,  // 12: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	7,  // 13: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	8,  // 14: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	10, // 15: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	6,  // 16: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	24, // 17: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	25, // 18: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	26, // 19: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	12, // 20: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	27, // 21: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	28, // 22: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	29, // 23: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	17, // 24: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	23, // 9: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	24, // 10: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 11: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	10, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	9,  // 13: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	7,  // 14: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	8,  // 15: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	10, // 16: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	6,  // 17: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	25, // 18: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	26, // 19: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	27, // 20: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	12, // 21: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	28, // 22: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	29, // 23: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	30, // 24: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	17, // 25: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }

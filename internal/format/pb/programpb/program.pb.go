@@ -294,10 +294,8 @@ type Operation struct {
 	// cover it. Zero if the executable's SDK predates Step.has_fetch_ids.
 	FetchId uint64 `protobuf:"fixed64,11,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// Another execution gives this request the same fetch_id if the first fetch_id_choice_count elements of their records
-	// are equal, unless fetch_id_depends_on_timeout is set: the request can then time out, and be retried under another
-	// fetch_id. digest covers neither.
-	FetchIdChoiceCount      uint32 `protobuf:"varint,12,opt,name=fetch_id_choice_count,json=fetchIdChoiceCount,proto3" json:"fetch_id_choice_count,omitempty"`
-	FetchIdDependsOnTimeout bool   `protobuf:"varint,14,opt,name=fetch_id_depends_on_timeout,json=fetchIdDependsOnTimeout,proto3" json:"fetch_id_depends_on_timeout,omitempty"`
+	// are equal. digest does not cover it.
+	FetchIdChoiceCount uint32 `protobuf:"varint,12,opt,name=fetch_id_choice_count,json=fetchIdChoiceCount,proto3" json:"fetch_id_choice_count,omitempty"`
 	// Whether the program decodes the body of a FETCH's reply. Earlier SDKs omit it. digest does not cover it.
 	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
 	// For a SELECT that follows a Rejection: 1 plus the ID of the rejected operation, whose timeout time it keeps.
@@ -419,13 +417,6 @@ func (x *Operation) GetFetchIdChoiceCount() uint32 {
 		return x.FetchIdChoiceCount
 	}
 	return 0
-}
-
-func (x *Operation) GetFetchIdDependsOnTimeout() bool {
-	if x != nil {
-		return x.FetchIdDependsOnTimeout
-	}
-	return false
 }
 
 func (x *Operation) GetDecodesReply() bool {
@@ -1692,7 +1683,7 @@ var File_reprise_program_v1_program_proto protoreflect.FileDescriptor
 
 const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
-	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xb3\x04\n" +
+	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xfb\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1706,11 +1697,10 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x04body\x18\n" +
 	" \x01(\fR\x04body\x12\x19\n" +
 	"\bfetch_id\x18\v \x01(\x06R\afetchId\x121\n" +
-	"\x15fetch_id_choice_count\x18\f \x01(\rR\x12fetchIdChoiceCount\x12<\n" +
-	"\x1bfetch_id_depends_on_timeout\x18\x0e \x01(\bR\x17fetchIdDependsOnTimeout\x12(\n" +
+	"\x15fetch_id_choice_count\x18\f \x01(\rR\x12fetchIdChoiceCount\x12(\n" +
 	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12/\n" +
 	"\x13continued_operation\x18\x0f \x01(\rR\x12continuedOperationB\x10\n" +
-	"\x0e_decodes_reply\"\xba\x01\n" +
+	"\x0e_decodes_replyJ\x04\b\x0e\x10\x0f\"\xba\x01\n" +
 	"\n" +
 	"SelectCase\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +

@@ -55,16 +55,6 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.FetchIdDependsOnTimeout {
-		i--
-		if m.FetchIdDependsOnTimeout {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.DecodesReply != nil {
 		i--
 		if *m.DecodesReply {
@@ -1337,9 +1327,6 @@ func (m *Operation) SizeVT() (n int) {
 	if m.DecodesReply != nil {
 		n += 2
 	}
-	if m.FetchIdDependsOnTimeout {
-		n += 2
-	}
 	if m.ContinuedOperation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContinuedOperation))
 	}
@@ -2150,26 +2137,6 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.DecodesReply = &b
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FetchIdDependsOnTimeout", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FetchIdDependsOnTimeout = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedOperation", wireType)
@@ -5577,26 +5544,6 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.DecodesReply = &b
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FetchIdDependsOnTimeout", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FetchIdDependsOnTimeout = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedOperation", wireType)
