@@ -4,7 +4,7 @@
 
 **Cause:** the newest deployment of the child's group validated an input that another release had written.
 
-**Fix:** under format version 4 the home group adds its deployment's digest to each start.
+**Fix:** under format version 4 the home group adds its deployment's digest to each start of a program that this deployment declares.
 Earlier versions store the effect as opaque bytes. If the newest deployment refuses the start, the child's leader checks it on the
 parent's. If its group has removed that one, see [parent-blocks-reads.md](parent-blocks-reads.md).
 
@@ -13,12 +13,18 @@ an invalid input.
 
 **Cost:** 34 bytes per start in the prepare, and a second execution after a refusal.
 
-**A child in another executable** at first still aborted its parent. Its fallbacks are now the deployments that have had the program since the parent's
-deployment was first activated. The parent's start time was rejected as the bound: an unchanged program would then abort for every start after the release.
-Retaining all of them would be unbounded for an executable that is never deployed again, so only the two earliest are retained for this purpose. One of those
-was released with the parent. A parent that relies on a later one can still abort once that has expired or was removed by an operator
-(`TestKnownIssueLaterFallbackOfAParentExpires`).
-A stricter `Validate` in the child therefore binds such parents only after they are deployed anew, or after the old release is removed.
+## A failed attempt: fallbacks in other executables
 
-**Tests:** `TestRollbackAbortsNoParent`, `TestChildStartsOnItsParentsDeploymentIfTheNewestRejectsIt`, `TestReleaseOfChildExecutableAbortsNoParent`,
-`TestChildNeverStartsOnAReleaseThatWasReplacedBeforeItsParents`, `TestFallbacksOfARetainedParentDoNotExpire`.
+A child in another executable fell back to the deployments that had had its program since the parent's deployment was first activated.
+An independent check of that fix, by a model, found that a new parent's child then committed on a faulty release after a rollback, a repeated
+`deploy` or the upgrade to version 4. A fallback that an open parent needed could also be removed. The attempt was undone, because an abort is
+better than a commit on withdrawn code (`TestKnownIssueReleaseOfChildExecutableAbortsParent`).
+
+A correct rule needs the routes at each parent's start, a record of which releases were withdrawn, and a count of the open parents of all groups per
+deployment. The state has none of these: each activation overwrites the previous one's time.
+
+The parent's own deployment had the same defect if a later executable replaced only the child's program, because new parents still start on the old one.
+It is now no fallback while such an executable is stored. That also aborts the parents that were open before that release, as the previous version did.
+
+**Tests:** `TestRollbackAbortsNoParent`, `TestChildStartsOnItsParentsDeploymentIfTheNewestRejectsIt`, `TestNewParentDoesNotBypassTheValidationOfItsChild`,
+`TestChildNeverStartsOnAReleaseThatWasReplacedBeforeItsParents`.

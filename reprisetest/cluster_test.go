@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/reprisetest"
 )
 
@@ -358,7 +359,7 @@ func BenchmarkSkipOneDay(b *testing.B) {
 	}
 }
 
-func TestReleaseOfChildExecutableAbortsNoParent(t *testing.T) {
+func TestKnownIssueReleaseOfChildExecutableAbortsParent(t *testing.T) {
 	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
 		tx.Sleep(time.Hour)
 		tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
@@ -367,9 +368,32 @@ func TestReleaseOfChildExecutableAbortsNoParent(t *testing.T) {
 	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, string) (int, error) { return 0, nil }))
 	parent := c.Start("parent", "p", nil)
 	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, int) (int, error) { return 0, nil }))
-	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, bool) (int, error) { return 1, nil }))
-	parent.RequireCommit("")
-	c.GetTransaction("child").RequireCommit(0)
+	var violation error
+	if outcome := parent.Wait(); outcome.ErrorCode != "" {
+		violation = fmt.Errorf("the parent %v", outcome)
+	}
+	testkit.ExpectFailure(t, violation)
+}
+
+func TestNewParentDoesNotBypassTheValidationOfItsChild(t *testing.T) {
+	for _, sharesExecutable := range []bool{false, true} {
+		c := newCluster(t, receiveOrder)
+		child := reprise.NewProgram("child", func(*reprise.Tx, string) (int, error) { return 0, nil })
+		parent := reprise.NewProgram("parent", func(tx *reprise.Tx, _ int) (int, error) {
+			tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
+			return 0, nil
+		})
+		if sharesExecutable {
+			c.Deploy(parent, child)
+		} else {
+			c.Deploy(parent)
+			c.Deploy(child)
+		}
+		c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, int) (int, error) { return 0, nil }))
+		if outcome := c.Start("parent", "parent", 0).Wait(); outcome.ErrorCode != "invalid_argument" {
+			t.Errorf("sharesExecutable is %t, and the parent %v", sharesExecutable, outcome)
+		}
+	}
 }
 
 func TestChildNeverStartsOnAReleaseThatWasReplacedBeforeItsParents(t *testing.T) {

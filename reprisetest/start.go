@@ -121,11 +121,8 @@ func (c *Cluster) queueStartChecks(g *group) {
 func (c *Cluster) newStartCheck(g *group, sequence uint64, start *enginepb.Start) *enginepb.StartCheck {
 	c.t.Helper()
 	_, refusal := c.checkStart(start)
-	for refusal != nil {
-		start.Deployment = g.state.FindNextChildDeployment(sequence, start.Deployment)
-		if start.Deployment == 0 {
-			break
-		}
+	if parent := g.state.FindParentDeployment(sequence); refusal != nil && parent != 0 {
+		start.Deployment = parent
 		_, refusal = c.checkStart(start)
 	}
 	if reserved := g.state.FindIDReservation(start.Id); reserved != nil {

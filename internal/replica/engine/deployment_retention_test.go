@@ -8,7 +8,13 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
+
+func (c *cluster) releaseManifest(digest string, manifest *programpb.Manifest) {
+	c.next[0].DeploymentChanges = []*enginepb.DeploymentChange{{Digest: []byte(digest), Manifest: manifest}, {Digest: []byte(digest)}}
+	c.runUntilIdle()
+}
 
 // supersedeFirstDeployment activates so many releases that deployment 1 is not retained for a rollback.
 func (c *cluster) supersedeFirstDeployment() {

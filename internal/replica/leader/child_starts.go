@@ -60,30 +60,30 @@ func NewReservedIDError(id string) *request.Error {
 		"id: %q is reserved by a transaction that is committing; retry with the same ID", id)
 }
 
-// proposeStartCheck aborts a parent for its child's input only if every fallback rejects it too. The parent's prepares
+// proposeStartCheck aborts a parent for its child's input unless its fallback accepts it. The parent's prepares
 // block reads, so the check waits for no operator, but only for a copy of the parent's deployment.
 func (a *admission) proposeStartCheck(w *write) {
 	if w.rejection == nil || w.isDuplicate || w.conflict != nil {
 		a.queueStartCheck(w)
 		return
 	}
-	sequence, refusingDeployment := w.checkSequence, w.start.Deployment
+	sequence := w.checkSequence
 	queryState(a.link, func(copier *stateview.Copier) *uint32 {
 		state := copier.GetState()
 		digest, home := state.GetParentDeployment(sequence)
 		if len(digest) > 0 && !a.link.ensureDeployment(digest, home) {
 			return nil
 		}
-		return new(state.FindNextChildDeployment(sequence, refusingDeployment))
-	}, func(nextDeployment *uint32) {
+		return new(state.FindParentDeployment(sequence))
+	}, func(parentDeployment *uint32) {
 		switch {
-		case nextDeployment == nil:
+		case parentDeployment == nil:
 			w.refusal = request.NewError(request.Unavailable, "the parent's deployment is being copied")
 			a.finishWrite(w)
-		case *nextDeployment == 0:
+		case *parentDeployment == 0, *parentDeployment == w.start.Deployment:
 			a.queueStartCheck(w)
 		default:
-			w.rejection, w.start.Deployment, w.start.Step = nil, *nextDeployment, &enginepb.Step{}
+			w.rejection, w.start.Deployment, w.start.Step = nil, *parentDeployment, &enginepb.Step{}
 			a.executeFirstStep(w)
 		}
 	})

@@ -70,8 +70,7 @@ func (l *Leader) removeExpiredDeployments() {
 		return
 	}
 	l.nextExpiryCheckTime = now + expiryCheckInterval
-	state := l.config.State
-	expired := state.ExcludeFallbacks(state.ListExpiredDeployments())
+	expired := l.config.State.ListExpiredDeployments()
 	if len(expired) == 0 || l.config.GroupCount == 1 || l.config.ListUnusedDeployments == nil {
 		l.removeDeployments(expired)
 		return
@@ -84,7 +83,7 @@ func (l *Leader) removeExpiredDeployments() {
 			return
 		}
 		isUsed := func(d *enginepb.Deployment) bool { return !slices.Contains(ids, hex.EncodeToString(d.Digest)) }
-		l.removeDeployments(state.ExcludeFallbacks(slices.DeleteFunc(state.ListExpiredDeployments(), isUsed)))
+		l.removeDeployments(slices.DeleteFunc(l.config.State.ListExpiredDeployments(), isUsed))
 	})
 }
 
