@@ -27,18 +27,20 @@ An independent check of the fix, by a model, found two regressions:
   repetition, became `ErrOutcomeUnknown`. The leader now confirms the status with an ordinary retry.
 
 A second such check found that this retry released the claim, so that a timeout reported a processed request as failed. The claim now stays. A timeout or a change
-of leader before the confirmation therefore gave `ErrOutcomeUnknown`, also for a genuine refusal.
+of leader before the confirmation therefore gives `ErrOutcomeUnknown`, also for a genuine refusal.
 
-## Counting replies
+## A failed attempt: counting replies
 
-A retry takes as long as the refusal did, so it cannot fit into every `WithTimeout`. The client now first sends `OPTIONS *` with `Connection: close`
-on the same connection. If exactly one reply precedes the end of the connection, and it is neither signed nor a status that a processed request can get,
-no reply was surplus, and the refusal is final at once. Otherwise the retry follows as before.
+A retry takes as long as the refusal did, so it cannot fit into every `WithTimeout`. The client therefore sent `OPTIONS *` on the same connection, and took
+the refusal as final if exactly one more reply followed. An independent check, by a model, found that this crashed a Node service that parses every body as JSON.
+Ten payments in flight then had unknown outcomes. The probe was removed: a service gets only requests that a program has made (`TestRefusalIsFollowedByNoOtherRequest`).
 
-Closing only the client's half of the connection would need no request. It was rejected: a server may then drop the real reply, and a processed payment would count as failed.
+Without a further request, a genuine 4xx and a surplus one that precedes a slow real reply give the client the same bytes until the timeout. The first needs `ErrFetchFailed`,
+and the second must not get it (`TestKnownIssueUnconfirmedRefusalIsUnknown`). Three other ways were rejected:
 
-It costs one round trip per refusal, or 1 s if the service ignores the probe, and saves the second request. A service that closes the connection with its 4xx,
-or answers the probe with 3xx or a 5xx other than 501, still needs the retry (`TestKnownIssueUnconfirmedRefusalIsUnknown`). The tests are in `refusal_probe_test.go`.
+- If the client closes its half of the connection, a server may drop the real reply, and a processed payment would count as failed.
+- A connection per request for signed idempotent endpoints would put the cost below on the freight feed.
+- Signed refusals are a new protocol.
 
 ## Rejected
 
@@ -58,7 +60,7 @@ SDK or format version 3 does not state it, and still gives `ErrUndecodableReply`
 ## Cost
 
 Endpoints that are unsigned or not idempotent pay a TCP handshake, and any TLS handshake, per request, and unsigned ones lose pipelining. For 40,000
-payments over HTTPS on three busy cores, the leader needed 34 s of CPU time instead of 7.7 s (two runs each). The freight feed is signed and idempotent. `BenchmarkSecretSearch`
+payments over HTTPS on three busy cores, the leader needed 34 s of CPU time instead of 7.7 s (two runs each). A signed idempotent service sees most refused requests twice. The freight feed is signed and idempotent. `BenchmarkSecretSearch`
 fell from 4.6 ms to 0.13 ms per 60 kB, in one run each on a busy machine.
 
 ## Tests

@@ -101,6 +101,27 @@ func TestRequestThatNeedsItsOwnConnectionGetsANewOne(t *testing.T) {
 	}
 }
 
+func TestRefusalIsFollowedByNoOtherRequest(t *testing.T) {
+	methods := make(chan string, 3)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		methods <- request.Method
+		if request.Header.Get("Idempotency-Key") == "first" {
+			response.Header().Set(signing.SignatureHeader, signReply("first", []byte(requestBody), nil))
+		} else {
+			response.WriteHeader(http.StatusPaymentRequired)
+		}
+	}))
+	server.Config.DisableGeneralOptionsHandler = true
+	server.Start()
+	defer server.Close()
+	client := newClient(t, Config{}, newReusingEndpoint(server.URL))
+	expectStatus(t, startFetch(client, "first"), platform.FetchReplied)
+	result := expectStatus(t, startFetch(client, "second"), platform.FetchReplied)
+	if len(methods) != 2 || !result.IsConnectionShared {
+		t.Errorf("the service got %d requests for 2 fetches, and IsConnectionShared is %t", len(methods), result.IsConnectionShared)
+	}
+}
+
 func TestBodyWithoutALengthIsLostOnlyIfTheProgramDecodesIt(t *testing.T) {
 	for decodesReply, expected := range map[bool]platform.FetchStatus{true: platform.FetchLost, false: platform.FetchReplied} {
 		for _, body := range []string{"", "\n", "1"} {

@@ -207,14 +207,6 @@ func (e *endpoint) runPipeline(w *worker, connection *connection) {
 		connection.releaseSocket()
 	}
 	failure, isSent := e.sendRequests(connection, calls)
-	finishedCount := 0
-	finishCall := func() {
-		call := calls[finishedCount]
-		finishedCount++
-		// The request is released before its result is known, so the caller's next one finds room.
-		e.releaseRequest(w, finishedCount == len(calls))
-		e.client.results.addCall(call)
-	}
 	for index, call := range calls {
 		switch {
 		case call.result.Status == platform.FetchRevoked:
@@ -225,16 +217,10 @@ func (e *endpoint) runPipeline(w *worker, connection *connection) {
 		}
 		// A surplus copy of a refusal would tell the next request that it was not processed.
 		status := call.result.HTTPStatus
-		keepsConnection = keepsConnection && !isRefusal(status)
-		if needsProbe := httpstatus.IsFinalRefusal(status) && call.result.IsConnectionShared; !needsProbe && index == finishedCount {
-			finishCall()
-		}
-	}
-	if finishedCount < len(calls) {
-		connection.attributeRefusals(calls[finishedCount:])
-	}
-	for finishedCount < len(calls) {
-		finishCall()
+		keepsConnection = keepsConnection && !httpstatus.IsFinalRefusal(status) && !httpstatus.IsTemporaryRefusal(status)
+		// The request is released before its result is known, so the caller's next one finds room.
+		e.releaseRequest(w, index == len(calls)-1)
+		e.client.results.addCall(call)
 	}
 	if !keepsConnection {
 		connection.releaseSocket()

@@ -51,7 +51,7 @@ func (c *connection) readReply() platform.FetchResult {
 	}
 	result := platform.FetchResult{
 		Status: platform.FetchReplied, HTTPStatus: response.StatusCode(),
-		Body: bytes.Clone(response.Body()), Signature: c.getSignature(),
+		Body: bytes.Clone(response.Body()), Signature: decodeSignature(response.Header.Peek(signing.SignatureHeader)),
 	}
 	if !httpstatus.IsSuccess(result.HTTPStatus) {
 		result.RetryAfter = parseRetryAfter(&response.Header)
@@ -121,11 +121,6 @@ func checkStatusLine(header *fasthttp.ResponseHeader) error {
 		return errors.New("the status is 000")
 	}
 	return nil
-}
-
-// getSignature returns that of the last reply, or nil.
-func (c *connection) getSignature() []byte {
-	return decodeSignature(c.response.Header.Peek(signing.SignatureHeader))
 }
 
 // decodeSignature returns nil unless header is a signature in standard base64.

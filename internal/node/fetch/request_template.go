@@ -22,9 +22,7 @@ type requestTemplate struct {
 	tlsConfig *tls.Config
 	// requestPrefix holds the request line and the constant headers.
 	requestPrefix []byte
-	// probeRequest is the no-op request of HTTP. It has no credential.
-	probeRequest []byte
-	secrets      secrets
+	secrets       secrets
 }
 
 func newRequestTemplate(settings resolvedSettings) (*requestTemplate, error) {
@@ -50,7 +48,6 @@ func newRequestTemplate(settings resolvedSettings) (*requestTemplate, error) {
 	prefix := bytes.NewBuffer(fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\n", location.RequestURI(), location.Host))
 	err = headers.Write(prefix)
 	t.requestPrefix = prefix.Bytes()
-	t.probeRequest = fmt.Appendf(nil, "OPTIONS * HTTP/1.1\r\nHost: %s\r\nUser-Agent: reprise\r\nConnection: close\r\n\r\n", location.Host)
 	return t, err
 }
 

@@ -55,7 +55,6 @@ func TestUnconfirmedRefusalOfAProcessedRequestIsNoFailure(t *testing.T) {
 	})
 }
 
-// The simulated service is one for which the fetch client's probe fails.
 func TestKnownIssueUnconfirmedRefusalIsUnknown(t *testing.T) {
 	runUnconfirmedRefusal(t, 404, func(s *scenario, status programpb.ChoiceStatus) {
 		var violation error
