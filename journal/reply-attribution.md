@@ -54,8 +54,10 @@ On a shared connection, a surplus 401, 429 or 5xx after a valid reply is taken f
 body of an error without a length is passed on although it may be truncated; its status is certain.
 
 A 2xx reply without a length that is cut before its first byte looks like an empty one. Its `Content-Type` does not tell them apart, because webhooks send that
-with empty bodies too. So each fetch now states whether the program decodes the body. If it does, a blank body is lost; if not, every body is complete. An earlier
-SDK or format version 3 does not state it, and still gives `ErrUndecodableReply`.
+with empty bodies too. Both give the client the same bytes and then the end of the connection, so no rule is right for both
+(`TestKnownIssueReplyWithoutALengthCanLoseItsWholeBody`). Counting it as lost if the program decodes the body was tried and undone. An independent check, by a model, found that
+an ordinary empty 202 was then requested 11 times in 10 s, and ended with `ErrOutcomeUnknown`. It gives `ErrUndecodableReply` again, which is true in both cases: the
+request was processed, and there is no value (`TestEmptyReplyWithoutALengthIsNotRetried`).
 
 ## Cost
 

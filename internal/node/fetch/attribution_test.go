@@ -122,9 +122,13 @@ func TestRefusalIsFollowedByNoOtherRequest(t *testing.T) {
 	}
 }
 
-func TestBodyWithoutALengthIsLostOnlyIfTheProgramDecodesIt(t *testing.T) {
-	for decodesReply, expected := range map[bool]platform.FetchStatus{true: platform.FetchLost, false: platform.FetchReplied} {
+func TestBodyWithoutALengthIsCompleteIfItIsBlankOrIgnored(t *testing.T) {
+	for _, decodesReply := range []bool{false, true} {
 		for _, body := range []string{"", "\n", "1"} {
+			expected := platform.FetchReplied
+			if decodesReply && body == "1" {
+				expected = platform.FetchLost
+			}
 			url, requests := startScriptedServer(t)
 			results := make(chan platform.FetchResult, 1)
 			newClient(t, Config{}, topology.Endpoint{URL: url, Idempotent: true}).Fetch(
@@ -197,7 +201,7 @@ func TestReplyWithOversizedHeadersCountsByItsStatus(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEarlierSDKGetsAReplyThatLostItsWholeBody(t *testing.T) {
+func TestKnownIssueReplyWithoutALengthCanLoseItsWholeBody(t *testing.T) {
 	url, requests := startScriptedServer(t)
 	results := startFetch(newClient(t, Config{}, topology.Endpoint{URL: url, Idempotent: true}), "key")
 	request := testkit.Receive(t, requests)

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -230,9 +229,8 @@ func (e *endpoint) runPipeline(w *worker, connection *connection) {
 func (e *endpoint) receiveReply(connection *connection, call *inFlightRequest) {
 	call.result = connection.readReply()
 	call.result.IsConnectionShared = connection.requestCount > 1
-	body, decodesReply := call.result.Body, call.request.DecodesReply
-	needsValue, ignoresBody := decodesReply != nil && *decodesReply, decodesReply != nil && !*decodesReply
-	call.mayBeTruncated = connection.lacksLength && (isJSONPrefix(body) || needsValue && len(bytes.TrimSpace(body)) == 0)
+	ignoresBody := call.request.DecodesReply != nil && !*call.request.DecodesReply
+	call.mayBeTruncated = connection.lacksLength && isJSONPrefix(call.result.Body)
 	if call.mayBeTruncated && !ignoresBody && e.verifier == nil && httpstatus.IsSuccess(call.result.HTTPStatus) {
 		call.result = truncatedResult
 	}
