@@ -10,4 +10,7 @@ time, so no activated deployment expires under it, and the raise counts as the l
 **Cost:** disks and backups hold the executables of one retention period. An executable's last worker now stops after 10 idle minutes, so that they
 occupy no process; that timeout has no test.
 
+An independent check of the fix, by a model, found that a deployment with outcomes in only some groups was listed as `inactive`, although its rollback was
+refused. It is now listed as `archived` (`TestDeploymentThatAGroupHasRemovedIsListedAsArchived`).
+
 **Tests:** `deployment_retention_test.go` in `engine`. Of the two tests of automatic removal, one now sets a short `retention`, and one migrates its transaction.

@@ -173,8 +173,8 @@ func (s *State) IsUsed(deployment *enginepb.Deployment) bool {
 }
 
 // ListExpiredDeployments returns the unused deployments that are not retained. Open transactions do not affect
-// which ones are retained for rollbacks, so all groups retain the same. A paused deployment is retained, because its
-// removal would end the pause.
+// which ones are retained for rollbacks, so all groups retain the same for that purpose. A paused deployment is
+// retained, because its removal would end the pause.
 func (s *State) ListExpiredDeployments() (expired []*enginepb.Deployment) {
 	unrouted := slices.DeleteFunc(slices.Clone(s.root.Deployments), s.hasRoute)
 	for _, deployment := range unrouted {

@@ -24,6 +24,7 @@ const (
 	StateActive   = "active"
 	StateDraining = "draining"
 	StateInactive = "inactive"
+	StateArchived = "archived"
 	StateStaged   = "staged"
 	StatePaused   = "paused"
 	StatePartial  = "partial"
@@ -81,6 +82,8 @@ func summarizeGroups(status *reprisev1.DeploymentStatus, groupCount int) {
 	status.State = GetState(isPaused, hasRoute, status.OpenTransactionCount, status.ActivationTimeMicros)
 	if isPartial {
 		status.State = StatePartial
+	} else if status.State == StateInactive && len(status.Groups) < groupCount {
+		status.State = StateArchived
 	}
 }
 

@@ -53,3 +53,12 @@ func TestRollbackOrdersDeploymentsByFirstActivation(t *testing.T) {
 		}
 	}
 }
+
+func TestDeploymentThatAGroupHasRemovedIsListedAsArchived(t *testing.T) {
+	stored := &reprisev1.ListDeploymentsResponse{Deployments: []*reprisev1.DeploymentStatus{newStatus("a", "buy", 1, StateInactive)}}
+	for expected, otherList := range map[string]*reprisev1.ListDeploymentsResponse{"inactive": stored, "archived": {}} {
+		if state := MergeLists([]*reprisev1.ListDeploymentsResponse{stored, otherList})[0].State; state != expected {
+			t.Errorf("the state is %s, expected %s", state, expected)
+		}
+	}
+}
