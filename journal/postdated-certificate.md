@@ -11,4 +11,9 @@ name includes the authority's key.
 
 **Cost:** a postdated certificate is itself retired only by one with a later issue time.
 
+**Open:** a second check, by a model, noted that a restart adopts the certificate that the running node ignored (`TestKnownIssueRestartAdoptsAPostdatedCertificate`).
+The renewal has overwritten the old key, and a starting node cannot tell a postdated certificate from its own slow clock. Refusing to start would serve no client either.
+A correct renewal repairs it. That failed if the clock had been ahead by more than a certificate's lifetime, because the renewal then counted as expired; the group's
+time now decides (`TestRenewalReplacesThePostdatedCertificateOfARestart`).
+
 **Tests:** `TestCertificateFromAFastClockIsRepairedByARenewal`, `TestRetirementDoesNotOutlastItsAuthority`.

@@ -65,6 +65,9 @@ func (n *Node) ReloadCertificate() error {
 	if err == nil {
 		// A replacement does not correct the clock, because the machine that issued it may be ahead.
 		now := n.getVerificationTime(cmp.Or(previous, &certificate).Leaf)
+		if now.After(certificate.Leaf.NotAfter) {
+			now = n.getGroupTime() // The certificate in use may be the one from a fast clock.
+		}
 		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName, CurrentTime: now})
 	}
 	if err == nil {

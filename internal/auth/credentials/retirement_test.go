@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"crypto/x509"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +72,38 @@ func TestRetirementDoesNotOutlastItsAuthority(t *testing.T) {
 			return err
 		}))
 	}
+}
+
+// loadPostdatedNode starts a node whose certificate was issued offset ahead of its clock.
+func loadPostdatedNode(t *testing.T, offset time.Duration) (node *Node, renewCertificates func() error) {
+	directory, cluster := t.TempDir(), newTopology("c")
+	renewCertificates = func() error { return IssueNodes(directory, cluster, []platform.NodeID{{}}, NodeOptions{}) }
+	testkit.RequireNoError(t, runAt(t, 0, func() error { return Create(directory, cluster, NodeOptions{}) }))
+	testkit.RequireNoError(t, runAt(t, offset, renewCertificates))
+	testkit.RequireNoError(t, runAt(t, time.Minute, func() (err error) {
+		node, err = LoadNode(GetNodeDirectory(directory, platform.NodeID{}), "c", platform.NodeID{})
+		return err
+	}))
+	return node, renewCertificates
+}
+
+func TestRenewalReplacesThePostdatedCertificateOfARestart(t *testing.T) {
+	for _, offset := range []time.Duration{48 * time.Hour, DefaultNodeLifetime + 48*time.Hour} {
+		node, renewCertificates := loadPostdatedNode(t, offset)
+		testkit.RequireNoError(t, runAt(t, 2*time.Minute, renewCertificates))
+		testkit.RequireNoError(t, runAt(t, 3*time.Minute, func() error {
+			registry := &singleEntryRegistry{}
+			node.SetRegistry(registry)
+			registry.entry = node.NewCertificateEntry()
+			return node.ReloadCertificate()
+		}))
+	}
+}
+
+func TestKnownIssueRestartAdoptsAPostdatedCertificate(t *testing.T) {
+	node, _ := loadPostdatedNode(t, 48*time.Hour)
+	testkit.ExpectFailure(t, runAt(t, time.Minute, func() error {
+		_, err := node.certificate.Load().Leaf.Verify(x509.VerifyOptions{Roots: node.authorities})
+		return err
+	}))
 }
