@@ -67,6 +67,7 @@ func (c *configurationManager) setFile(
 
 // updateConfiguration counts the votes. It runs at each tick, and before a new leader's first entry.
 func (c *configurationManager) updateConfiguration() {
+	c.votes.outdatedStatuses = c.statuses.listOutdatedStatuses()
 	c.votes.countVotes(c.statuses.listStatuses())
 	if serving := c.leadership.leader; serving != nil {
 		serving.SetSecretVotes(c.votes.secrets, slices.Concat(c.votes.outvotedEndpoints, c.votes.tiedEndpoints))

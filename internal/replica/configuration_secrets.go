@@ -19,7 +19,11 @@ func (v *configurationVotes) compareSecrets(statuses []*peerpb.Status) {
 	v.outvotedEndpoints, v.tiedEndpoints = nil, nil
 	for _, declaration := range cmp.Or(v.agreed.content, v.replicated.content).GetEndpoints() {
 		// No majority is required, because two nodes may be down. One credential per node is no disagreement.
-		switch ownCount, otherCount := v.countSecretVotes(declaration, statuses); {
+		ownCount, otherCount := v.countSecretVotes(declaration, statuses)
+		if ownCount == otherCount && ownCount > 1 {
+			ownCount, otherCount = v.countSecretVotes(declaration, slices.Concat(statuses, v.outdatedStatuses))
+		}
+		switch {
 		case ownCount < otherCount:
 			v.outvotedEndpoints = append(v.outvotedEndpoints, declaration.Name)
 		case ownCount == otherCount && ownCount > 1:

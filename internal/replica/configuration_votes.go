@@ -45,6 +45,8 @@ type configurationVotes struct {
 	outvotedEndpoints []string
 	// tiedEndpoints names those for which as many nodes share other secrets.
 	tiedEndpoints []string
+	// outdatedStatuses are the last ones of the unreachable peers. They only break a tie between secrets.
+	outdatedStatuses []*peerpb.Status
 }
 
 func (v *configurationVotes) setReplicated(content *enginepb.Configuration) {

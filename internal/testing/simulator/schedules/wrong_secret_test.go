@@ -70,6 +70,21 @@ func TestFetchWaitsWhileTheSecretsAreSplitEvenly(t *testing.T) {
 	})
 }
 
+func TestMajorityOfSecretsKeepsFetchingAfterOneOfItsNodesStops(t *testing.T) {
+	for name, stoppedIndex := range map[string]int{"leader": 0, "follower": 1} {
+		runSchedule(t, name, simulator.Options{}, func(s *scenario) {
+			leader := s.WaitForLeader(0)
+			nodes := append([]*simulator.Node{leader}, s.listPeers(leader)...)
+			s.assignSecrets(nodes, 1, 1, 1, wrongSecretHash, wrongSecretHash)
+			stopNodes(nodes[stoppedIndex])
+			s.World.RunFor(10 * time.Second)
+			status := s.waitForFirstChoice(s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})).Status
+			s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v", status)
+			restartNodes(nodes[stoppedIndex])
+		})
+	}
+}
+
 func TestKnownIssueWrongSecretThatIsNotOutvotedDecidesOutcomes(t *testing.T) {
 	runKnownIssue(t, simulator.Options{}, func(s *scenario, hasCredentialPerNode bool) error {
 		leader, hashes := s.WaitForLeader(0), []uint32{wrongSecretHash, 1, 1, 1, 1}
