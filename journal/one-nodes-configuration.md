@@ -19,7 +19,7 @@ Found by independent checks of fetches and of suspected defects, by models, on r
   because no successor could send (`TestFetchWaitsWhileTheSecretsAreSplitEvenly`).
 - An independent check of that rule, by a model, noted that a 3:2 split then stopped the fetches when one of the three nodes failed. The last status of the failed node
   now breaks the tie, so its failure changes no verdict (`TestMajorityOfSecretsKeepsFetchingAfterOneOfItsNodesStops`). That status is only in memory, so a node
-  that restarts during the failure sees an even split.
+  that restarts during the failure sees an even split (`TestKnownIssueEvenSplitOfSecretsStopsFetches`).
 - A group without a configuration fetches nothing.
 - A leader whose file lacks the origin of an `https` endpoint sends nothing to it. Declaring `ca_file` in the replicated configuration
   was rejected: equal files would have different digests in two releases.

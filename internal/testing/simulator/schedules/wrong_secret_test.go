@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -97,5 +98,24 @@ func TestKnownIssueWrongSecretThatIsNotOutvotedDecidesOutcomes(t *testing.T) {
 			return fmt.Errorf("the fetch ends with %v, although a running node has a valid secret", choice.Status)
 		}
 		return nil
+	})
+}
+
+func TestKnownIssueEvenSplitOfSecretsStopsFetches(t *testing.T) {
+	runKnownIssue(t, simulator.Options{}, func(s *scenario, isSplitEvenly bool) error {
+		leader, hashes := s.WaitForLeader(0), []uint32{1, 1, 1, wrongSecretHash}
+		if isSplitEvenly {
+			hashes[2] = wrongSecretHash
+		}
+		nodes := append([]*simulator.Node{leader}, s.listPeers(leader)...)
+		stopNodes(nodes[4])
+		s.assignSecrets(nodes, hashes...)
+		violation := errors.New("the fetch waits, although the leader has a valid secret")
+		s.Hooks.OnFetch = func(*simulator.Node, simulator.FetchStage, platform.FetchRequest) { violation = nil }
+		s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+		s.World.RunFor(10 * time.Second)
+		defer restartNodes(nodes[4])
+		defer s.assignSecrets(nodes, 1, 1, 1, 1)
+		return violation
 	})
 }
