@@ -101,8 +101,16 @@ func (g *lossyGroup) applyEntry(entry *enginepb.Entry) {
 	g.hashes = append(g.hashes, g.state.GetAttestedHash())
 }
 
+// findLocalID extends id until this group is its home.
+func (g *lossyGroup) findLocalID(id string) string {
+	for g.state.GetShardMap().GetHome(id) != g.config.Self.Group {
+		id += "x"
+	}
+	return id
+}
+
 func (g *lossyGroup) startTransaction(operations ...*programpb.Operation) (number uint64) {
-	id, step := fmt.Sprint("transaction-", len(g.log)), &programpb.Step{Operations: operations}
+	id, step := g.findLocalID(fmt.Sprint("transaction-", len(g.log))), &programpb.Step{Operations: operations}
 	g.applyEntry(&enginepb.Entry{Starts: []*enginepb.Start{{Id: id, Step: &enginepb.Step{Progress: wire.Encode(step)}}}})
 	number, _ = g.state.FindTransactionNumber(id)
 	return number

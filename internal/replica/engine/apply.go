@@ -93,6 +93,8 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.advanceMonotonicTime(entry)
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
 
+	s.checkAbortedTransactions(entry)
+
 	// Deployment changes precede starts and steps, so that a pause applies to those of its own entry.
 	applyEach(s, entry.DeploymentChanges, s.changeDeployment)
 	if entry.Exclusion != nil {
@@ -120,7 +122,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
 	s.applySteps(entry.Steps)
 	// A migration before the steps would void a step that ran on the source deployment.
-	applyEach(s, entry.Migrations, s.migrateTransaction)
+	applyEach(s, entry.Migrations, s.applyMigration)
 	// An update can release a claim, and a claim is void while the previous one exists.
 	applyEach(s, entry.FetchUpdates, s.applyFetchUpdate)
 	applyEach(s, entry.FetchClaims, s.applyFetchClaim)
@@ -200,6 +202,7 @@ func (s *State) endEntry() {
 	for group := range s.outgoing {
 		s.sealChunk(group)
 	}
+	s.updateChunkOffsets()
 	if block := &s.result.Block; len(block.Outcomes)+len(block.Messages) > 0 {
 		s.root.HistorySequence++
 		block.Sequence, block.Time, block.PreviousHash = s.root.HistorySequence, s.root.Time, s.root.HistoryHash

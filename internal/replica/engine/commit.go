@@ -160,6 +160,7 @@ func (s *State) commitIfReady(t *Transaction) {
 // abortTransaction decides the outcome at once. It is reported when the participants have released their holds, so
 // that a client that sees it can reserve the same funds.
 func (s *State) abortTransaction(t *Transaction, code, message string) {
+	s.observeAbort(t, code)
 	for len(t.Pending) > 0 {
 		s.removePending(t, t.Pending[0])
 	}

@@ -73,6 +73,9 @@ type lostValueTracker struct {
 	// stepHistories is indexed by transaction number. term is the Raft term of the present entry.
 	stepHistories map[uint64]*stepHistory
 	term          uint64
+	// outboxes and inboxes are indexed by group.
+	outboxes []outboxReplay
+	inboxes  []receivedChunks
 }
 
 // TrackLostValues must precede Load and Apply for data that the release of format version 3 may have written.
@@ -80,6 +83,7 @@ func (s *State) TrackLostValues(handler LostValueHandler) {
 	s.accounts.lostValues = &lostValueTracker{
 		state: s, handler: handler, suspectCounters: map[string]bool{},
 		stepHistories: map[uint64]*stepHistory{},
+		outboxes:      make([]outboxReplay, s.groupCount), inboxes: make([]receivedChunks, s.groupCount),
 	}
 }
 
@@ -115,7 +119,7 @@ func (s *State) resetHashesAtVersion4(entry *enginepb.Entry) {
 	s.root.OutputHash = 0
 	if tracker := s.accounts.lostValues; tracker != nil {
 		tracker.handler.ResetDataHash()
-		*tracker = lostValueTracker{state: s, handler: tracker.handler}
+		*tracker = lostValueTracker{state: s, handler: tracker.handler, inboxes: tracker.inboxes}
 	}
 }
 

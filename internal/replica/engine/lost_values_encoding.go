@@ -10,8 +10,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// The step histories are stored beside a dump, whose format the previous release fixes. The encoding is a sequence of
-// transaction numbers, each followed by the fields in the order of stepHistory.visitFields. Integers are varints.
+// The step histories are stored beside a dump, whose format the previous release fixes. The encoding has the
+// outboxReplay of each group, and then a sequence of transaction numbers, each followed by the fields in the order of
+// stepHistory.visitFields. Integers are varints.
 
 // historyCodec appends the fields that it visits to data, or consumes them from it if isDecoding is set.
 type historyCodec struct {
@@ -79,20 +80,34 @@ func (h *stepHistory) visitFields(c *historyCodec) {
 	visitInteger(c, &h.term)
 	visitInteger(c, &h.supersededTerm)
 	visitInteger(c, &h.unverifiedFailureTerm)
+	visitInteger(c, &h.abortedOperationCount)
 	c.visitFlag(&h.isContradicted)
 	c.visitFlag(&h.hasUnexplainedStep)
 	c.visitFlag(&h.hasUnverifiableGrant)
 }
 
+func (l *lostValueTracker) visitOutboxes(c *historyCodec) {
+	for group := range l.outboxes {
+		o := &l.outboxes[group]
+		visitInteger(c, &o.maxOffset)
+		visitInteger(c, &o.term)
+		visitInteger(c, &o.lastSplitSequence)
+	}
+}
+
 // EncodeStepHistories returns what a replica needs beyond a dump to recognize the repetition of an accepted step. The
-// result is empty from format version 4 on, and unless an open transaction has read a value that may have been lost.
+// result is empty from format version 4 on, and unless an open transaction or the outbox has a value that may have
+// been lost.
 func (s *State) EncodeStepHistories() []byte {
 	tracker := s.getLostValueTracker()
-	if tracker == nil || len(tracker.stepHistories) == 0 {
+	hasOffset := func(o outboxReplay) bool { return o.maxOffset > 0 }
+	if tracker == nil || len(tracker.stepHistories) == 0 && !slices.ContainsFunc(tracker.outboxes, hasOffset) {
 		return nil
 	}
 	c := &historyCodec{}
 	c.visitFlag(&tracker.isSuspect)
+	c.visitFlag(&tracker.isDamaged)
+	tracker.visitOutboxes(c)
 	for _, number := range slices.Sorted(maps.Keys(tracker.stepHistories)) {
 		visitInteger(c, &number)
 		tracker.stepHistories[number].visitFields(c)
@@ -103,9 +118,11 @@ func (s *State) EncodeStepHistories() []byte {
 // LoadStepHistories follows TrackLostValues and Load. encoded is the result of EncodeStepHistories at the dump's entry.
 func (s *State) LoadStepHistories(encoded []byte) error {
 	tracker, c := s.accounts.lostValues, &historyCodec{data: encoded, isDecoding: true}
-	var isSuspect bool
+	var isSuspect, isDamaged bool
 	c.visitFlag(&isSuspect)
-	tracker.isSuspect = tracker.isSuspect || isSuspect
+	c.visitFlag(&isDamaged)
+	tracker.isSuspect, tracker.isDamaged = tracker.isSuspect || isSuspect, tracker.isDamaged || isDamaged
+	tracker.visitOutboxes(c)
 	for len(c.data) > 0 && !c.isMalformed {
 		var number uint64
 		visitInteger(c, &number)

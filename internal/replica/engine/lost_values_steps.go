@@ -37,6 +37,8 @@ type stepHistory struct {
 	// unverifiedFailureTerm is the term of a void step with a Failure whose variants exceeded the search, or zero. Such a
 	// step needs no Decision, so only a further step of the same leader proves that it was void there too.
 	unverifiedFailureTerm uint64
+	// abortedOperationCount is the number of operations of a transaction whose record has exceeded its limit, or zero.
+	abortedOperationCount uint32
 }
 
 type acceptedStep struct {
@@ -76,13 +78,14 @@ func (l *lostValueTracker) findOrCreateHistory(number uint64) *stepHistory {
 	return l.stepHistories[number]
 }
 
-// deleteStepHistory is called for a transaction with an outcome. It keeps what checkDecision needs.
+// deleteStepHistory is called for a transaction with an outcome. It keeps what checkDecision and
+// checkAbortedTransactions need.
 func (s *State) deleteStepHistory(number uint64) {
 	history := s.findStepHistory(number)
 	if history != nil && history.unverifiedFailureTerm != 0 {
 		s.failForUnverifiedFailure(number)
 	}
-	if history != nil && !history.isContradicted {
+	if history != nil && !history.isContradicted && history.abortedOperationCount == 0 {
 		delete(s.accounts.lostValues.stepHistories, number)
 	}
 }
@@ -100,7 +103,7 @@ func (s *State) observeReservation(p *participation, h *hold) {
 	}
 }
 
-// reconcileRecord reports whether step ran on the record of t, which is runnable. Before format version 4 it changes
+// reconcileRecord reports whether step ran on the record of t, which has not ended. Before format version 4 it changes
 // the record to the misread that has the hash of step, if there is one, and returns false for a superseded step.
 func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted bool) {
 	tracker, isMatch := s.getLostValueTracker(), step.RecordHash == t.HashRecord(t.Record)
@@ -149,6 +152,16 @@ func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted
 		}
 	}
 	return true
+}
+
+// applyMigration reconciles the record as for a step, because a migration can be the first command with the hash of a
+// misread.
+func (s *State) applyMigration(migration *enginepb.Migration) {
+	t := s.expireOrModifyTransaction(migration.Transaction)
+	if t != nil && t.CanMigrate() && t.Deployment == migration.Source &&
+		s.reconcileRecord(t, &enginepb.Step{RecordHash: migration.RecordHash}) {
+		s.migrateTransaction(migration)
+	}
 }
 
 // observeCancellation is called when a step of t cancels a pending operation.

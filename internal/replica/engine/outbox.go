@@ -25,7 +25,9 @@ func (s *State) sendMessage(group int, message *groupMessage) {
 		s.localQueue.messages = append(s.localQueue.messages, message)
 		return
 	}
+	offset := len(s.outgoing[group])
 	s.outgoing[group] = message.appendField(s.outgoing[group], chunkMessagesTag)
+	s.observeSentMessage(group, message, len(s.outgoing[group])-offset)
 	if len(s.outgoing[group]) >= chunkTargetBytes {
 		s.sealChunk(group)
 	}
@@ -59,6 +61,7 @@ func (s *State) sealChunk(group int) {
 	var key chunkKey
 	s.outbox.Put(key.encodeKey(group, stream.LastSent), content)
 	s.outgoing[group] = content[:0]
+	s.observeSealedChunk(group)
 }
 
 // GetStream returns the position of the streams to and from group. The caller must not modify it.
@@ -72,6 +75,7 @@ func (s *State) GetChunk(group int, sequence uint64) []byte {
 }
 
 func (s *State) trimOutbox(acknowledgment *enginepb.Acknowledgment) {
+	s.checkAcknowledgment(acknowledgment)
 	group := int(acknowledgment.Group)
 	stream := s.root.Streams[group]
 	var key chunkKey
@@ -88,13 +92,16 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 		return
 	}
 	stream.LastReceived++
-	reader := wire.NewReader(chunk.Content)
+	reader, clock := wire.NewReader(chunk.Content), int64(0)
 	for reader.Next() {
 		if reader.Tag == chunkClockTag {
-			s.root.Clock = max(s.root.Clock, int64(reader.Number))
+			clock = max(clock, int64(reader.Number))
 		}
 	}
 	requireWellFormed(!reader.IsMalformed)
+	s.root.Clock = max(s.root.Clock, clock)
+	s.checkRepeatedChunk(int(chunk.Group), chunk.Content, clock)
+	s.reconcileOutbox(int(chunk.Group), chunk.Content)
 	s.decodeMessageBatches(chunk.Content, nil, func(batch []*groupMessage) {
 		s.handleGroupMessages(int(chunk.Group), batch)
 	})

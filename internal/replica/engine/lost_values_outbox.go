@@ -1,0 +1,247 @@
+package engine
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// A log has the numbers of outgoing chunks only in acknowledgments. An ANSWER with a lost value was shorter than its
+// replay, so the replay of its entry can seal more chunks, and give every later one a higher number. The receiver would
+// apply the last ones again.
+//
+// A reply proves that its request has arrived, and a leader logs the acknowledgment of a frame no later than its chunks.
+// A reply to a message in the outbox therefore occurs only with such numbers, and gives a lower bound of their offset.
+
+// outboxReplay is the state of that repair for one receiving group.
+type outboxReplay struct {
+	// maxOffset is an upper bound of the difference between Stream.LastSent and its value on the other release. The next
+	// two fields are valid unless it is zero.
+	maxOffset uint64
+	// term is the Raft term of the first entry that has contributed to maxOffset, and lastSplitSequence the last chunk of
+	// the last entry with several chunks.
+	term, lastSplitSequence uint64
+
+	// chunkCount is the number of chunks of the present entry. Without its suspect values, the entry would have sealed
+	// minChunkCount chunks, and minOpenBytes would follow them.
+	chunkCount, minChunkCount uint64
+	minOpenBytes              int
+
+	// positions locates the requests in the chunks up to lastIndexedSequence. expectedReplies has its keys in order.
+	positions           map[messageKey]outboxPosition
+	expectedReplies     []messageKey
+	lastIndexedSequence uint64
+}
+
+// messageKey identifies a message of the two-phase commit within its stream.
+type messageKey struct {
+	kind        enginepb.GroupMessageKind
+	transaction uint64
+}
+
+type outboxPosition struct {
+	sequence      uint64
+	isLastInChunk bool
+}
+
+// replyKinds has the messages that a transaction sends once, and the reply that nothing else causes.
+var replyKinds = map[enginepb.GroupMessageKind]enginepb.GroupMessageKind{
+	kindPrepare: kindPrepared, kindPrepared: kindCommit, kindAbort: kindAborted,
+}
+
+// visitMessageKeys yields the key of each message in the content of a chunk.
+func visitMessageKeys(content []byte) iter.Seq[messageKey] {
+	return func(yield func(messageKey) bool) {
+		for messages := wire.NewReader(content); messages.Next(); {
+			if messages.Tag != chunkMessagesTag {
+				continue
+			}
+			var key messageKey
+			for fields := wire.NewReader(messages.Bytes); fields.Next(); {
+				switch fields.Tag {
+				case messageKindTag:
+					key.kind = enginepb.GroupMessageKind(fields.Number)
+				case messageTransactionTag:
+					key.transaction = fields.Number
+				}
+			}
+			if !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// observeSentMessage is called for a message to another group, whose encoding has byteCount bytes.
+func (s *State) observeSentMessage(group int, message *groupMessage, byteCount int) {
+	tracker := s.getLostValueTracker()
+	if tracker == nil {
+		return
+	}
+	if choice := message.choice; choice != nil && tracker.isSuspectValue(choice.Value) {
+		value := choice.Value
+		choice.Value = nil
+		byteCount = len(message.encodeStored())
+		choice.Value = value
+	}
+	o := &tracker.outboxes[group]
+	o.minOpenBytes += byteCount
+	if o.minOpenBytes >= chunkTargetBytes {
+		o.minChunkCount, o.minOpenBytes = o.minChunkCount+1, 0
+	}
+}
+
+func (s *State) observeSealedChunk(group int) {
+	if tracker := s.getLostValueTracker(); tracker != nil {
+		tracker.outboxes[group].chunkCount++
+	}
+}
+
+// updateChunkOffsets is called after an entry has sealed its last chunks.
+func (s *State) updateChunkOffsets() {
+	tracker := s.getLostValueTracker()
+	if tracker == nil {
+		return
+	}
+	for group, stream := range s.root.Streams {
+		o := &tracker.outboxes[group]
+		if o.maxOffset == 0 {
+			o.term = tracker.term
+			o.clearIndex()
+		}
+		if o.chunkCount > 1 {
+			o.maxOffset += o.chunkCount - o.minChunkCount - uint64(min(o.minOpenBytes, 1))
+			o.lastSplitSequence = stream.LastSent
+		}
+		o.chunkCount, o.minChunkCount, o.minOpenBytes = 0, 0, 0
+	}
+}
+
+// checkAcknowledgment stops a replica whose replay has sealed too few chunks, as after a misread of a longer value. No
+// leader logs an acknowledgment above its Stream.LastSent.
+func (s *State) checkAcknowledgment(acknowledgment *enginepb.Acknowledgment) {
+	tracker := s.getLostValueTracker()
+	if tracker == nil {
+		return
+	}
+	o, lastSent := &tracker.outboxes[acknowledgment.Group], s.root.Streams[acknowledgment.Group].LastSent
+	if acknowledgment.Sequence > lastSent {
+		s.failAssertion("the log acknowledges chunk %d of %d, so %s", acknowledgment.Sequence, lastSent,
+			describeUnknownChunks(int(acknowledgment.Group)))
+		return
+	}
+	o.maxOffset = min(o.maxOffset, lastSent-acknowledgment.Sequence)
+}
+
+func describeUnknownChunks(group int) string {
+	return fmt.Sprintf("this replica cannot derive the chunks that it has exchanged with group %d; restore a backup, and %s",
+		group, LostMapValuesRemedy)
+}
+
+// reconcileOutbox removes the chunks whose arrival is proven by a reply in content, which comes from group.
+func (s *State) reconcileOutbox(group int, content []byte) {
+	tracker := s.getLostValueTracker()
+	if tracker == nil || tracker.outboxes[group].maxOffset == 0 {
+		return
+	}
+	o, stream := &tracker.outboxes[group], s.root.Streams[group]
+	o.updateIndex(s, group)
+	lastReceived := stream.LastAcknowledged
+	for key := range visitMessageKeys(content) {
+		position, exists := o.positions[key]
+		if !exists {
+			continue
+		}
+		tracker.isDamaged, tracker.isSuspect = true, true
+		// The chunk of the other release may have ended before the remaining messages.
+		if !position.isLastInChunk && position.sequence <= o.lastSplitSequence {
+			position.sequence--
+		}
+		lastReceived = max(lastReceived, position.sequence)
+	}
+	offset := lastReceived - stream.LastAcknowledged
+	if offset == 0 {
+		return
+	}
+	// A later leader may run this release, and may have sent the chunks with their present numbers.
+	if o.term != tracker.term || offset > o.maxOffset {
+		s.failAssertion("the log has a reply to the unacknowledged chunk %d, so %s", lastReceived, describeUnknownChunks(group))
+		return
+	}
+	s.renumberOutbox(group, offset)
+	o.maxOffset, o.lastSplitSequence = o.maxOffset-offset, o.lastSplitSequence-offset
+	o.clearIndex()
+}
+
+// renumberOutbox deletes the first offset chunks for group, and lowers the numbers of the others by offset.
+func (s *State) renumberOutbox(group int, offset uint64) {
+	var key chunkKey
+	stream := s.root.Streams[group]
+	for sequence := stream.LastAcknowledged + 1; sequence <= stream.LastSent; sequence++ {
+		if sequence <= stream.LastAcknowledged+offset {
+			stream.UnacknowledgedBytes -= uint64(len(s.GetChunk(group, sequence)))
+		}
+		s.outbox.Delete(key.encodeKey(group, sequence))
+		if sequence+offset <= stream.LastSent {
+			s.encodeBuffer = append(s.encodeBuffer[:0], s.GetChunk(group, sequence+offset)...)
+			s.outbox.Put(key.encodeKey(group, sequence), s.encodeBuffer)
+		}
+	}
+	stream.LastSent -= offset
+}
+
+func (o *outboxReplay) clearIndex() {
+	o.positions, o.expectedReplies, o.lastIndexedSequence = nil, nil, 0
+}
+
+// updateIndex makes o.positions cover exactly the outbox for group.
+func (o *outboxReplay) updateIndex(s *State, group int) {
+	stream := s.root.Streams[group]
+	for len(o.expectedReplies) > 0 && o.positions[o.expectedReplies[0]].sequence <= stream.LastAcknowledged {
+		delete(o.positions, o.expectedReplies[0])
+		o.expectedReplies = o.expectedReplies[1:]
+	}
+	if o.positions == nil {
+		o.positions = map[messageKey]outboxPosition{}
+	}
+	for sequence := max(o.lastIndexedSequence, stream.LastAcknowledged) + 1; sequence <= stream.LastSent; sequence++ {
+		var reply messageKey
+		var hasReply bool
+		for key := range visitMessageKeys(s.GetChunk(group, sequence)) {
+			reply.transaction = key.transaction
+			reply.kind, hasReply = replyKinds[key.kind]
+			if hasReply {
+				o.positions[reply], o.expectedReplies = outboxPosition{sequence: sequence}, append(o.expectedReplies, reply)
+			}
+		}
+		if hasReply {
+			o.positions[reply] = outboxPosition{sequence: sequence, isLastInChunk: true}
+		}
+	}
+	o.lastIndexedSequence = stream.LastSent
+}
+
+// CheckOutbox must succeed before a replica that has applied its whole log sends a chunk. It fails if the data has lost
+// map values and the outbox may repeat a message under a new number. A receiver ignores a repeated ANSWER.
+func (s *State) CheckOutbox() error {
+	if !s.HasLostMapValues() {
+		return nil
+	}
+	for group, stream := range s.root.Streams {
+		if s.accounts.lostValues.outboxes[group].maxOffset == 0 {
+			continue
+		}
+		for sequence := stream.LastAcknowledged + 1; sequence <= stream.LastSent; sequence++ {
+			for key := range visitMessageKeys(s.GetChunk(group, sequence)) {
+				if key.kind != kindAnswer {
+					return fmt.Errorf("%w: chunk %d may have had a lower number, so %s", platform.ErrIrreproducibleState,
+						sequence, describeUnknownChunks(group))
+				}
+			}
+		}
+	}
+	return nil
+}
