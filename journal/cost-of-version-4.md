@@ -15,3 +15,15 @@ The median CPU time is about 5% higher in both. The second host withheld too muc
 With `--wake 80000`, commit `06a5ded` finished the burst in 6.5, 9.4 and 12.1 s, and `cfa96f1` in 11.0, 8.3 and 4.2 s. The host withheld 102 to 206 s in each run. All
 five replicas attested 97, 77 and 79% of the commits, against 81, 79 and 100%, so these runs do not show that loaded replicas are now awaited.
 The published peak rates have not been measured again.
+
+## With logged confirmations
+
+The same profile with 3 million suspended, on a quiet host, after [each confirmed hash became a log entry](replay-check-missed-last-entries.md). Other fixes landed
+in between, so the runs do not isolate that one. Every check of outcomes and balances passed.
+
+| Commit | p50 in ms | p99 in ms | CPU per contract in µs | Commits with five attestations in % | Peak memory in GiB |
+|---|---|---|---|---|---|
+| `cfa96f1` | 34, 30, 30 | 55, 46, 47 | 493, 453, 462 | 100, 100, 100 | 15.3, 14.6, 14.2 |
+| `92066f6` | 53, 52, 58 | 100, 95, 109 | 569, 593, 597 | 98.6, 99.5, 99.4 | 16.8, 17.9, 18.6 |
+
+The rate holds, but one run missed the benchmark's limit of 100 ms. The reason for the skipped replicas was not recorded.
