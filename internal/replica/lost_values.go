@@ -5,20 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"log/slog"
 	"path/filepath"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/maprepair"
-	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // The files of a data directory in which the release of format version 3 has lost map values.
@@ -113,26 +110,6 @@ func (l *stateLoader) loadStepHistories(state *engine.State, directory string) e
 		return err
 	}
 	return state.LoadStepHistories(encoded)
-}
-
-// revertMisreadsOfOldLeader makes this replica attest the committed values while a node of the release of format version
-// 3 leads. Apply must follow that leader's misread, which may have been acknowledged. If it has not, the mismatch aborts it.
-func (r *Replica) revertMisreadsOfOldLeader(replays iter.Seq2[int, stateview.Transaction]) iter.Seq2[int, stateview.Transaction] {
-	state, leaderSlot := r.machine.state, r.consensus.GetStatus().LeaderSlot
-	if !state.HasLostMapValues() || leaderSlot == platform.NoSlot {
-		return replays
-	}
-	if status := r.statuses.getStatus(leaderSlot); status == nil || status.MaxFormatVersion >= formatversion.Version4 {
-		return replays
-	}
-	return func(yield func(int, stateview.Transaction) bool) {
-		for position, t := range replays {
-			t.Record = state.RevertMisreads(t.Number, t.Record)
-			if !yield(position, t) {
-				return
-			}
-		}
-	}
 }
 
 // acceptRepair returns an error unless a replica can replay its log on the loaded state. It stores the report of a

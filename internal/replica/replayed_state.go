@@ -7,13 +7,18 @@ type replayedState struct {
 	machine *stateMachine
 	// isIntact returns false once an entry may have been applied in part.
 	isIntact func() bool
+	// prepareFetch returns the view on which a pending fetch is replayed.
+	prepareFetch func(stateview.Fetch) stateview.Fetch
 }
 
 func (s replayedState) FindFetch(key stateview.FetchKey) (view stateview.Fetch, isPending bool) {
 	if s.machine.state == nil || !s.isIntact() {
 		return view, false
 	}
-	return stateview.NewReader(s.machine.state).FindFetch(key)
+	if view, isPending = stateview.NewReader(s.machine.state).FindFetch(key); isPending {
+		view = s.prepareFetch(view)
+	}
+	return view, isPending
 }
 
 func (s replayedState) GetDeploymentDigest(number uint32) []byte {

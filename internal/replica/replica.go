@@ -222,7 +222,7 @@ func (r *Replica) createReplayer() {
 	r.replayer = attestation.NewReplayer(attestation.ReplayerConfig{
 		Tasks:              r.replayTasks,
 		GetNow:             r.config.Loop.Now,
-		State:              replayedState{r.machine, func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() }},
+		State:              replayedState{r.machine, func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() }, r.revertMisreadsBeforeFetch},
 		IsBehindLog:        func() bool { return r.isFarBehindCommitIndex(r.appliedIndex) },
 		SendToLeader:       func(frame *peerpb.Frame) { r.peers.SendToScheduler(r.config.Self.Group, frame) },
 		InitialCommitIndex: r.consensus.GetStatus().CommitIndex,
