@@ -45,6 +45,9 @@ func (r *Replica) Apply(index, term uint64, data []byte) {
 	if r.machine.state.BeginsBackupEpoch(entry) {
 		r.checkpoints.handleCut(index-1, entry, r.configuration.getConfiguration().GetRetention(), r.estimateTime())
 	}
+	if entry.FormatVersion >= formatversion.Version4 && !r.machine.state.HasVersion4() && !r.machine.isNewGroup() {
+		r.replayCheck.isUpgradeUnconfirmed = true
+	}
 	r.machine.state.SetLogTerm(term)
 	result := r.applyToState(index, entry)
 	// No component may see a result that rests on a failed read of the data store or on a wrong shard map.
@@ -178,6 +181,9 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	}
 	r.replayTasks.Flush()
 	if serving := r.leadership.leader; serving != nil {
+		if r.replayCheck.isUpgradeUnconfirmed {
+			serving.RequireMajorityConfirmation()
+		}
 		serving.HandleApplied(index, stateHash, entry, result, r.config.Statistics.prepareOwnEntry(entry, result))
 		// The watchers follow the Leader, whose AwaitConfirmation covers this entry only after HandleApplied.
 		r.watchers.notifyOutcomes(result, serving.AwaitConfirmation)

@@ -65,6 +65,10 @@ type replayCheck struct {
 	// nextRecord is the record that does not hold stored.
 	nextRecord int
 	isWriting  bool
+	// isUpgradeUnconfirmed is set from the raise to format version 4 to the first confirmation entry. The repair of lost
+	// map values can make two replicas differ from the others in the same way, so that entry requires a majority. No
+	// snapshot is written meanwhile, so a restart derives the same value.
+	isUpgradeUnconfirmed bool
 }
 
 // openReplayCheck blocks. It ignores a damaged record, which only makes the check cover less of the log.
@@ -115,6 +119,7 @@ func (c *replayCheck) isPending() bool { return c.expected.Index != 0 }
 // handleSnapshot is called when the state is replaced by that after the entry at index, which a peer has confirmed.
 func (c *replayCheck) handleSnapshot(index uint64) {
 	clear(c.recentHashes[:])
+	c.isUpgradeUnconfirmed = false
 	if index >= c.expected.Index {
 		c.expected = indexedHash{}
 	}
@@ -138,6 +143,7 @@ func (c *replayCheck) checkEntry(index, hash uint64) error {
 // checkLoggedHash takes the content of a confirmation entry. The error matches platform.ErrIrreproducibleState if an
 // earlier process has had the logged hash. After any error, isPending is true.
 func (c *replayCheck) checkLoggedHash(logged indexedHash) error {
+	c.isUpgradeUnconfirmed = false
 	own := c.recentHashes[logged.Index%recentHashCount]
 	if own.Index != logged.Index {
 		return nil // The entry precedes the snapshot, or is so old that its confirmation releases no output.

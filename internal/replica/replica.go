@@ -203,7 +203,7 @@ func (r *Replica) createComponents(env environment) {
 		r.consensus.StepDown()
 	})
 	r.confirmation = newSnapshotConfirmation(func(index, hash uint64) bool {
-		return !r.replayCheck.isPending() && r.divergence.hasPeerHash(index, hash)
+		return !r.replayCheck.isPending() && !r.replayCheck.isUpgradeUnconfirmed && r.divergence.hasPeerHash(index, hash)
 	})
 	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
 	r.configuration = newConfigurationManager(env, r.machine, r.history, r.statuses, r.leadership)

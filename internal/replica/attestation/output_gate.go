@@ -29,9 +29,15 @@ type OutputGate struct {
 	// unlogged is the latest confirmation that ProposeConfirmation has not passed on, or zero.
 	unlogged    Confirmation
 	requiresLog bool
+	// requiresMajority is set from RequireMajorityConfirmation to ReleaseOutputs.
+	requiresMajority bool
 }
 
-type indexedHash struct{ index, hash uint64 }
+type indexedHash struct {
+	index, hash uint64
+	// peerSlots has the peers that have reported hash.
+	peerSlots slotSet
+}
 
 type outputWaiter struct {
 	index uint64
@@ -81,37 +87,59 @@ func (g *OutputGate) RunIfConfirmed(done func()) {
 // HandleApplied must be called for each applied entry, before any output is derived from it.
 func (g *OutputGate) HandleApplied(index, stateHash uint64) {
 	g.isTracking, g.appliedIndex, g.dataHash = true, index, g.getDataHash()
-	g.unconfirmed = append(g.unconfirmed, indexedHash{index, stateHash})
+	g.unconfirmed = append(g.unconfirmed, indexedHash{index: index, hash: stateHash})
 	buffered := g.buffered
 	g.buffered = nil
 	for _, confirmation := range buffered {
-		g.ReceiveConfirmation(confirmation.index, confirmation.hash)
+		g.addConfirmation(confirmation)
 	}
 }
 
 // ReceiveConfirmation handles the state hash that another replica of the group had after the entry at index.
 func (g *OutputGate) ReceiveConfirmation(index, stateHash uint64) {
-	confirmation := indexedHash{index, stateHash}
+	g.addConfirmation(indexedHash{index: index, hash: stateHash})
+}
+
+// ReceivePeerConfirmation is ReceiveConfirmation, and also counts the peer in slot toward a majority.
+func (g *OutputGate) ReceivePeerConfirmation(slot int, index, stateHash uint64) {
+	g.addConfirmation(indexedHash{index, stateHash, 1 << slot})
+}
+
+func (g *OutputGate) addConfirmation(confirmation indexedHash) {
 	if confirmation.index > g.appliedIndex && len(g.buffered) < g.maxBufferedCount {
 		g.buffered = append(g.buffered, confirmation)
 	}
 	position, exists := slices.BinarySearchFunc(g.unconfirmed, confirmation, func(a, b indexedHash) int {
 		return cmp.Compare(a.index, b.index)
 	})
-	if !exists || g.unconfirmed[position] != confirmation {
+	if !exists || g.unconfirmed[position].hash != confirmation.hash {
+		return
+	}
+	own := &g.unconfirmed[position]
+	own.peerSlots |= confirmation.peerSlots
+	if g.requiresMajority && 1+own.peerSlots.getCount() < platform.Majority {
 		return
 	}
 	g.unconfirmed = slices.Delete(g.unconfirmed, 0, position+1)
 	if g.requiresLog {
-		g.unlogged = Confirmation{index, stateHash}
+		g.unlogged = Confirmation{confirmation.index, confirmation.hash}
 	} else {
-		g.ReleaseOutputs(index)
+		g.ReleaseOutputs(confirmation.index)
 	}
 }
 
 // RequireLoggedConfirmations makes the caller responsible for ProposeConfirmation, and for ReleaseOutputs at each
 // applied confirmation entry.
 func (g *OutputGate) RequireLoggedConfirmations() { g.requiresLog = true }
+
+// RequireMajorityConfirmation is RequireLoggedConfirmations, with two peers for the next confirmation entry. No hash
+// from before the first call is logged, because correct replicas can differ in those of format version 3.
+func (g *OutputGate) RequireMajorityConfirmation() {
+	if !g.requiresLog {
+		g.unconfirmed = nil
+	}
+	g.requiresLog, g.requiresMajority = true, true
+}
 
 // ProposeConfirmation passes the entry of a new confirmation to propose. After an error, the next call tries again.
 func (g *OutputGate) ProposeConfirmation(propose func(data []byte) error) {
@@ -122,7 +150,7 @@ func (g *OutputGate) ProposeConfirmation(propose func(data []byte) error) {
 
 // ReleaseOutputs marks the state after the entry at index as confirmed.
 func (g *OutputGate) ReleaseOutputs(index uint64) {
-	g.confirmedIndex = index
+	g.confirmedIndex, g.requiresMajority = index, false
 	for g.waiters.Len() > 0 && g.waiters.Peek().index <= index {
 		g.waiters.Pop().done(true)
 	}

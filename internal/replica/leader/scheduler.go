@@ -283,6 +283,11 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	s.streams.handleApplied(applied)
 }
 
+// RequireMajorityConfirmation precedes HandleApplied. The next confirmation entry then has the hash of a majority.
+func (l *Leader) RequireMajorityConfirmation() {
+	l.postToScheduler(func(s *scheduler) { s.outputs.RequireMajorityConfirmation() })
+}
+
 // HandleConfirmationEntry releases the outputs of the entries up to confirmedIndex.
 func (l *Leader) HandleConfirmationEntry(confirmedIndex uint64) {
 	l.postToScheduler(func(s *scheduler) { s.outputs.ReleaseOutputs(confirmedIndex) })
@@ -296,7 +301,7 @@ func (s *scheduler) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 		return
 	}
 	if frame.Confirmation != nil && from != s.self {
-		s.outputs.ReceiveConfirmation(frame.Confirmation.Index, frame.Confirmation.Hash)
+		s.outputs.ReceivePeerConfirmation(from.Slot, frame.Confirmation.Index, frame.Confirmation.Hash)
 		s.collector.RecordConfirmation(from.Slot)
 	}
 	for _, received := range frame.FetchAttestations {

@@ -98,6 +98,13 @@ func (n *Node) readByte(path string, offset int64) (value byte, exists bool) {
 // AlterState changes an unused account in the memory of the running replica, as a hardware fault might.
 // It also empties emptiedAccounts, so that it grants other reservations than its peers.
 func (n *Node) AlterState(emptiedAccounts ...string) {
+	n.alterAccounts(func() int64 { return 1 + n.cluster.random.Int64N(1<<60) }, emptiedAccounts)
+}
+
+// AlterStateBy adds delta to the unused account, so several replicas can differ in the same way.
+func (n *Node) AlterStateBy(delta int64) { n.alterAccounts(func() int64 { return delta }, nil) }
+
+func (n *Node) alterAccounts(getDelta func() int64, emptiedAccounts []string) {
 	n.recordLoss("fault: altered state")
 	n.Post(0, func() {
 		if n.data == nil {
@@ -105,7 +112,7 @@ func (n *Node) AlterState(emptiedAccounts ...string) {
 		}
 		n.recordLoss("state altered", "emptied_accounts", emptiedAccounts)
 		n.loss.alteration = alteredState
-		change := engine.Change{Address: newAccountAddress("unused"), Delta: 1 + n.cluster.random.Int64N(1<<60)}
+		change := engine.Change{Address: newAccountAddress("unused"), Delta: getDelta()}
 		n.data.Put(change.Address, change.ApplyTo(nil))
 		for _, account := range emptiedAccounts {
 			n.data.Put(newAccountAddress(account), nil)

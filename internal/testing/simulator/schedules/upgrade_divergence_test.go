@@ -1,0 +1,30 @@
+package schedules
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+)
+
+// The repair of lost map values is deterministic, so two replicas can differ from the others in the same way.
+func TestTwoEquallyAlteredReplicasAreRebuiltAtVersion4(t *testing.T) {
+	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
+		accounts, leader := []string{s.createAccount(0, 100)}, s.WaitForLeader(0)
+		s.World.RunFor(time.Second)
+		minority := []*simulator.Node{leader, s.listPeers(leader)[0]}
+		leader.GetReplica().Upgrades.RaiseFormatVersion(formatversion.Version4, func(uint32, *request.Error) {})
+		for _, node := range minority {
+			node.AlterStateBy(1)
+		}
+		for _, node := range minority {
+			s.WaitUntil("the replica restarts", func() bool { return node.GetStartCount() > 1 })
+		}
+		s.WaitUntil("the replicas are rebuilt", func() bool { return s.CountLostDisks(0) == 0 })
+		s.commitTransactions(0, 1)
+		s.require(s.Checker.GetState(0).HasVersion4(), "the group lacks format version 4")
+		s.requireBalances(accounts, 100)
+	})
+}
