@@ -135,6 +135,10 @@ func (n *Node) resumeFromDisk(state *durableState) {
 	n.logger.Info("opened replica", "raft_id", formatID(n.identity.RaftId), "disk_state", n.diskState.String(), "term", n.hardState.term,
 		"snapshot_index", state.latestSnapshot.GetIndex(), "commit_index", n.hardState.commit, "last_index", n.writer.durableLast.index)
 	n.stage.After(0, n.loadInitialSnapshot)
+	if n.log.HasUnsyncedRecoveredTail() {
+		// All votes and acknowledgments wait for this write, while the node answers probes.
+		n.forceWrite()
+	}
 }
 
 func formatID(raftID uint64) string { return fmt.Sprintf("%x", raftID) }

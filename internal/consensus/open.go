@@ -125,7 +125,7 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 	if err == nil {
 		err = s.reconcileLog()
 	}
-	if err == nil && s.diskState == diskCurrent {
+	if err == nil && s.diskState == diskCurrent && !s.log.HasUnsyncedRecoveredTail() {
 		// A crash may have come between a sync and the marker. Raft acknowledges what it finds on the
 		// disk without another write.
 		err = s.writeMarker(s.marker.stored.Kind)

@@ -57,6 +57,9 @@ func (l *Log) appendValidated(state hardState, entries []*raftpb.Entry, mustSync
 	if err := l.repairManifest(); err != nil {
 		return err
 	}
+	if err := l.syncRecoveredTail(); err != nil {
+		return err
+	}
 	if err := l.raiseVersion(entries); err != nil {
 		return err
 	}

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
 // Open creates a log with first index 1, or verifies and recovers an existing one. What it recovers is
-// durable on return.
+// durable on return, unless the disk is full; see HasUnsyncedRecoveredTail.
 //
 // It drops an incomplete tail unless a later write proves that the tail had been synced. For any other
 // damage the error matches platform.ErrCorrupt, and for a newer format platform.ErrUnsupportedFormat;
@@ -64,10 +65,8 @@ func (l *Log) loadSegments() error {
 	if err := l.config.FileSystem.SyncDirectory(l.config.Directory); err != nil {
 		return err
 	}
-	if l.active != nil {
-		if err := l.syncRecoveredTail(); err != nil {
-			return err
-		}
+	if err := l.syncRecoveredTail(); err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
 	}
 	return l.removeFiles(slices.DeleteFunc(fileNumbers, func(fileNumber uint64) bool {
 		isListed := slices.ContainsFunc(l.manifest.segments, func(s *segment) bool { return s.fileNumber == fileNumber })
@@ -114,7 +113,7 @@ func (l *Log) replaySegment(s *segment, isSealed bool) error {
 		return s.newCorruptionError(sectorCount, fmt.Sprintf("invalid record, although the segment was synced to offset %d", scanner.syncedCount*sectorBytes))
 	}
 	unsynced, err := s.readSectors(scanner.syncedCount, sectorCount)
-	l.active = &segmentWriter{segment: s, targetBytes: l.config.SegmentBytes, alignsToPages: l.config.AlignsToPages, sectorCount: sectorCount, unsynced: unsynced, needsRepair: true}
+	l.active = &segmentWriter{segment: s, targetBytes: l.config.SegmentBytes, alignsToPages: l.config.AlignsToPages, sectorCount: sectorCount, unsynced: unsynced, needsRepair: true, hasRecoveredTail: true}
 	return err
 }
 

@@ -26,8 +26,19 @@ const (
 
 func (l *Log) getTailCopyPath() string { return filepath.Join(l.config.Directory, tailCopyName) }
 
+// HasUnsyncedRecoveredTail reports whether Open lacked the space to make the last records durable. The next Append that
+// succeeds does that.
+func (l *Log) HasUnsyncedRecoveredTail() bool {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	return l.active != nil && l.active.hasRecoveredTail
+}
+
 // syncRecoveredTail makes the records of the active segment durable, and removes what follows them.
 func (l *Log) syncRecoveredTail() error {
+	if l.active == nil || !l.active.hasRecoveredTail {
+		return nil
+	}
 	const sectorsPerPage = pageBytes / sectorBytes
 	firstSector := l.active.getSyncedCount() / sectorsPerPage * sectorsPerPage
 	sectors, err := l.active.segment.readSectors(firstSector, l.active.sectorCount)
@@ -44,7 +55,9 @@ func (l *Log) syncRecoveredTail() error {
 	if err := l.config.FileSystem.RemoveAll(l.getTailCopyPath()); err != nil {
 		return err
 	}
-	return l.config.FileSystem.SyncDirectory(l.config.Directory)
+	err = l.config.FileSystem.SyncDirectory(l.config.Directory)
+	l.active.hasRecoveredTail = err != nil
+	return err
 }
 
 // restoreTailCopy undoes the damage of an interrupted syncRecoveredTail to s, which is the last segment. It ignores a

@@ -31,6 +31,8 @@ type segmentWriter struct {
 	// needsRepair means that the file may lack unsynced, and may have valid sectors after it.
 	needsRepair   bool
 	hasNewRecords bool
+	// hasRecoveredTail means that unsynced comes from an earlier process, so only Log.syncRecoveredTail may rewrite it.
+	hasRecoveredTail bool
 }
 
 func (w *segmentWriter) getEndBytes() int64 { return w.sectorCount * sectorBytes }
