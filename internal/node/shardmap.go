@@ -27,7 +27,7 @@ func storeShardMap(config Config) error {
 func checkStoredShardMap(config Config) (isStored bool, err error) {
 	path := filepath.Join(config.DataDirectory, shardMapFileName)
 	stored, _, err := disk.ReadChecksummedFile(disk.OS{}, path, shardMapFileVersion)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, platform.ErrCorrupt) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(platform.ClassifyReadError(err), platform.ErrCorrupt) {
 		return false, nil
 	}
 	if expected := config.Topology.GetShardMap().String(); err == nil && string(stored) != expected {

@@ -71,18 +71,18 @@ type replayCheck struct {
 	isUpgradeUnconfirmed bool
 }
 
-// openReplayCheck blocks. It ignores a damaged record, which only makes the check cover less of the log.
+// openReplayCheck blocks. It ignores a damaged or unreadable record, which only makes the check cover less of the log.
 func openReplayCheck(env environment, fileSystem platform.FileSystem, directory string) (*replayCheck, error) {
 	c := &replayCheck{
 		environment: env, fileSystem: fileSystem, path: filepath.Join(directory, consensus.ApplicationFilePath),
 	}
 	content, err := disk.ReadFile(fileSystem, c.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(platform.ClassifyReadError(err), platform.ErrUnreadable) {
 		return nil, err
 	}
 	// The stateLoader reports a damaged file, for which the replica is rebuilt.
 	supersededSteps, err := readSupersededSteps(fileSystem, directory)
-	if err != nil && !errors.Is(err, platform.ErrCorrupt) {
+	if err != nil && !errors.Is(platform.ClassifyReadError(err), platform.ErrCorrupt) {
 		return nil, err
 	}
 	c.supersededStepCount = uint64(len(supersededSteps))

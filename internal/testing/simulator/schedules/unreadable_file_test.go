@@ -26,12 +26,12 @@ func failStoredFiles(node *simulator.Node, directory string) {
 }
 
 func TestFollowerWithUnreadableFilesIsRebuilt(t *testing.T) {
-	for _, directory := range []string{"log", "snapshots", "history"} {
-		runSchedule(t, directory, rareSnapshots, func(s *scenario) {
+	for _, directory := range []string{"/log/", "/snapshots/", "/history/", "/confirmed_state", "/executables/"} {
+		runSchedule(t, strings.Trim(directory, "/"), rareSnapshots, func(s *scenario) {
 			s.commitAfterSnapshots()
 			faulty := s.listPeers(s.WaitForLeader(0))[0]
 			faulty.AllowRebuild()
-			failStoredFiles(faulty, "/"+directory+"/")
+			failStoredFiles(faulty, directory)
 			defer faulty.GetDisk().SetAccessCheck(nil)
 			faulty.Crash()
 			s.WaitUntil("the node is ready", func() bool {
