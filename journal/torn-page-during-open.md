@@ -11,7 +11,7 @@ It ignores a copy that contradicts a valid sector, which means that the previous
 
 **Rejected without a trial.** Replacing the whole segment needs up to 64 MiB at each start. Moving the records to a new segment adds a file per restart, also in a restart loop.
 
-**Cost.** Three more syncs per start, and free space for one append. Not measured.
+**Cost.** Three more syncs per start, and [free space](full-disk-blocked-election-after-reboot.md) for one append. Not measured.
 
 **Tests.** `TestPowerLossDuringOpenKeepsTheLastAppend` and `TestObsoleteTailCopyReplacesNoRecord`. `TestRandomFaultsAgainstModel` caught a first form of the change to `Close`,
 which omitted a sync. It passes 1,500 seeds.

@@ -13,3 +13,7 @@ reads its files again after 5 s. A halted node does not compare its configuratio
 **Cost.** One transient `EIO` at the start can cause a rebuild.
 
 **Tests.** `TestFollowerWithUnreadableFilesIsRebuilt` and `TestGroupOutlastsReadErrorsOfAllNodes`.
+
+**Later.** An independent check, by a model, found that `EIO` from `confirmed_state` or `shard-map` still kept a node down. Both now count as damaged, so the node ignores and rewrites them.
+The first test covers `confirmed_state`; `shard-map` was checked only with strace. The check also reported an executable, but its fault was tied to the path, and so applied to the replacement too.
+The first test shows that an unreadable executable is downloaded again.

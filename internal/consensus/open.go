@@ -112,7 +112,10 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 			return nil, err
 		}
 	}
-	s.log, err = wal.Open(wal.Config{FileSystem: config.FileSystem, Directory: path.Join(config.Directory, logDirectory), SegmentBytes: config.SegmentBytes})
+	s.log, err = wal.Open(wal.Config{
+		FileSystem: config.FileSystem, Directory: path.Join(config.Directory, logDirectory),
+		SegmentBytes: config.SegmentBytes, AllowsUnsyncedTail: true,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,8 @@ func (s replayedState) FindFetch(key stateview.FetchKey) (view stateview.Fetch, 
 	if s.machine.state == nil || !s.isIntact() {
 		return view, false
 	}
-	if view, isPending = stateview.NewReader(s.machine.state).FindFetch(key); isPending {
+	view, isPending = stateview.NewReader(s.machine.state).FindFetch(key)
+	if isPending {
 		view = s.prepareFetch(view)
 	}
 	return view, isPending

@@ -38,6 +38,8 @@ type Config struct {
 	// AlignsToPages keeps an Append from modifying a page of 4 KiB that holds a synced record, since a power loss can
 	// destroy all of a physical sector that is being written. The default SegmentBytes implies it.
 	AlignsToPages bool
+	// AllowsUnsyncedTail lets Open succeed on a full disk. The caller must then check HasUnsyncedRecoveredTail.
+	AllowsUnsyncedTail bool
 }
 
 // Log is a durable Raft log. One goroutine may call Append and Reset while another calls Compact and

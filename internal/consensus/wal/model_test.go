@@ -54,6 +54,8 @@ type modelRun struct {
 	failed         []logModel
 	compactedIndex uint64
 	lastTerm       uint64
+
+	allowsUnsyncedTail bool
 }
 
 func TestRandomFaultsAgainstModel(t *testing.T) {
@@ -71,11 +73,17 @@ func TestRandomFaultsAgainstModel(t *testing.T) {
 func runSchedule(t *testing.T, seed uint64) {
 	runScheduleWithLayout(t, seed, false)
 	runScheduleWithLayout(t, seed, true)
+	runModel(t, seed, seed%2 == 0, true)
 }
 
 func runScheduleWithLayout(t *testing.T, seed uint64, alignsToPages bool) {
+	runModel(t, seed, alignsToPages, false)
+}
+
+func runModel(t *testing.T, seed uint64, alignsToPages, allowsUnsyncedTail bool) {
 	r := &modelRun{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), device: simulation.NewDisk(seed), acknowledged: []logModel{{}}}
 	r.segmentBytes, r.alignsToPages = 512<<r.random.IntN(8), alignsToPages
+	r.allowsUnsyncedTail = allowsUnsyncedTail
 	r.recoverLog(true)
 	for range 200 {
 		r.injectFault()
@@ -104,7 +112,7 @@ func (r *modelRun) runOperation() {
 		r.device.Crash()
 		r.recoverLog(r.random.IntN(2) == 0)
 	case choice == 1:
-		if r.log.Close() == nil {
+		if r.log.Close() == nil && !r.log.HasUnsyncedRecoveredTail() {
 			r.acknowledged = []logModel{r.getCurrent()}
 		}
 		r.recoverLog(r.random.IntN(2) == 0)
@@ -187,7 +195,10 @@ func (r *modelRun) recoverLog(losesPower bool) {
 			r.device.LosePower()
 		}
 		r.injectFault()
-		log, err := Open(Config{FileSystem: r.device.Mount(), Directory: testDirectory, SegmentBytes: r.segmentBytes, AlignsToPages: r.alignsToPages})
+		log, err := Open(Config{
+			FileSystem: r.device.Mount(), Directory: testDirectory, SegmentBytes: r.segmentBytes,
+			AlignsToPages: r.alignsToPages, AllowsUnsyncedTail: r.allowsUnsyncedTail,
+		})
 		if err == nil {
 			r.log = log
 			break
@@ -199,6 +210,10 @@ func (r *modelRun) recoverLog(losesPower bool) {
 	}
 	for _, candidate := range slices.Concat(r.acknowledged, r.failed) {
 		if candidate.matchesLog(r.t, r.log, r.compactedIndex) {
+			if r.allowsUnsyncedTail && r.log.HasUnsyncedRecoveredTail() {
+				r.acknowledged = append(r.acknowledged, candidate)
+				return
+			}
 			r.acknowledged, r.failed = []logModel{candidate}, nil
 			r.compactedIndex = r.log.GetFirstIndex() - 1
 			return

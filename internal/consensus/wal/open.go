@@ -12,7 +12,7 @@ import (
 )
 
 // Open creates a log with first index 1, or verifies and recovers an existing one. What it recovers is
-// durable on return, unless the disk is full; see HasUnsyncedRecoveredTail.
+// durable on return, unless config.AllowsUnsyncedTail applies.
 //
 // It drops an incomplete tail unless a later write proves that the tail had been synced. For any other
 // damage the error matches platform.ErrCorrupt, and for a newer format platform.ErrUnsupportedFormat;
@@ -65,7 +65,9 @@ func (l *Log) loadSegments() error {
 	if err := l.config.FileSystem.SyncDirectory(l.config.Directory); err != nil {
 		return err
 	}
-	if err := l.syncRecoveredTail(); err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+	err = l.syncRecoveredTail()
+	isDeferred := l.config.AllowsUnsyncedTail && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
+	if err != nil && !isDeferred {
 		return err
 	}
 	return l.removeFiles(slices.DeleteFunc(fileNumbers, func(fileNumber uint64) bool {
