@@ -83,7 +83,7 @@ func (s *State) handleOutcome(source int, message *groupMessage) {
 	}
 }
 
-// continuation is unfinished work on an address. A timerRemoteOutcome has the stored message instead of an address.
+// continuation is unfinished work on an address. A timerRemoteOutcome or timerDeadlockWalk has a stored message instead.
 type continuation struct {
 	kind    timerKind
 	address []byte
@@ -113,4 +113,7 @@ func (s *State) takeContinuation(timer memory.Item) continuation {
 	return continuation{timerKind(timer.Rank >> 32), address, int64(timer.Key), uint32(timer.Rank), true}
 }
 
-func (s *State) hasContinuations() bool { return s.continuations.GetCount() > 0 }
+// hasContinuations ignores deadlock probes, for which no timeout or barrier has to wait.
+func (s *State) hasContinuations() bool {
+	return uint64(s.continuations.GetCount()) > s.root.DeferredWalkCount
+}

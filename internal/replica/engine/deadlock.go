@@ -18,7 +18,7 @@ import (
 // abort. A transaction that holds a lock and waits for another therefore starts probes, at growing intervals.
 //
 // A probe is one random walk along the wait-for graph: from a transaction to one lock that it waits for, and on to one
-// holder of that lock. Its cost is thus bounded by maxProbeLength however many transactions share a lock. A walk
+// holder of that lock. Its cost thus does not depend on how many transactions share a lock. A probe
 // that returns to a transaction has found a cycle, and the transaction in it with the earliest lock timeout gets
 // the timeout at once. The last transaction in that order is never chosen, so one of every deadlock continues.
 
@@ -29,7 +29,10 @@ const (
 	steadyProbeCount    = 64
 	// A short wait is probed after a quarter of its remaining time, but not sooner than minProbeInterval.
 	minProbeInterval = 5 * time.Millisecond
-	maxProbeLength   = 128
+	// maxProbeLength limits the probes that pass a group with format version 3. deadlock_walk.go continues the others.
+	maxProbeLength = 128
+	// One in randomHolderPeriod probes ignores the other upgrades of a lock, whose home groups may be unreachable.
+	randomHolderPeriod = 4
 
 	deadlockDetail = "the wait was part of a deadlock"
 )
@@ -86,9 +89,13 @@ func (t *Transaction) findLockWait(index int) *enginepb.PendingOperation {
 }
 
 func (s *State) startDeadlockProbe(t *Transaction) {
+	probe := &enginepb.DeadlockProbe{}
+	if s.HasVersion4() {
+		probe.Interval = t.DeadlockCheck.Interval
+	}
 	t.DeadlockCheck.DueTime = 0
 	s.scheduleDeadlockProbe(t, 2*time.Duration(t.DeadlockCheck.Interval)*time.Microsecond)
-	s.handleHolderProbe(t.Number, 0, &enginepb.DeadlockProbe{})
+	s.handleHolderProbe(t.Number, 0, probe)
 }
 
 // handleHolderProbe continues a probe that has reached a transaction of this group. nextWait is zero, or 1 plus the
@@ -107,6 +114,8 @@ func (s *State) handleHolderProbe(number uint64, nextWait uint32, probe *enginep
 			if cycle := probe.Waits[start:]; s.HasVersion4() {
 				cycle[slices.Index(cycle, victim)], cycle[0] = cycle[0], victim
 				victim.TimeoutTime = getMaxVictimRank(victim, cycle[1:])
+				// t may be on further cycles.
+				s.scheduleDeadlockProbe(s.transactions.modifyRecord(number), firstProbeInterval)
 				s.checkCycle(&enginepb.DeadlockProbe{Waits: cycle})
 			} else {
 				s.sendOperationMessage(int(victim.Home), kindDeadlock, victim.Transaction, victim.Operation)
@@ -114,21 +123,41 @@ func (s *State) handleHolderProbe(number uint64, nextWait uint32, probe *enginep
 		}
 		return
 	}
-	if len(t.Pending) == 0 || len(probe.Waits) == maxProbeLength {
+	if s.convertToWalk(t, probe) {
+		s.advanceWalk(t, nextWait, probe)
 		return
 	}
-	pending := t.findLockWait(int(hashNumbers(s.hashProbe(probe), number) % uint64(len(t.Pending))))
+	pending := t.chooseLockWait(nextWait, hashNumbers(s.hashProbe(probe), number))
+	if pending != nil && len(probe.Waits) < maxProbeLength {
+		probe.Waits = append(probe.Waits, s.newLockWait(t, pending))
+		s.sendLockProbe(t, pending, probe)
+	}
+}
+
+// chooseLockWait returns the lock wait that nextWait names or, if that is zero, that hash selects. It may be nil.
+func (t *Transaction) chooseLockWait(nextWait uint32, hash uint64) *enginepb.PendingOperation {
+	if len(t.Pending) == 0 {
+		return nil
+	}
+	pending := t.findLockWait(int(hash % uint64(len(t.Pending))))
 	if nextWait != 0 {
 		pending = t.FindPending(nextWait - 1)
 	}
 	if pending == nil || !isLockWait(pending) {
-		return
+		return nil
 	}
-	probe.Waits = append(probe.Waits, &enginepb.LockWait{
-		Home: uint32(s.group), Transaction: number, Operation: pending.Id, TimeoutTime: s.getVictimRank(t, pending),
-	})
+	return pending
+}
+
+func (s *State) newLockWait(t *Transaction, pending *enginepb.PendingOperation) *enginepb.LockWait {
+	return &enginepb.LockWait{
+		Home: uint32(s.group), Transaction: t.Number, Operation: pending.Id, TimeoutTime: s.getVictimRank(t, pending),
+	}
+}
+
+func (s *State) sendLockProbe(t *Transaction, pending *enginepb.PendingOperation, probe *enginepb.DeadlockProbe) {
 	s.sendMessage(int(pending.Groups[0]),
-		&groupMessage{kind: kindProbeLock, transaction: number, operationID: pending.Id, probe: probe})
+		&groupMessage{kind: kindProbeLock, transaction: t.Number, operationID: pending.Id, probe: probe})
 }
 
 // getVictimRank is equal for all waits of t, so that the probes through different branches choose the same victim.
@@ -184,7 +213,7 @@ func compareLockWaits(a, b *enginepb.LockWait) int {
 		cmp.Compare(a.Transaction, b.Transaction))
 }
 
-// handleLockProbe passes a probe from a waiter to a random other holder of its lock. A waiter that is compatible with
+// handleLockProbe passes a probe from a waiter to another holder of its lock. A waiter that is compatible with
 // the holders waits for the first of the queue instead.
 func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *enginepb.DeadlockProbe) {
 	h := s.findParticipation(waiter).findHold(operationID)
@@ -201,7 +230,21 @@ func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *eng
 			&groupMessage{kind: kindProbeHolder, transaction: p.number, operationID: first.id + 1, probe: probe})
 		return
 	}
-	holder, exists := s.findOtherHolder(h.address, s.hashProbe(probe), waiter)
+	hash := s.hashProbe(probe)
+	if probe.Walk != nil && s.HasVersion4() {
+		hash = hashNumbers(waiter, probe.Walk.Seed)
+	}
+	holder, exists := s.findListedHolder(h.address, waiter, probe)
+	if !exists && s.HasVersion4() && hash%randomHolderPeriod != 0 {
+		if p, upgrade := s.findOtherUpgrade(waiter, h); upgrade != nil {
+			s.sendMessage(p.home,
+				&groupMessage{kind: kindProbeHolder, transaction: p.number, operationID: upgrade.id + 1, probe: probe})
+			return
+		}
+	}
+	if !exists {
+		holder, exists = s.findOtherHolder(h.address, hash, waiter)
+	}
 	if !exists {
 		holder, exists = s.findOtherHolder(h.address, 0, waiter)
 	}
@@ -209,6 +252,42 @@ func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *eng
 		home, number := splitReference(holder)
 		s.sendMessage(home, &groupMessage{kind: kindProbeHolder, transaction: number, probe: probe})
 	}
+}
+
+// findListedHolder returns the holder among the last waits of probe that closes the shortest cycle.
+func (s *State) findListedHolder(address []byte, waiter reference, probe *enginepb.DeadlockProbe) (holder reference, exists bool) {
+	if !s.HasVersion4() {
+		return 0, false
+	}
+	for _, wait := range slices.Backward(probe.Waits[max(0, len(probe.Waits)-maxListedWaits):]) {
+		holder = newReference(int(wait.Home), wait.Transaction)
+		if holder != waiter && s.isLockHolder(holder, address) {
+			return holder, true
+		}
+	}
+	return 0, false
+}
+
+// findOtherUpgrade returns the upgrade that follows the upgrade h in the queue, or else the first one, or nil. Any two
+// upgrades of a lock form a cycle. Pairing neighbors lets concurrent probes choose different victims.
+func (s *State) findOtherUpgrade(waiter reference, h *hold) (*participation, *hold) {
+	if !h.exclusive || !s.isLockHolder(waiter, h.address) {
+		return nil, nil
+	}
+	for _, position := range []uint64{h.position + 1, 0} {
+		item, exists := s.lockWaiters.SeekKey(s.hashAddress(h.address), position)
+		if exists && item.Value != waiter && s.isLockHolder(item.Value, h.address) {
+			if p, other := s.findWaiter(item); other.exclusive && bytes.Equal(other.address, h.address) {
+				return p, other
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (s *State) isLockHolder(transaction reference, address []byte) bool {
+	p := s.findParticipation(transaction)
+	return p != nil && p.sumGrants(address).lockCount > 0
 }
 
 // findBlockingWaiter returns the first waiter of the lock if both h and the holders are shared, and otherwise nil.
@@ -229,7 +308,7 @@ func (s *State) findOtherHolder(address []byte, minimumRank uint64, waiter refer
 	addressHash := s.hashAddress(address)
 	item, exists := s.lockHolders.SeekKey(addressHash, minimumRank)
 	for ; exists; item, exists = s.lockHolders.SeekKey(addressHash, item.Rank+1) {
-		if item.Value != waiter && s.findParticipation(item.Value).sumGrants(address).lockCount > 0 {
+		if item.Value != waiter && s.isLockHolder(item.Value, address) {
 			return item.Value, true
 		}
 	}

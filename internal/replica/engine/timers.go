@@ -33,6 +33,7 @@ const (
 	timerRemoteOutcome     timerKind = 21 // The commit or abort of another group's transaction.
 	timerPositions         timerKind = 26 // The withdrawal or renewal of the positions of prepared messages, by reference.
 	timerAllBlockedWaiters timerKind = 28 // The answers to reservations and reads after a barrier.
+	timerDeadlockWalk      timerKind = 45 // The next move of a deadlock probe without a list of waits.
 )
 
 // Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's budget.
@@ -171,6 +172,8 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerRemoteOutcome:
 		c := s.takeContinuation(timer)
 		s.handleOutcome(int(c.group), s.decodeStoredGroupMessage(c.address))
+	case timerDeadlockWalk:
+		s.resumeWalk(s.takeContinuation(timer))
 	case timerLockWait:
 		s.expireLockWait(s.modifyParticipation(subject), uint32(timer.Rank))
 	case timerPrepares:

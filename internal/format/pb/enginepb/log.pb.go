@@ -1657,7 +1657,11 @@ func (x *GroupMessage) GetStartTime() int64 {
 type DeadlockProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each waits for a lock that the transaction of the next one holds.
-	Waits         []*LockWait `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
+	Waits []*LockWait `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
+	// From format version 4 on: the DeadlockCheck.interval that preceded the probe. Zero if it must not become a walk.
+	Interval int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	// From format version 4 on, it replaces a long list of waits.
+	Walk          *DeadlockWalk `protobuf:"bytes,3,opt,name=walk,proto3" json:"walk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1699,6 +1703,143 @@ func (x *DeadlockProbe) GetWaits() []*LockWait {
 	return nil
 }
 
+func (x *DeadlockProbe) GetInterval() int64 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+func (x *DeadlockProbe) GetWalk() *DeadlockWalk {
+	if x != nil {
+		return x.Walk
+	}
+	return nil
+}
+
+// DeadlockWalk summarizes the path of a probe in constant size.
+type DeadlockWalk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seed  uint64                 `protobuf:"fixed64,1,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Of the transaction that has started the probe.
+	Priority uint64 `protobuf:"fixed64,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The reference of the transaction at which each lap begins.
+	Start uint64 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	// The reference of the transaction at which length was last a power of two in the first lap.
+	Checkpoint uint64 `protobuf:"varint,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The number and the hash of the waits in the current lap.
+	Length  uint64 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
+	LapHash uint64 `protobuf:"fixed64,6,opt,name=lap_hash,json=lapHash,proto3" json:"lap_hash,omitempty"`
+	// Zero during the first lap.
+	FirstLapLength uint64 `protobuf:"varint,7,opt,name=first_lap_length,json=firstLapLength,proto3" json:"first_lap_length,omitempty"`
+	FirstLapHash   uint64 `protobuf:"fixed64,8,opt,name=first_lap_hash,json=firstLapHash,proto3" json:"first_lap_hash,omitempty"`
+	// The wait of the current lap with the earliest timeout, and the highest timeout_time with which it precedes the others.
+	Victim        *LockWait `protobuf:"bytes,9,opt,name=victim,proto3" json:"victim,omitempty"`
+	MaxVictimRank int64     `protobuf:"varint,10,opt,name=max_victim_rank,json=maxVictimRank,proto3" json:"max_victim_rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadlockWalk) Reset() {
+	*x = DeadlockWalk{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadlockWalk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadlockWalk) ProtoMessage() {}
+
+func (x *DeadlockWalk) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadlockWalk.ProtoReflect.Descriptor instead.
+func (*DeadlockWalk) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DeadlockWalk) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *DeadlockWalk) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *DeadlockWalk) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *DeadlockWalk) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *DeadlockWalk) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *DeadlockWalk) GetLapHash() uint64 {
+	if x != nil {
+		return x.LapHash
+	}
+	return 0
+}
+
+func (x *DeadlockWalk) GetFirstLapLength() uint64 {
+	if x != nil {
+		return x.FirstLapLength
+	}
+	return 0
+}
+
+func (x *DeadlockWalk) GetFirstLapHash() uint64 {
+	if x != nil {
+		return x.FirstLapHash
+	}
+	return 0
+}
+
+func (x *DeadlockWalk) GetVictim() *LockWait {
+	if x != nil {
+		return x.Victim
+	}
+	return nil
+}
+
+func (x *DeadlockWalk) GetMaxVictimRank() int64 {
+	if x != nil {
+		return x.MaxVictimRank
+	}
+	return 0
+}
+
 type LockWait struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Home        uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
@@ -1712,7 +1853,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1865,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1878,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockWait) GetHome() uint32 {
@@ -1786,7 +1927,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1939,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1952,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecipientQuery) GetMessage() uint64 {
@@ -1880,7 +2021,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2033,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2046,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -1989,7 +2130,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2142,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2155,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Failure) GetCode() string {
@@ -2041,7 +2182,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2194,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2207,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -2095,7 +2236,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2248,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2261,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -2158,7 +2299,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2311,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2324,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -2251,7 +2392,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[23]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2404,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[23]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2417,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Decision) GetTransaction() uint64 {
@@ -2446,9 +2587,25 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x122\n" +
 	"\x16may_have_run_in_source\x18\f \x01(\bR\x12mayHaveRunInSource\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\r \x01(\x03R\tstartTime\"B\n" +
+	"start_time\x18\r \x01(\x03R\tstartTime\"\x93\x01\n" +
 	"\rDeadlockProbe\x121\n" +
-	"\x05waits\x18\x01 \x03(\v2\x1b.reprise.engine.v1.LockWaitR\x05waits\"\x81\x01\n" +
+	"\x05waits\x18\x01 \x03(\v2\x1b.reprise.engine.v1.LockWaitR\x05waits\x12\x1a\n" +
+	"\binterval\x18\x02 \x01(\x03R\binterval\x123\n" +
+	"\x04walk\x18\x03 \x01(\v2\x1f.reprise.engine.v1.DeadlockWalkR\x04walk\"\xd4\x02\n" +
+	"\fDeadlockWalk\x12\x12\n" +
+	"\x04seed\x18\x01 \x01(\x06R\x04seed\x12\x1a\n" +
+	"\bpriority\x18\x02 \x01(\x06R\bpriority\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\x04R\n" +
+	"checkpoint\x12\x16\n" +
+	"\x06length\x18\x05 \x01(\x04R\x06length\x12\x19\n" +
+	"\blap_hash\x18\x06 \x01(\x06R\alapHash\x12(\n" +
+	"\x10first_lap_length\x18\a \x01(\x04R\x0efirstLapLength\x12$\n" +
+	"\x0efirst_lap_hash\x18\b \x01(\x06R\ffirstLapHash\x123\n" +
+	"\x06victim\x18\t \x01(\v2\x1b.reprise.engine.v1.LockWaitR\x06victim\x12&\n" +
+	"\x0fmax_victim_rank\x18\n" +
+	" \x01(\x03R\rmaxVictimRank\"\x81\x01\n" +
 	"\bLockWait\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12\x1c\n" +
@@ -2556,7 +2713,7 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(UncertainKeyPolicy)(0),     // 0: reprise.engine.v1.UncertainKeyPolicy
 	(DeploymentAction)(0),       // 1: reprise.engine.v1.DeploymentAction
@@ -2577,23 +2734,24 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*ChunkContent)(nil),        // 16: reprise.engine.v1.ChunkContent
 	(*GroupMessage)(nil),        // 17: reprise.engine.v1.GroupMessage
 	(*DeadlockProbe)(nil),       // 18: reprise.engine.v1.DeadlockProbe
-	(*LockWait)(nil),            // 19: reprise.engine.v1.LockWait
-	(*RecipientQuery)(nil),      // 20: reprise.engine.v1.RecipientQuery
-	(*TopicMessage)(nil),        // 21: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 22: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 23: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 24: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 25: reprise.engine.v1.Step
-	(*Decision)(nil),            // 26: reprise.engine.v1.Decision
-	(*ShardMap)(nil),            // 27: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 28: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 29: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 30: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 31: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 32: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 33: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 34: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 35: reprise.program.v1.Choice
+	(*DeadlockWalk)(nil),        // 19: reprise.engine.v1.DeadlockWalk
+	(*LockWait)(nil),            // 20: reprise.engine.v1.LockWait
+	(*RecipientQuery)(nil),      // 21: reprise.engine.v1.RecipientQuery
+	(*TopicMessage)(nil),        // 22: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 23: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 24: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 25: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 26: reprise.engine.v1.Step
+	(*Decision)(nil),            // 27: reprise.engine.v1.Decision
+	(*ShardMap)(nil),            // 28: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 29: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 30: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 31: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 32: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 33: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 34: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 35: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 36: reprise.program.v1.Choice
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	8,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
@@ -2602,44 +2760,46 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	12, // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
 	13, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
 	15, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	23, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	25, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	24, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	26, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
 	9,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	24, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	26, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	25, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	27, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
 	5,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	6,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
-	27, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	28, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	29, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	30, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	28, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	29, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	30, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	31, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
 	4,  // 17: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
 	0,  // 18: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
 	7,  // 19: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
 	0,  // 20: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	31, // 21: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	32, // 21: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
 	1,  // 22: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	25, // 23: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	26, // 23: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
 	14, // 24: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	32, // 25: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	33, // 25: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
 	17, // 26: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
 	2,  // 27: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	33, // 28: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	34, // 29: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	35, // 30: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	22, // 31: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	21, // 32: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	34, // 28: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	35, // 29: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	36, // 30: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	23, // 31: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	22, // 32: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
 	18, // 33: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	20, // 34: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	19, // 35: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	14, // 36: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	35, // 37: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	22, // 38: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	21, // 34: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	20, // 35: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	19, // 36: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
+	20, // 37: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
+	14, // 38: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	36, // 39: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	23, // 40: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2650,14 +2810,14 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_start_proto_init()
-	file_reprise_engine_v1_log_proto_msgTypes[23].OneofWrappers = []any{}
+	file_reprise_engine_v1_log_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -90,6 +90,8 @@ type Root struct {
 	// The sum of Entry.elapsed_time, and the number of timers that run on it.
 	MonotonicTime       int64  `protobuf:"varint,40,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
 	MonotonicTimerCount uint64 `protobuf:"varint,41,opt,name=monotonic_timer_count,json=monotonicTimerCount,proto3" json:"monotonic_timer_count,omitempty"`
+	// The continuations that hold a deadlock probe. From format version 4.
+	DeferredWalkCount uint64 `protobuf:"varint,45,opt,name=deferred_walk_count,json=deferredWalkCount,proto3" json:"deferred_walk_count,omitempty"`
 	// The hybrid logical clock.
 	Clock int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The last number given to a transaction, message, waiter or subscription.
@@ -178,6 +180,13 @@ func (x *Root) GetMonotonicTime() int64 {
 func (x *Root) GetMonotonicTimerCount() uint64 {
 	if x != nil {
 		return x.MonotonicTimerCount
+	}
+	return 0
+}
+
+func (x *Root) GetDeferredWalkCount() uint64 {
+	if x != nil {
+		return x.DeferredWalkCount
 	}
 	return 0
 }
@@ -2129,11 +2138,12 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xa1\t\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xd1\t\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
-	"\x15monotonic_timer_count\x18) \x01(\x04R\x13monotonicTimerCount\x12\x14\n" +
+	"\x15monotonic_timer_count\x18) \x01(\x04R\x13monotonicTimerCount\x12.\n" +
+	"\x13deferred_walk_count\x18- \x01(\x04R\x11deferredWalkCount\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12)\n" +
 	"\x10history_sequence\x18\x04 \x01(\x04R\x0fhistorySequence\x12!\n" +

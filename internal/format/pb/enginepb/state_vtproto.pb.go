@@ -79,6 +79,13 @@ func (m *Root) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.DeferredWalkCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredWalkCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.MonotonicTimerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MonotonicTimerCount))
 		i--
@@ -2060,6 +2067,9 @@ func (m *Root) SizeVT() (n int) {
 	if m.MonotonicTimerCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MonotonicTimerCount))
 	}
+	if m.DeferredWalkCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredWalkCount))
+	}
 	if m.RetentionTimerTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionTimerTime))
 	}
@@ -3261,6 +3271,25 @@ func (m *Root) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MonotonicTimerCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredWalkCount", wireType)
+			}
+			m.DeferredWalkCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredWalkCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8134,6 +8163,25 @@ func (m *Root) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MonotonicTimerCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredWalkCount", wireType)
+			}
+			m.DeferredWalkCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredWalkCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -192,7 +192,7 @@ var bugs = []bug{
 	{"read-passes-every-prepare", "replica/engine/prepare_barrier.go", ".PassedBarrierClock <= timestamp",
 		".PassedBarrierClock == 0"},
 	{"ignore-deadlock", "replica/engine/deadlock.go", "s.recordTimeout(t, pending, deadlockDetail)", "_ = t"},
-	{"deadlock-without-cycle", "replica/engine/deadlock.go", "s.handleHolderProbe(t.Number, 0, &enginepb.DeadlockProbe{})",
+	{"deadlock-without-cycle", "replica/engine/deadlock.go", "s.handleHolderProbe(t.Number, 0, probe)",
 		"if wait := t.findLockWait(0); wait != nil {\ns.handleDeadlock(t.Number, wait.Id)\n}"},
 	{"skip-colliding-publication", "replica/engine/messageindex.go", "item.Value++",
 		"item.Rank, item.Value = item.Rank+1, 0"},
