@@ -42,6 +42,8 @@ type Execution struct {
 	// handle is the program's only pointer to the execution, and also identifies this use of it.
 	handle **Execution
 	state  executionState
+	// validatesOnly suspends the execution once the input is accepted.
+	validatesOnly bool
 	// transactionID may alias the task until ownsTransactionID is set.
 	transactionID     string
 	ownsTransactionID bool

@@ -23,6 +23,10 @@ func NewProgram[Input, Result any](name string, function func(*Execution, Input)
 			e.rejectInput(err.Error())
 			return
 		}
+		if e.validatesOnly {
+			e.state = stateSuspended
+			return
+		}
 		RecordReading(e, inputValue, "", encodedInput, input, nil)
 		e.state = stateRunning
 		result, err := function(e, input)

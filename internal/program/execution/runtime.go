@@ -101,7 +101,7 @@ func (r *Runtime) executeTask(task *programpb.Task, emit func(*programpb.TaskRes
 		return
 	}
 	switch task.Kind {
-	case programpb.TaskKind_TASK_KIND_STEP, programpb.TaskKind_TASK_KIND_REPLAY:
+	case programpb.TaskKind_TASK_KIND_STEP, programpb.TaskKind_TASK_KIND_REPLAY, programpb.TaskKind_TASK_KIND_VALIDATE_INPUT:
 		r.executeStep(task, result)
 	case programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE:
 		r.validateMessage(keyspace.Channel, "channel", task, result)
@@ -125,6 +125,7 @@ func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult
 	e := &r.workspace.shortExecution
 	e.initializeState(r.workspace, task.TransactionId)
 	e.strings, e.freeBuffer = &r.workspace.strings, r.workspace.shortBuffer[:]
+	e.validatesOnly = task.Kind == programpb.TaskKind_TASK_KIND_VALIDATE_INPUT
 	e.beginStep(task, task.Record)
 	defer func() {
 		e.verifyStep(task)

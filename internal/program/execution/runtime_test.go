@@ -377,3 +377,16 @@ func FuzzExecuteTask(f *testing.F) {
 		}
 	})
 }
+
+func TestValidationOfAnInputDoesNotRunTheProgram(t *testing.T) {
+	r := execution.NewRuntime(reprise.NewProgram("p", func(*reprise.Tx, command) (int, error) {
+		t.Error("the program runs")
+		return 0, nil
+	}))
+	for action, isRejected := range map[string]bool{"none": false, "fail": true, "panic": true, "goexit": true} {
+		task := &programpb.Task{Kind: programpb.TaskKind_TASK_KIND_VALIDATE_INPUT, Name: "p", Input: executiontest.Encode(t, command{action})}
+		if result := r.Execute(task); (result.Rejection != "") != isRejected {
+			t.Errorf("the action %q gives the rejection %q", action, result.Rejection)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -60,6 +61,22 @@ func NewReservedIDError(id string) *request.Error {
 		"id: %q is reserved by a transaction that is committing; retry with the same ID", id)
 }
 
+// validateChildInput adds a check that does not run the program, because the parent's prepares block reads meanwhile.
+// An earlier SDK rejects that kind of task, so the first step confirms each rejection.
+func (a *admission) validateChildInput(w *write) {
+	start := w.start
+	task := &programpb.Task{
+		Kind: programpb.TaskKind_TASK_KIND_VALIDATE_INPUT, TransactionId: start.Id, Name: start.Program, Input: start.Input,
+	}
+	w.checkCount++
+	a.runTask(w, start.Deployment, task, func(result *programpb.TaskResult) {
+		if result.Rejection != "" {
+			a.executeFirstStep(w)
+		}
+		a.completeCheck(w)
+	})
+}
+
 // proposeStartCheck aborts a parent for its child's input unless its fallback accepts it. The parent's prepares
 // block reads, so the check waits for no operator, but only for a copy of the parent's deployment.
 func (a *admission) proposeStartCheck(w *write) {
@@ -84,7 +101,7 @@ func (a *admission) proposeStartCheck(w *write) {
 			a.queueStartCheck(w)
 		default:
 			w.rejection, w.start.Deployment, w.start.Step = nil, *parentDeployment, &enginepb.Step{}
-			a.executeFirstStep(w)
+			a.validateChildInput(w)
 		}
 	})
 }

@@ -50,7 +50,11 @@ func (a *admission) admitStart(w *write) {
 	if w.scheduledSequence != 0 {
 		a.hashChildStart(w)
 	}
-	a.executeFirstStep(w)
+	if w.checkSequence != 0 && start.Deployment != 0 {
+		a.validateChildInput(w)
+	} else {
+		a.executeFirstStep(w)
+	}
 }
 
 // hashChildStart adds a check that computes the digest off the loop, as NewRequest does for a client's start.

@@ -23,14 +23,18 @@ func (a *admission) runTask(w *write, deployment uint32, task *programpb.Task, d
 		a.term.scheduleCallback(0, func() { a.refuseSlowWrite(w, name) })
 		return
 	}
-	route, isCongested := a.state.FindRoute(kind, name), false
+	routeKind := kind
+	if w.start != nil {
+		routeKind = programpb.TaskKind_TASK_KIND_STEP
+	}
+	route, isCongested := a.state.FindRoute(routeKind, name), false
 	options := taskqueue.Options{IsNeeded: func(age time.Duration) bool {
 		if !isCongested && a.tasks.GetProgramLoad(deployment, kind, name, taskqueue.ClassDefault).IsCongested() {
 			isCongested = true
 			a.congestedCount++
 		}
 		isPaused := w.start != nil && w.request != nil && a.state.GetDeployment(deployment).IsPaused
-		return age < writeTaskTimeout && !w.isDuplicate && !isPaused && a.state.FindRoute(kind, name) == route
+		return age < writeTaskTimeout && !w.isDuplicate && !isPaused && a.state.FindRoute(routeKind, name) == route
 	}}
 	a.tasks.AddWithOptions(deployment, task, options, func(result *programpb.TaskResult) {
 		if isCongested {

@@ -228,6 +228,8 @@ const (
 	// Executes like STEP, for a migration. However the execution ends, its Step lists every operation without a
 	// choice and every cancellation. Beyond 64 KiB of requests, an operation has only its id, kind and digest.
 	TaskKind_TASK_KIND_REPLAY TaskKind = 3
+	// Checks that program name accepts input, without running it. Earlier SDKs reject this kind.
+	TaskKind_TASK_KIND_VALIDATE_INPUT TaskKind = 4
 )
 
 // Enum value maps for TaskKind.
@@ -237,12 +239,14 @@ var (
 		1: "TASK_KIND_VALIDATE_MESSAGE",
 		2: "TASK_KIND_VALIDATE_PUBLICATION",
 		3: "TASK_KIND_REPLAY",
+		4: "TASK_KIND_VALIDATE_INPUT",
 	}
 	TaskKind_value = map[string]int32{
 		"TASK_KIND_STEP":                 0,
 		"TASK_KIND_VALIDATE_MESSAGE":     1,
 		"TASK_KIND_VALIDATE_PUBLICATION": 2,
 		"TASK_KIND_REPLAY":               3,
+		"TASK_KIND_VALIDATE_INPUT":       4,
 	}
 )
 
@@ -1842,12 +1846,13 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0fEFFECT_KIND_ADD\x10\x01\x12\x15\n" +
 	"\x11EFFECT_KIND_WRITE\x10\x02\x12\x17\n" +
 	"\x13EFFECT_KIND_MESSAGE\x10\x03\x12\x15\n" +
-	"\x11EFFECT_KIND_START\x10\x04*x\n" +
+	"\x11EFFECT_KIND_START\x10\x04*\x96\x01\n" +
 	"\bTaskKind\x12\x12\n" +
 	"\x0eTASK_KIND_STEP\x10\x00\x12\x1e\n" +
 	"\x1aTASK_KIND_VALIDATE_MESSAGE\x10\x01\x12\"\n" +
 	"\x1eTASK_KIND_VALIDATE_PUBLICATION\x10\x02\x12\x14\n" +
-	"\x10TASK_KIND_REPLAY\x10\x03B@Z>github.com/gendry-freight/reprise/internal/format/pb/programpbb\x06proto3"
+	"\x10TASK_KIND_REPLAY\x10\x03\x12\x1c\n" +
+	"\x18TASK_KIND_VALIDATE_INPUT\x10\x04B@Z>github.com/gendry-freight/reprise/internal/format/pb/programpbb\x06proto3"
 
 var (
 	file_reprise_program_v1_program_proto_rawDescOnce sync.Once

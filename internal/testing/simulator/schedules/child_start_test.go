@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -122,5 +123,21 @@ func TestBatchWithOneIDIsAnsweredInOrder(t *testing.T) {
 			"accepted", "duplicate",
 		}
 		s.require(slices.Equal(answers, expected), "the answers are %q, expected %q", answers, expected)
+	})
+}
+
+func TestParentDoesNotWaitForTheFirstStepOfItsChild(t *testing.T) {
+	runSchedule(t, "", threeGroups, func(s *scenario) {
+		accounts, child := s.createTransferAccounts(), s.newName("child", childGroup)
+		hasChildRun := false
+		s.WorkerFaults.KillsWorker = func(_ *simulator.Node, task *programpb.Task) bool {
+			hasChildRun = hasChildRun || task.Kind == programpb.TaskKind_TASK_KIND_STEP && task.TransactionId == child
+			return false
+		}
+		parent := s.startScript(homeGroup, newChildStart(child, accounts, 30))
+		s.injectAtEntry(&s.Hooks.OnCommit, childGroup, hasStartCheck, func(*simulator.Node) { s.WorkerFaults.KillsWorker = nil })
+		s.requireOutcome(parent, committed)
+		s.requireOutcome(child, committed)
+		s.require(!hasChildRun, "the check of the start has executed the child's first step")
 	})
 }
