@@ -2,6 +2,7 @@ package analyzer
 
 import (
 	"go/ast"
+	"go/token"
 	"go/types"
 	"slices"
 	"strings"
@@ -9,6 +10,15 @@ import (
 
 // A loop over a map may return or assign a value that is equal in all iterations. With two such values, the first or
 // the last matching entry decides between them.
+
+// invariantUse is a statement that returns or assigns such a value.
+type invariantUse struct {
+	destination, value string
+	// isFinal is set if the loop ends after an assignment, which then prevails over all that are not final.
+	isFinal bool
+	// branches is the result of findInvariantBranches.
+	branches map[ast.Node]ast.Node
+}
 
 // formatInvariant returns a text that is equal for equal constants.
 func (m *mapLoop) formatInvariant(expression ast.Expr) string {
@@ -18,7 +28,7 @@ func (m *mapLoop) formatInvariant(expression ast.Expr) string {
 	return types.ExprString(expression)
 }
 
-func (m *mapLoop) checkInvariantReturn(statement *ast.ReturnStmt) {
+func (m *mapLoop) checkInvariantReturn(statement *ast.ReturnStmt, ancestors []ast.Node) {
 	var texts []string
 	for _, result := range statement.Results {
 		if m.isVarying(result) || m.referencesObject(result, func(object types.Object) bool { return slices.Contains(m.effectErrors, object) }) {
@@ -26,15 +36,17 @@ func (m *mapLoop) checkInvariantReturn(statement *ast.ReturnStmt) {
 		}
 		texts = append(texts, m.formatInvariant(result))
 	}
-	if len(texts) > 0 && m.hasOtherInvariant("return", strings.Join(texts, ", ")) {
+	use := invariantUse{"return", strings.Join(texts, ", "), true, m.findInvariantBranches(statement, ancestors)}
+	if len(texts) > 0 && m.hasOtherInvariant(use) {
 		m.addOrderViolation(statement, "returns another result than an earlier line")
 	}
 }
 
 // checkInvariantAssignment accepts a target that the loop also reads, as to keep the highest of several states.
-func (m *mapLoop) checkInvariantAssignment(assignment *ast.AssignStmt, target, value ast.Expr) {
+func (m *mapLoop) checkInvariantAssignment(assignment *ast.AssignStmt, target, value ast.Expr, ancestors []ast.Node) {
 	text := types.ExprString(target)
-	if m.isVarying(target) || text == "_" || !m.hasOtherInvariant(text, m.formatInvariant(value)) {
+	use := invariantUse{text, m.formatInvariant(value), precedesBreak(ancestors), m.findInvariantBranches(assignment, ancestors)}
+	if m.isVarying(target) || text == "_" || !m.hasOtherInvariant(use) {
 		return
 	}
 	var targets []ast.Expr
@@ -53,14 +65,108 @@ func (m *mapLoop) checkInvariantAssignment(assignment *ast.AssignStmt, target, v
 	m.addOrderViolation(assignment, "overwrites "+text)
 }
 
-// hasOtherInvariant records the first value of destination, and reports whether value differs from it.
-func (m *mapLoop) hasOtherInvariant(destination, value string) bool {
-	if first, exists := m.invariants[destination]; exists {
-		return first != value
+// hasOtherInvariant records use, and reports whether the order of the entries decides between it and an earlier one.
+func (m *mapLoop) hasOtherInvariant(use invariantUse) bool {
+	m.invariants = append(m.invariants, use)
+	return slices.ContainsFunc(m.invariants, func(other invariantUse) bool {
+		for condition, branch := range use.branches {
+			if otherBranch, exists := other.branches[condition]; exists && otherBranch != branch {
+				return false
+			}
+		}
+		return other.destination == use.destination && other.isFinal == use.isFinal && other.value != use.value
+	})
+}
+
+// findInvariantBranches maps each if or switch statement whose condition is equal in all iterations to the branch that
+// it must take for statement to run. That is nil for an omitted else.
+func (m *mapLoop) findInvariantBranches(statement ast.Node, ancestors []ast.Node) map[ast.Node]ast.Node {
+	branches := map[ast.Node]ast.Node{}
+	isVarying := func(condition ast.Expr) bool { return condition != nil && !m.dependsOnlyOn(condition, nil) }
+	for _, ancestor := range ancestors {
+		switch ancestor := ancestor.(type) {
+		case *ast.IfStmt:
+			for _, branch := range []ast.Node{ancestor.Body, ancestor.Else} {
+				if containsPosition(branch, statement.Pos()) && !isVarying(ancestor.Cond) {
+					branches[ancestor] = branch
+				}
+			}
+		case *ast.SwitchStmt:
+			for _, clause := range ancestor.Body.List {
+				if isVarying(ancestor.Tag) || slices.ContainsFunc(clause.(*ast.CaseClause).List, isVarying) {
+					delete(branches, ancestor)
+					break
+				}
+				if containsPosition(clause, statement.Pos()) {
+					branches[ancestor] = clause
+				}
+			}
+		case *ast.BlockStmt:
+			for _, sibling := range ancestor.List {
+				guard, isIf := sibling.(*ast.IfStmt)
+				if isIf && guard.End() <= statement.Pos() && isSyntax[*ast.ReturnStmt](getLastStatement(guard.Body)) && !isVarying(guard.Cond) {
+					branches[guard] = guard.Else
+				}
+			}
+		}
 	}
-	if m.invariants == nil {
-		m.invariants = map[string]string{}
+	return branches
+}
+
+// getLastStatement returns nil unless syntax is a block with statements.
+func getLastStatement(syntax ast.Node) ast.Stmt {
+	if block, isBlock := syntax.(*ast.BlockStmt); isBlock && len(block.List) > 0 {
+		return block.List[len(block.List)-1]
 	}
-	m.invariants[destination] = value
-	return false
+	return nil
+}
+
+// precedesBreak reports whether the last of ancestors is a block that ends with a break of the loop.
+func precedesBreak(ancestors []ast.Node) bool {
+	branch, isBranch := getLastStatement(ancestors[len(ancestors)-1]).(*ast.BranchStmt)
+	return isBranch && breaksLoop(branch, ancestors)
+}
+
+// dependsOnlyOn reports whether expression is equal in all iterations in which operand is. operand may be nil.
+func (m *mapLoop) dependsOnlyOn(expression, operand ast.Expr) bool {
+	isVarying := false
+	ast.Inspect(expression, func(syntax ast.Node) bool {
+		if part, isExpression := syntax.(ast.Expr); isExpression && operand != nil && types.ExprString(part) == types.ExprString(operand) {
+			return false
+		}
+		switch part := syntax.(type) {
+		case *ast.Ident:
+			isVarying = isVarying || m.isVarying(part) || m.countAssignments(part) > 0
+		case *ast.UnaryExpr:
+			isVarying = isVarying || part.Op == token.AND
+		case *ast.CallExpr:
+			// A closure or a method may have state.
+			root, _ := m.findRoot(part.Fun)
+			isVarying = isVarying || root != nil && !m.isInner(root)
+		}
+		return true
+	})
+	return !isVarying
+}
+
+// countAssignments counts the assignments of the loop to the variable that expression is a part of.
+func (m *mapLoop) countAssignments(expression ast.Expr) (count int) {
+	var targets []ast.Expr
+	for _, body := range m.bodies {
+		for syntax := range ast.Preorder(body) {
+			switch syntax := syntax.(type) {
+			case *ast.AssignStmt:
+				targets = append(targets, syntax.Lhs...)
+			case *ast.IncDecStmt:
+				targets = append(targets, syntax.X)
+			}
+		}
+	}
+	variable, _ := m.findRoot(expression)
+	for _, target := range targets {
+		if root, _ := m.findRoot(target); root != nil && root == variable {
+			count++
+		}
+	}
+	return count
 }

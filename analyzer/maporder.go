@@ -78,7 +78,7 @@ type mapLoop struct {
 	// effectErrors holds the variables that receive the error of an SDK call.
 	effectErrors []types.Object
 	// invariants is the state of hasOtherInvariant.
-	invariants map[string]string
+	invariants []invariantUse
 	hasEffects bool
 	earlyExit  ast.Node
 	isReported bool
@@ -241,7 +241,7 @@ func (m *mapLoop) checkSyntax(syntax ast.Node, ancestors []ast.Node) {
 		if slices.ContainsFunc(ancestors, isSyntax[*ast.FuncLit]) {
 			return
 		}
-		m.checkInvariantReturn(syntax)
+		m.checkInvariantReturn(syntax, ancestors)
 		for _, result := range syntax.Results {
 			// An effect fails only for an invalid amount, so its error may be returned.
 			if m.referencesObject(result, func(object types.Object) bool { return m.isInner(object) && !slices.Contains(m.effectErrors, object) }) {
@@ -249,13 +249,17 @@ func (m *mapLoop) checkSyntax(syntax ast.Node, ancestors []ast.Node) {
 			}
 		}
 	case *ast.BranchStmt:
-		isNested := slices.ContainsFunc(ancestors, func(ancestor ast.Node) bool {
-			return isSyntax[*ast.ForStmt](ancestor) || isSyntax[*ast.RangeStmt](ancestor) || isSyntax[*ast.CaseClause](ancestor)
-		})
-		if syntax.Tok == token.BREAK && (!isNested || syntax.Label != nil) {
+		if breaksLoop(syntax, ancestors) {
 			m.earlyExit = syntax
 		}
 	}
+}
+
+func breaksLoop(branch *ast.BranchStmt, ancestors []ast.Node) bool {
+	isNested := slices.ContainsFunc(ancestors, func(ancestor ast.Node) bool {
+		return isSyntax[*ast.ForStmt](ancestor) || isSyntax[*ast.RangeStmt](ancestor) || isSyntax[*ast.CaseClause](ancestor)
+	})
+	return branch.Tok == token.BREAK && (!isNested || branch.Label != nil)
 }
 
 func isSyntax[T ast.Node](syntax ast.Node) bool {
@@ -302,7 +306,9 @@ func (m *mapLoop) checkAssignment(assignment *ast.AssignStmt, target, value ast.
 		m.addAccumulator(element.X, target)
 	case !m.isVarying(value) && (element == nil || m.isVarying(element.Index) || m.info.Types[element.Index].Value != nil):
 		m.hasEffects = m.hasEffects || element != nil
-		m.checkInvariantAssignment(assignment, target, value)
+		m.checkInvariantAssignment(assignment, target, value, ancestors)
+	case element != nil && m.isVarying(element.Index) && m.dependsOnlyOn(value, element.Index) && m.countAssignments(target) == 1:
+		m.hasEffects = true // Equal indexes get equal values.
 	default:
 		// "if value > target { target = value }" keeps an extreme.
 		for _, ancestor := range ancestors {

@@ -178,3 +178,49 @@ func ignoreOrderOfEntries(tx *reprise.Tx, amounts map[string]int64) (status stri
 	}
 	return status, nil
 }
+
+func selectConstantsInAnyOrder(_ *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	isStrict := len(amounts) > 2
+	for _, amount := range amounts {
+		if amount < 0 {
+			if isStrict {
+				return "refused", nil
+			}
+			return "review", nil
+		}
+	}
+	for _, amount := range amounts {
+		if amount == 0 {
+			if isStrict {
+				status = "refused"
+			} else {
+				status = "review"
+			}
+		}
+	}
+	for _, amount := range amounts {
+		if amount == 1 {
+			status = "refused"
+			break
+		}
+		if amount > 1000 {
+			status = "review"
+		}
+	}
+	return status, nil
+}
+
+func visitAmounts(amounts map[string]int64, visit func(string, int64)) {
+	for name, amount := range amounts {
+		visit(name, amount)
+	}
+}
+
+func deriveElementsFromIndexes(_ *reprise.Tx, amounts map[string]int64) (map[int64]int64, error) {
+	fees := map[int64]int64{}
+	visitAmounts(amounts, func(_ string, amount int64) { fees[amount] = amount / 100 })
+	for _, amount := range amounts {
+		fees[amount] = max(1, amount/100)
+	}
+	return fees, nil
+}

@@ -319,3 +319,42 @@ func dependOnFirstOrLastEntry(tx *reprise.Tx, amounts map[string]int64) (status 
 	}
 	return status, nil
 }
+
+func selectConstantsByOrder(_ *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	isStrict, fees := len(amounts) > 2, map[int64]int64{}
+	for _, amount := range amounts { // expect: returns another result than an earlier line
+		if isStrict {
+			if amount < 0 {
+				return "refused", nil
+			}
+		}
+		return "review", nil
+	}
+	for _, amount := range amounts { // expect: overwrites status
+		if amount < 0 {
+			status = "refused"
+			break
+		}
+		if amount > 1000 {
+			status = "review"
+			break
+		}
+	}
+	hasCredit := false
+	for _, amount := range amounts { // expect: returns another result than an earlier line
+		if amount < 0 {
+			if hasCredit {
+				return "covered", nil
+			}
+			return "uncovered", nil
+		}
+		hasCredit = true
+	}
+	for _, amount := range amounts { // expect: overwrites fees
+		fees[amount/100] = amount
+	}
+	for _, amount := range amounts { // expect: overwrites fees
+		fees[amount] = amount + int64(len(fees))
+	}
+	return status, nil
+}
