@@ -292,7 +292,7 @@ func (b *batcher) recordResults(current *batch, results []request.WriteResult, s
 			err := results[index].Error
 			if err == nil {
 				queue.backoff = routing.Backoff{}
-				result := WriteResult{Duplicate: results[index].Duplicate, Expired: results[index].Expired}
+				result := WriteResult{Duplicate: write.failures.IsDuplicate(results[index]), Expired: results[index].Expired}
 				queue.finishWrite(write, result, nil)
 				finished = append(finished, write)
 				continue

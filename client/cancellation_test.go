@@ -38,3 +38,19 @@ func TestUnansweredCancellationsDoNotBlockOtherWrites(t *testing.T) {
 		t.Errorf("the writes waited until %d attempts of cancellations had timed out", count)
 	}
 }
+
+func TestCancellationThatCausedAbortIsNoDuplicate(t *testing.T) {
+	cluster, connection := startCluster(t, servertest.Config{GroupCount: 1})
+	var attemptCount atomic.Int64
+	cluster.Groups[0].SetSubmitHook(func(context.Context, *reprisev1.SubmitRequest, applyFunc) (*reprisev1.SubmitResponse, error) {
+		result := &reprisev1.WriteResult{Duplicate: true}
+		if attemptCount.Add(1) == 1 {
+			result = &reprisev1.WriteResult{Error: &reprisev1.Error{Code: reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, CausedAbort: new(true)}}
+		}
+		return &reprisev1.SubmitResponse{Cancellations: []*reprisev1.WriteResult{result}}, nil
+	})
+	result, err := connection.Cancel(newTimeoutContext(t, testkit.Timeout), "contract")
+	if err != nil || result.Duplicate {
+		t.Errorf("Cancel returns %+v and %v, expected success without Duplicate", result, err)
+	}
+}

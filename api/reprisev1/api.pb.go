@@ -340,7 +340,10 @@ type Error struct {
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=reprise.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With NOT_LEADER: the slot of the presumed leader.
-	LeaderSlot    *uint32 `protobuf:"varint,3,opt,name=leader_slot,json=leaderSlot,proto3,oneof" json:"leader_slot,omitempty"`
+	LeaderSlot *uint32 `protobuf:"varint,3,opt,name=leader_slot,json=leaderSlot,proto3,oneof" json:"leader_slot,omitempty"`
+	// With OUTCOME_UNKNOWN: this cancellation has aborted the transaction, whose outcome is not yet reported. The
+	// duplicate flag of a retry refers to this attempt.
+	CausedAbort   *bool `protobuf:"varint,4,opt,name=caused_abort,json=causedAbort,proto3,oneof" json:"caused_abort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +397,13 @@ func (x *Error) GetLeaderSlot() uint32 {
 		return *x.LeaderSlot
 	}
 	return 0
+}
+
+func (x *Error) GetCausedAbort() bool {
+	if x != nil && x.CausedAbort != nil {
+		return *x.CausedAbort
+	}
+	return false
 }
 
 type StartRequest struct {
@@ -2849,13 +2859,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04cbor\x18\x01 \x01(\fR\x04cbor\x127\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x1b.reprise.v1.PayloadEncodingR\bencoding\x12\x12\n" +
-	"\x04json\x18\x03 \x01(\fR\x04json\"\x82\x01\n" +
+	"\x04json\x18\x03 \x01(\fR\x04json\"\xbb\x01\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.reprise.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\vleader_slot\x18\x03 \x01(\rH\x00R\n" +
-	"leaderSlot\x88\x01\x01B\x0e\n" +
-	"\f_leader_slot\"\x84\x01\n" +
+	"leaderSlot\x88\x01\x01\x12&\n" +
+	"\fcaused_abort\x18\x04 \x01(\bH\x01R\vcausedAbort\x88\x01\x01B\x0e\n" +
+	"\f_leader_slotB\x0f\n" +
+	"\r_caused_abort\"\x84\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12)\n" +

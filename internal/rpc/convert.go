@@ -14,7 +14,11 @@ func ToAPIError(err *request.Error) *reprisev1.Error {
 	if err == nil {
 		return nil
 	}
-	return &reprisev1.Error{Code: reprisev1.ErrorCode(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot}
+	converted := &reprisev1.Error{Code: reprisev1.ErrorCode(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot}
+	if err.CausedAbort {
+		converted.CausedAbort = new(true)
+	}
+	return converted
 }
 
 // FromAPIError is the inverse of ToAPIError.
@@ -22,7 +26,9 @@ func FromAPIError(err *reprisev1.Error) *request.Error {
 	if err == nil {
 		return nil
 	}
-	return &request.Error{Code: request.Code(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot}
+	return &request.Error{
+		Code: request.Code(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot, CausedAbort: err.GetCausedAbort(),
+	}
 }
 
 // FromStartRequest returns the write of a start.

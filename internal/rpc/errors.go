@@ -51,7 +51,10 @@ func EncodeError(err *reprisev1.Error) *connect.Error {
 	if !isKnown {
 		code = connect.CodeInternal
 	}
-	err = &reprisev1.Error{Code: err.Code, Message: strings.ToValidUTF8(err.Message, "\ufffd"), LeaderSlot: err.LeaderSlot}
+	err = &reprisev1.Error{
+		Code: err.Code, Message: strings.ToValidUTF8(err.Message, "\ufffd"), LeaderSlot: err.LeaderSlot,
+		CausedAbort: err.CausedAbort,
+	}
 	encoded := connect.NewError(code, err)
 	if detail, detailErr := connect.NewErrorDetail(err); detailErr == nil {
 		encoded.AddDetail(detail)

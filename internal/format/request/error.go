@@ -38,6 +38,8 @@ type Error struct {
 	Message string
 	// LeaderSlot, with NotLeader, is the slot of the presumed leader, or nil if none is known.
 	LeaderSlot *uint32
+	// CausedAbort, with OutcomeUnknown, means that this cancellation has aborted its transaction.
+	CausedAbort bool
 }
 
 // NewError returns an Error with the given code and a formatted message.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -31,17 +32,40 @@ func (s *State) ListMessageOwners(t *Transaction) (owners []uint32) {
 	return slices.DeleteFunc(slices.Compact(owners), func(owner uint32) bool { return int(owner) == s.group })
 }
 
-// HasReceivedMessage reports whether a message or a publication has answered an operation of t.
-func (t *Transaction) HasReceivedMessage() bool {
+// FindAwaitedFence returns the sequence of the first fence on a key for which t waits in this group, or zero.
+// Every later fence has a sequence above lastSequence.
+func (s *State) FindAwaitedFence(t *Transaction) (fenceSequence, lastSequence uint64) {
+	fenceSequence = math.MaxUint64
+	for _, h := range t.local.holds {
+		if h.kind == operationSelect && h.position != 0 {
+			for c := range h.visitCases {
+				fenceSequence = min(fenceSequence, getFirstRank(&s.fences, s.hashAddress(c.address)))
+			}
+		}
+	}
+	if fenceSequence == math.MaxUint64 {
+		fenceSequence = 0
+	}
+	return fenceSequence, s.root.Sequence
+}
+
+// IsHandlingMessage reports whether a message or a publication has answered an operation of t, and no later operation
+// was a sleep or a wait that timed out.
+func (t *Transaction) IsHandlingMessage() (isHandling bool) {
 	var choice programpb.Choice
+	var messageOperation uint32
 	for reader := wire.NewReader(t.Record); reader.Next(); {
 		choice = programpb.Choice{}
 		decodeMessage(reader.Bytes, &choice)
-		if choice.Kind == operationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK {
-			return true
+		switch {
+		case choice.Kind != operationSelect:
+		case choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK:
+			isHandling, messageOperation = true, choice.Operation
+		case choice.Operation > messageOperation:
+			isHandling = false
 		}
 	}
-	return false
+	return isHandling
 }
 
 // GetAbortTime returns when t has aborted, or zero.

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -24,8 +24,14 @@ const (
 	maxStepsBeforeCancellation = 16
 	// maxRequestWait bounds the time for which a cancellation waits for endpoints and other groups.
 	maxRequestWait = 2 * time.Second
-	// progressRetention is the minimum time for which a targetProgress is kept for a retry of its cancellation.
-	progressRetention = time.Minute
+	// claimSuspension is the time after an attempt for which its transaction sends no non-idempotent request. It
+	// exceeds the backoff of the routers, and bounds the delay by a refused cancellation that is never retried.
+	claimSuspension = 5 * time.Second
+	// suspendedClaimInterval is the time between the checks of such a request.
+	suspendedClaimInterval = 50 * time.Millisecond
+	// maxRetryInterval is the time without a check after which an attempt may belong to a new cancellation. It is also
+	// the time between the checks whether the transaction of a targetProgress has ended.
+	maxRetryInterval = time.Minute
 )
 
 type cancellationGateConfig struct {
@@ -42,29 +48,45 @@ type cancellationGateConfig struct {
 	getTime func() int64
 }
 
-// cancellationGate keeps a cancellation from overtaking a message that was acknowledged before it. It delays the
-// cancellation while the transaction waits for this group: for a wake-up, a step, the first attempt of a fetch, a
-// decision or a queued chunk. For up to maxRequestWait it also waits for requests in flight, and for a barrier from each
-// group that may have such a message. A transaction whose own code is slow or paused is cancelled at once.
+// cancellationGate decides when a cancellation enters the log. Its rules, in order of precedence:
+//
+//  1. While a cancellation waits, its transaction sends no new request to a non-idempotent endpoint.
+//  2. The wait ends. All attempts share maxStepsBeforeCancellation and maxRequestWait, and a transaction whose own code
+//     is slow or paused is cancelled at once.
+//  3. The cancellation follows the work that was enabled before its first attempt: what this group has queued, requests
+//     in flight, prepared messages, and whatever precedes a barrier from the other owners of the awaited keys.
 type cancellationGate struct {
 	cancellationGateConfig
 	// unchecked waits for the end of its request or a tick, and delayed for a tick.
 	unchecked, delayed []*gatedCancellation
-	// progress is keyed by transaction number. It replaces previousProgress at rotationTime.
-	progress, previousProgress map[uint64]targetProgress
-	rotationTime               time.Duration
+	// progress is keyed by transaction ID. Each element has one in expiries, and outlives its transaction.
+	progress map[string]*targetProgress
+	expiries fifo.Queue[progressExpiry]
 	// barrierGroups lists the groups whose barriers are proposed and not yet applied.
 	barrierGroups []uint32
+}
+
+// progressExpiry is the time at which the targetProgress of id is deleted, unless its transaction is open.
+type progressExpiry struct {
+	id      string
+	dueTime time.Duration
 }
 
 // targetProgress is what all attempts to cancel one transaction have observed.
 type targetProgress struct {
 	// barrierTime is the log time after which a barrier must have been sent.
 	barrierTime int64
-	// checkTime, operationCount and awaitsRequest are from the latest check. awaitsRequest is set if the transaction
+	// maxFenceSequence is the sequence of the last fence that may precede the cancellation. It follows the group's
+	// sequence while awaitsBarrier is set, because an owner forwards its prepared publications.
+	maxFenceSequence uint64
+	awaitsBarrier    bool
+	// isRenewed is set once the progress has been reset after maxRetryInterval. A second reset would violate rule 2.
+	isRenewed bool
+	// The next four fields are from the latest check. awaitsRequest is set if the transaction
 	// waited only for an endpoint or another group.
 	checkTime      time.Duration
 	operationCount uint32
+	isEnding       bool
 	awaitsRequest  bool
 	// stepCount counts the checks that found a new operationCount, which is at most one per step.
 	stepCount int
@@ -80,6 +102,7 @@ type gatedCancellation struct {
 
 // cancellationTarget describes a transaction. number is zero if it is unknown, aborted or cannot be cancelled.
 type cancellationTarget struct {
+	id             string
 	number         uint64
 	operationCount uint32
 	deployment     uint32
@@ -87,18 +110,22 @@ type cancellationTarget struct {
 	status         stateview.Status
 	awaitsWakeUp   bool
 	fetches        []stateview.FetchKey
-	participants   []uint32
+	// participants includes the owners.
+	participants []barrierStream
 	// awaitsAnswer is set if another group owes the answer to a prepare, a reservation or a read.
 	awaitsAnswer bool
-	// hasReceivedMessage is set only together with fetches.
-	hasReceivedMessage bool
+	// isHandlingMessage is set only together with fetches.
+	isHandlingMessage bool
+	// fenceSequence and lastSequence are the results of engine.State.FindAwaitedFence.
+	fenceSequence, lastSequence uint64
 	// logTime is that of the last applied entry. abortTime is zero unless the transaction waits for its releases.
 	logTime, abortTime int64
-	owners             []messageOwner
+	// owners lists the other groups that own a key on which the transaction waits.
+	owners []barrierStream
 }
 
-// messageOwner is another group that owns a key on which a transaction waits, with the times of enginepb.Stream.
-type messageOwner struct {
+// barrierStream is another group, with the times of its enginepb.Stream.
+type barrierStream struct {
 	group                                 uint32
 	pendingBarrierTime, passedBarrierTime int64
 }
@@ -106,17 +133,49 @@ type messageOwner struct {
 // addCancellation calls done once the cancellation of id may be proposed, or with false after maxCancellationDelay.
 // It calls done with false at once if the transaction has aborted, and has waited that long for its releases.
 func (g *cancellationGate) addCancellation(id string, done func(isAdmitted bool)) {
+	g.fetches.suspendClaims(id, g.getNow()+claimSuspension)
 	g.unchecked = append(g.unchecked, &gatedCancellation{id: id, startTime: g.getNow(), done: done})
 }
 
 func (g *cancellationGate) handleTick() {
-	if now := g.getNow(); now >= g.rotationTime {
-		g.progress, g.previousProgress, g.rotationTime = nil, g.progress, now+progressRetention
-	}
+	g.expireProgress()
 	count := min(len(g.delayed), cancellationChecksPerTick)
 	g.unchecked = append(g.unchecked, g.delayed[:count]...)
 	g.delayed = slices.Delete(g.delayed, 0, count)
 	g.flushQueries()
+}
+
+func (g *cancellationGate) ensureProgress(id string) *targetProgress {
+	if g.progress == nil {
+		g.progress = map[string]*targetProgress{}
+	}
+	if g.progress[id] == nil {
+		id = strings.Clone(id)
+		g.progress[id] = &targetProgress{checkTime: g.getNow()}
+		g.expiries.Push(progressExpiry{id, g.getNow() + maxRetryInterval})
+	}
+	return g.progress[id]
+}
+
+// expireProgress deletes the progress of ended transactions.
+func (g *cancellationGate) expireProgress() {
+	var ids []string
+	for len(ids) < cancellationChecksPerTick && g.expiries.Len() > 0 && g.expiries.Peek().dueTime <= g.getNow() {
+		ids = append(ids, g.expiries.Pop().id)
+	}
+	if len(ids) == 0 {
+		return
+	}
+	queryOpenTransactions(g.link, ids, func(isOpen []bool) {
+		for i, id := range ids {
+			if isOpen[i] {
+				g.expiries.Push(progressExpiry{id, g.getNow() + maxRetryInterval})
+			} else {
+				delete(g.progress, id)
+				g.fetches.resumeClaims(id)
+			}
+		}
+	})
 }
 
 func (g *cancellationGate) flushQueries() {
@@ -138,9 +197,11 @@ func (g *cancellationGate) flushQueries() {
 		for i, c := range batch {
 			switch abortTime := targets[i].abortTime; {
 			case abortTime != 0 && g.getTime()-abortTime >= maxCancellationDelay.Microseconds():
+				g.fetches.resumeClaims(c.id)
 				c.done(false)
 			case g.checkTarget(&targets[i]):
 				c.done(true)
+				g.fetches.resumeClaims(c.id) // A further claim follows the cancellation in the log.
 			case g.getNow()-c.startTime >= maxCancellationDelay:
 				c.done(false)
 			default:
@@ -152,17 +213,34 @@ func (g *cancellationGate) flushQueries() {
 
 // checkTarget records the progress of t, and reports whether its cancellation may be proposed.
 func (g *cancellationGate) checkTarget(t *cancellationTarget) (isAdmitted bool) {
-	progress, now := cmp.Or(g.progress[t.number], g.previousProgress[t.number]), g.getNow()
 	if g.isStopped(t) {
 		return true
 	}
-	// A step may have begun a new wait, and a message may have preceded an attempt that is no prompt retry.
-	if progress.barrierTime == 0 || progress.operationCount != t.operationCount || now-progress.checkTime > maxRequestWait {
-		progress.barrierTime = t.logTime
+	hasQueuedWork, hasRequest := g.hasQueuedWork(t), g.hasRequestInFlight(t)
+	hasChunk := slices.ContainsFunc(t.participants, func(s barrierStream) bool { return g.chunks.hasQueuedChunk(s.group) })
+	if !hasQueuedWork && !hasRequest && !hasChunk && t.fenceSequence == 0 && len(t.owners) == 0 {
+		return true
 	}
-	hasQueuedWork := g.hasQueuedWork(t)
-	awaitsRequest := !hasQueuedWork && g.hasRequestInFlight(t)
-	if !hasQueuedWork && !g.awaitBarriers(t, progress.barrierTime) && !awaitsRequest {
+	progress, now := g.ensureProgress(t.id), g.getNow()
+	if now-progress.checkTime > maxRetryInterval && !progress.isRenewed {
+		*progress = targetProgress{isRenewed: true}
+	}
+	// A step may have begun a wait on another key, and a decision sends prepares.
+	isEnding := t.status == stateview.Ending
+	if progress.barrierTime == 0 || progress.operationCount != t.operationCount || progress.isEnding != isEnding {
+		progress.barrierTime, progress.awaitsBarrier, progress.isEnding = t.logTime, true, isEnding
+	}
+	if hasChunk && g.term.getFormatVersion() < formatversion.Version4 {
+		hasRequest = true // Without barriers, only maxRequestWait can end this wait.
+	} else if hasChunk {
+		hasQueuedWork = g.awaitChunks(t, progress.barrierTime) || hasQueuedWork
+	}
+	if progress.awaitsBarrier && !hasQueuedWork {
+		progress.maxFenceSequence, progress.awaitsBarrier = t.lastSequence, g.awaitBarriers(t, progress.barrierTime)
+	}
+	awaitsFence := t.fenceSequence != 0 && t.fenceSequence <= progress.maxFenceSequence
+	awaitsRequest := !hasQueuedWork && (hasRequest || awaitsFence || progress.awaitsBarrier)
+	if !hasQueuedWork && !awaitsRequest {
 		return true
 	}
 	if awaitsRequest && progress.awaitsRequest {
@@ -173,10 +251,6 @@ func (g *cancellationGate) checkTarget(t *cancellationTarget) (isAdmitted bool) 
 	}
 	progress.awaitsRequest = awaitsRequest
 	progress.checkTime, progress.operationCount = now, t.operationCount
-	if g.progress == nil {
-		g.progress = map[uint64]targetProgress{}
-	}
-	g.progress[t.number] = progress
 	return progress.stepCount > maxStepsBeforeCancellation || progress.requestWait >= maxRequestWait
 }
 
@@ -195,15 +269,19 @@ func copyCancellationTarget(
 	view, _ := copier.GetReader().FindTransaction(number)
 	isRemote := func(other uint32) bool { return int(other) != group }
 	target = cancellationTarget{
-		number: number, deployment: t.Deployment, program: strings.Clone(t.Program), status: view.Status,
-		awaitsWakeUp: state.AwaitsWakeUp(t, wakeUps), participants: slices.Clone(t.Participants),
+		id: id, number: number, deployment: t.Deployment, program: strings.Clone(t.Program), status: view.Status,
+		awaitsWakeUp: state.AwaitsWakeUp(t, wakeUps),
 		awaitsAnswer: view.Status == stateview.Ending, operationCount: t.OperationCount, logTime: state.GetTime(),
 	}
-	for _, owner := range state.ListMessageOwners(t) {
-		stream := state.GetStream(int(owner))
-		target.owners = append(target.owners, messageOwner{owner, stream.PendingBarrierTime, stream.PassedBarrierTime})
-		target.participants = append(target.participants, owner)
+	owners := state.ListMessageOwners(t)
+	for _, other := range slices.Concat(owners, t.Participants) {
+		if isRemote(other) {
+			stream := state.GetStream(int(other))
+			target.participants = append(target.participants,
+				barrierStream{other, stream.PendingBarrierTime, stream.PassedBarrierTime})
+		}
 	}
+	target.owners = target.participants[:len(owners)]
 	for _, operation := range t.Pending {
 		switch operation.Kind {
 		case programpb.OperationKind_OPERATION_KIND_FETCH:
@@ -212,7 +290,8 @@ func copyCancellationTarget(
 			target.awaitsAnswer = target.awaitsAnswer || slices.ContainsFunc(operation.Groups, isRemote)
 		}
 	}
-	target.hasReceivedMessage = len(target.fetches) > 0 && t.HasReceivedMessage()
+	target.isHandlingMessage = len(target.fetches) > 0 && t.IsHandlingMessage()
+	target.fenceSequence, target.lastSequence = state.FindAwaitedFence(t)
 	return target
 }
 
@@ -225,26 +304,46 @@ func (g *cancellationGate) isStopped(t *cancellationTarget) bool {
 // hasQueuedWork reports whether t waits for this group.
 func (g *cancellationGate) hasQueuedWork(t *cancellationTarget) bool {
 	return t.status == stateview.Runnable || t.status == stateview.Undecided || t.awaitsWakeUp ||
-		slices.ContainsFunc(t.participants, g.chunks.hasQueuedChunk) || slices.ContainsFunc(t.fetches, g.isFetchQueued)
+		slices.ContainsFunc(t.fetches, g.isFetchQueued)
 }
 
 // isFetchQueued is false for a fetch that waits for its endpoint: from its first attempt on, or while all slots are used.
+// It is also false for one whose claim is suspended.
 func (g *cancellationGate) isFetchQueued(key stateview.FetchKey) bool {
 	job := g.fetches.jobs.Get(key.GetHash(), key)
 	if job == nil {
 		return true // The resumer has not loaded it.
 	}
-	return job.retry == nil && job.attempt == nil &&
+	return !g.isFetchStopped(job) && job.attempt == nil &&
 		job.queue.usedSlotCount < g.fetches.getEndpoint(job.queue.name).MaxConcurrency
 }
 
-// hasRequestInFlight reports whether t waits for another group, or for a fetch that follows a message and has not
-// failed. Any other fetch is interrupted, so that a cancellation stops a series of payments at once.
+// isFetchStopped reports whether job has failed, or needs a claim that rule 1 prevents.
+func (g *cancellationGate) isFetchStopped(job *fetchJob) bool {
+	return job.retry != nil || !job.IsClaimed && !g.fetches.getEndpoint(job.queue.name).Idempotent
+}
+
+// hasRequestInFlight reports whether t waits for another group, or for a fetch that follows a message and is not
+// stopped. Any other fetch is interrupted.
 func (g *cancellationGate) hasRequestInFlight(t *cancellationTarget) bool {
-	return t.awaitsAnswer || t.hasReceivedMessage && slices.ContainsFunc(t.fetches, func(key stateview.FetchKey) bool {
+	return t.awaitsAnswer || t.isHandlingMessage && slices.ContainsFunc(t.fetches, func(key stateview.FetchKey) bool {
 		job := g.fetches.jobs.Get(key.GetHash(), key)
-		return job != nil && job.retry == nil
+		return job != nil && !g.isFetchStopped(job)
 	})
+}
+
+// awaitChunks reports whether a participant's queued chunks may precede a barrier from after barrierTime, and proposes
+// the missing barriers. Under a lasting overload, such a queue is never empty.
+func (g *cancellationGate) awaitChunks(t *cancellationTarget, barrierTime int64) (isWaiting bool) {
+	for _, stream := range t.participants {
+		if g.chunks.hasQueuedChunk(stream.group) && stream.passedBarrierTime <= barrierTime {
+			isWaiting = true
+			if stream.pendingBarrierTime == 0 {
+				g.proposeBarrier(stream.group)
+			}
+		}
+	}
+	return isWaiting
 }
 
 // awaitBarriers reports whether an owner has yet to answer a barrier from after barrierTime, and proposes those that

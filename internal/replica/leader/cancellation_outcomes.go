@@ -65,13 +65,7 @@ func (a *admission) queryAborts() {
 	for i, waiter := range waiters {
 		ids[i] = waiter.cancellation.cancelledID
 	}
-	queryState(a.link, func(copier *stateview.Copier) []bool {
-		isOpen := make([]bool, len(ids))
-		for i, id := range ids {
-			_, isOpen[i] = copier.GetState().FindTransactionNumber(id)
-		}
-		return isOpen
-	}, func(isOpen []bool) {
+	queryOpenTransactions(a.link, ids, func(isOpen []bool) {
 		newWaiters := a.aborts.waiters
 		a.aborts.waiters, a.aborts.isQuerying = nil, false
 		for i, waiter := range waiters {
@@ -82,6 +76,16 @@ func (a *admission) queryAborts() {
 			a.queryAborts()
 		}
 	})
+}
+
+func queryOpenTransactions(link stateLink, ids []string, done func(isOpen []bool)) {
+	queryState(link, func(copier *stateview.Copier) []bool {
+		isOpen := make([]bool, len(ids))
+		for i, id := range ids {
+			_, isOpen[i] = copier.GetState().FindTransactionNumber(id)
+		}
+		return isOpen
+	}, done)
 }
 
 func (a *admission) continueAbortWaiter(waiter abortWaiter, isOpen bool) {
@@ -98,6 +102,7 @@ func (a *admission) continueAbortWaiter(waiter abortWaiter, isOpen bool) {
 		w.isDuplicate, w.refusal = false, request.NewError(code,
 			"the abort of transaction %q is not reported after %v; retry with the same ID",
 			w.cancelledID, maxCancellationDelay)
+		w.refusal.CausedAbort = code == request.OutcomeUnknown
 	}
 	a.aborts.count--
 	a.finishWrite(w)

@@ -76,3 +76,20 @@ func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
 		t.Errorf("two ticks run %d queries, expected the deferred one", queryCount)
 	}
 }
+
+func TestCancellationWaitsOnlyForChunksBeforeItsBarrier(t *testing.T) {
+	loop := &manualLoop{}
+	gate := newTestGate(loop)
+	gate.term, gate.chunks = &term{formatVersion: formatversion.Version4}, newChunkPacer(chunkPacerConfig{}, 2)
+	gate.chunks.addChunk(&enginepb.Chunk{Group: 1})
+	for _, passedTime := range []int64{0, 100, 101} {
+		loop.now += 2 * maxRequestWait
+		isAdmitted := gate.checkTarget(&cancellationTarget{
+			number: 1, deployment: 1, status: stateview.Suspended, logTime: 100,
+			participants: []barrierStream{{group: 1, pendingBarrierTime: passedTime + 1, passedBarrierTime: passedTime}},
+		})
+		if expected := passedTime > 100; isAdmitted != expected {
+			t.Errorf("at passedTime %d, isAdmitted is %t, expected %t", passedTime, isAdmitted, expected)
+		}
+	}
+}

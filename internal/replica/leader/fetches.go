@@ -71,6 +71,8 @@ type fetchScheduler struct {
 	lastClaimEndTime time.Duration
 	// isDraining is set by beginDrain, and isClaimingPaused by Leader.PauseClaims.
 	isDraining, isClaimingPaused bool
+	// suspendedClaims has the end time of each suspendClaims, by transaction ID.
+	suspendedClaims map[string]time.Duration
 	// drainCallbacks wait until continueDrain passes them to an entry.
 	drainCallbacks []func(isApplied bool)
 }
@@ -133,7 +135,7 @@ type fetchJob struct {
 
 // newFetchScheduler creates its FetchGate from gate, whose StartJob and EndJob it sets.
 func newFetchScheduler(config fetchConfig, gate attestation.FetchGateConfig[*fetchJob]) *fetchScheduler {
-	f := &fetchScheduler{fetchConfig: config}
+	f := &fetchScheduler{fetchConfig: config, suspendedClaims: map[string]time.Duration{}}
 	gate.StartJob, gate.EndJob = func(job *fetchJob) { job.queue.fresh.Push(job) }, f.endJob
 	f.gate = attestation.NewFetchGate(gate)
 	f.updateConfiguration()
@@ -351,12 +353,21 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 		f.proposeUnknownOutcome(job, fmt.Sprintf(
 			"an earlier attempt may have been processed, and the service remembers its key only for %v",
 			endpoint.KeyRetention))
+	case !endpoint.Idempotent && !job.ownsClaim && f.loop.Now() < f.suspendedClaims[job.Transaction.ID]:
+		f.term.scheduleCallback(suspendedClaimInterval, func() { job.queue.backlog.Push(job) })
 	case !endpoint.Idempotent && !job.ownsClaim, job.HasState && job.FirstSendTime == 0:
 		f.proposeClaim(job)
 	default:
 		f.sendAttempt(job, endpoint)
 	}
 }
+
+// suspendClaims delays the non-idempotent requests of the transaction with id until endTime or resumeClaims.
+func (f *fetchScheduler) suspendClaims(id string, endTime time.Duration) {
+	f.suspendedClaims[strings.Clone(id)] = endTime
+}
+
+func (f *fetchScheduler) resumeClaims(id string) { delete(f.suspendedClaims, id) }
 
 // addUnloggedAttempts accounts for the attempts to an idempotent endpoint of which the log has no trace.
 func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {

@@ -12,13 +12,20 @@ import (
 // no attempt has aborted or can abort the transaction. Any other refusal says nothing about the earlier attempt.
 type WriteFailures struct {
 	mayHaveApplied bool
+	causedAbort    bool
 	lastErr        *request.Error
 }
 
 // RecordFailure records that an attempt failed with err.
 func (f *WriteFailures) RecordFailure(err *request.Error) {
 	f.mayHaveApplied = f.mayHaveApplied || !err.Code.IsRefusal()
+	f.causedAbort = f.causedAbort || err.CausedAbort
 	f.lastErr = err
+}
+
+// IsDuplicate returns result.Duplicate, unless an earlier attempt of this cancellation has caused the abort.
+func (f *WriteFailures) IsDuplicate(result request.WriteResult) bool {
+	return result.Duplicate && !f.causedAbort
 }
 
 // GetFinalError returns the error to report when no further attempt on group will be made.
@@ -27,8 +34,10 @@ func (f *WriteFailures) GetFinalError(kind request.WriteKind, group int) *reques
 	case code == request.Conflict, code == request.FailedPrecondition && kind == request.Cancellation:
 		return f.lastErr
 	case f.mayHaveApplied:
-		return request.NewError(request.OutcomeUnknown,
+		err := request.NewError(request.OutcomeUnknown,
 			"the write may have taken effect in group %d; retry with the same ID: %s", group, f.lastErr.Message)
+		err.CausedAbort = f.causedAbort
+		return err
 	case f.lastErr == nil:
 		return request.NewError(request.Unavailable, "the write was not sent to group %d", group)
 	case code.IsRetryable() && code != request.Overloaded:

@@ -98,6 +98,7 @@ func (r *Router) submitWithRetries(
 				}
 				result = r.newFailure(writes[write.index].Kind, batch.group, write.failures, result.Error)
 			}
+			result.Duplicate = write.failures.IsDuplicate(result)
 			results[write.index] = result
 		}
 		batch.pending = remaining

@@ -62,3 +62,20 @@ func TestForwardingRouterRetriesOnlyASingleCancellation(t *testing.T) {
 		t.Errorf("%d attempts give %+v for the single cancellation and %+v for the batch", len(node.batches), single, batch)
 	}
 }
+
+func TestRetryOfCancellationThatCausedAbortIsNoDuplicate(t *testing.T) {
+	for _, causedAbort := range []bool{false, true} {
+		node := &scriptedNode{results: [][]request.WriteResult{
+			{{Error: &request.Error{Code: request.OutcomeUnknown, CausedAbort: causedAbort}}},
+			{{Error: request.NewError(request.Overloaded, "unfinished work")}}, {{Duplicate: true}},
+		}}
+		results := make([]request.WriteResult, 1)
+		runWithNode(t, node, func(t *testing.T, router *Router) {
+			router.config.RetryTimeout = time.Minute
+			router.Submit(t.Context(), []request.Write{{Kind: request.Cancellation, ID: "a"}}, results)
+		})
+		if expected := (request.WriteResult{Duplicate: !causedAbort}); results[0] != expected {
+			t.Errorf("with causedAbort %t the result is %+v, expected %+v", causedAbort, results[0], expected)
+		}
+	}
+}

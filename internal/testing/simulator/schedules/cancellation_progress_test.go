@@ -42,6 +42,8 @@ func TestCancellationWithUnreachableParticipantDoesNotBlockItsBatch(t *testing.T
 			}))
 			s.require(results[0].Error == nil, "the attempt of a start that involves no other group fails with {%v}", results[0].Error)
 			s.require(results[1].Error.GetCode() == expectedCode, "the cancellation has the result {%v}, expected %v", results[1], expectedCode)
+			isFirst := expectedCode == reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+			s.require(results[1].Error.GetCausedAbort() == isFirst, "the result is {%v}, expected caused_abort %t", results[1], isFirst)
 		}
 		s.require(s.WaitForResult(s.Cancel(id)).Error == nil && s.findOpen(0, id) == nil, "the retries do not end with the outcome")
 		s.require(s.requireOutcome(id, abortcode.Cancelled).ReleasePending, "the outcome lacks release_pending")
@@ -117,6 +119,119 @@ func TestKnownIssueCancellationOvertakesLongDelayedMessage(t *testing.T) {
 		var violation error
 		if code := s.cancelBehindRemoteMessage(false, 3*time.Second); code != committed {
 			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+// attemptCancellation sends a cancellation to the leader of group 0 once.
+func (s *scenario) attemptCancellation(id string) *reprisev1.Error {
+	return s.submitWrite(&reprisev1.SubmitRequest{Cancellations: []*reprisev1.CancelRequest{{Id: id}}})
+}
+
+func TestNoNonIdempotentRequestFollowsCancellation(t *testing.T) {
+	payments := slices.Repeat([]script.Instruction{{Kind: script.KindFetch, Key: script.OneShotEndpoint}}, 30)
+	countRequests := func(s *scenario) (requestCount *int) {
+		requestCount = new(0)
+		s.FetchFaults.ReplyDelay = 80 * time.Millisecond
+		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+			if stage == simulator.FetchSending {
+				*requestCount++
+			}
+		}
+		return requestCount
+	}
+	runSchedule(t, "request in flight", simulator.Options{}, func(s *scenario) {
+		id, requestCount := s.startSuspended(0, append([]script.Instruction{newReceive("key")}, payments...)...), countRequests(s)
+		s.requireProofAccepted("key")
+		s.runUntil("a request is sent", func() bool { return *requestCount > 0 })
+		s.Cancel(id)
+		s.requireOutcome(id, abortcode.Cancelled)
+		s.require(*requestCount == 1, "requestCount is %d, expected 1", *requestCount)
+	})
+	runSchedule(t, "between attempts", simulator.Options{}, func(s *scenario) {
+		steps := slices.Repeat([]script.Instruction{{Kind: script.KindNow}}, 14)
+		id, requestCount := s.startSuspended(0, slices.Concat([]script.Instruction{newReceive("key")}, steps, payments)...), countRequests(s)
+		s.setTaskDuration(40 * time.Millisecond)
+		s.requireProofAccepted("key")
+		s.require(s.attemptCancellation(id) != nil, "the first attempt succeeds, expected a refusal")
+		s.World.RunFor(3 * time.Second)
+		s.Cancel(id)
+		s.requireOutcome(id, abortcode.Cancelled)
+		s.require(*requestCount == 0, "requestCount is %d, expected 0", *requestCount)
+	})
+}
+
+func TestRefusedCancellationWithoutRetryOnlyDelaysRequest(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		key := s.newName("key", 1)
+		id := s.startSuspended(0, newReceive(key), script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+		s.dropChunks(1, 0)
+		s.require(s.attemptCancellation(id) != nil, "the attempt succeeds, expected a refusal")
+		s.World.SetMessageFilter(nil)
+		s.Send(newMessage(script.JobsChannel, key, "proof"))
+		s.requireOutcome(id, committed)
+	})
+}
+
+func TestCancellationFinishesAtAnyRetryInterval(t *testing.T) {
+	for _, c := range []struct {
+		interval        time.Duration
+		maxAttemptCount int
+	}{{3 * time.Second, 2}, {125 * time.Second, 3}} {
+		runSchedule(t, c.interval.String(), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			id := s.startSuspended(0, newReceive(s.newName("key", 1)))
+			for attemptCount := 1; ; attemptCount++ {
+				s.dropChunks(1, 0) // No barrier is answered within an attempt.
+				err := s.attemptCancellation(id)
+				s.World.SetMessageFilter(nil)
+				if err.GetCode() != reprisev1.ErrorCode_ERROR_CODE_OVERLOADED {
+					break
+				}
+				s.require(attemptCount < c.maxAttemptCount, "attempt %d fails with {%v}", attemptCount, err)
+				s.World.RunFor(c.interval)
+			}
+			s.requireOutcome(id, abortcode.Cancelled)
+		})
+	}
+}
+
+// cancelBehindReportedCommit cancels a receiver in group 0 after group 1 has reported the commit of a sender, whose
+// decision has not reached owner. It returns the code of the receiver's outcome.
+func (s *scenario) cancelBehindReportedCommit(owner int, isTopic bool) string {
+	source := script.Source{IsTopic: isTopic, Key: s.newName("key", owner)}
+	id := s.startSuspended(0, newSelect(0, source))
+	s.World.RunFor(settleTime)
+	s.dropChunks(owner, 1)
+	sender := s.startScript(1, script.Instruction{Kind: script.KindSend, Sources: []script.Source{source}, Amount: 1, Duration: time.Minute})
+	s.World.RunFor(settleTime)
+	s.dropChunks(1, owner)
+	s.requireOutcome(sender, committed)
+	s.require(s.findOpen(0, id).IsSuspended(), "the message has already arrived")
+	s.Cancel(id)
+	s.World.RunFor(settleTime)
+	s.World.SetMessageFilter(nil)
+	return s.WaitForOutcome(id).ErrorCode
+}
+
+func TestCancellationFollowsMessageOfReportedCommit(t *testing.T) {
+	for _, c := range []struct {
+		owner   int
+		isTopic bool
+	}{{0, false}, {0, true}, {2, true}} {
+		runSchedule(t, fmt.Sprintf("%+v", c), simulator.Options{GroupCount: 3}, func(s *scenario) {
+			code := s.cancelBehindReportedCommit(c.owner, c.isTopic)
+			s.require(code == committed, "the receiver ends with %q although the sender's commit was reported first", code)
+		})
+	}
+}
+
+// The owner of a channel answers a barrier without waiting for the decisions of its prepared messages.
+func TestKnownIssueCancellationOvertakesCommitAcrossThreeGroups(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 3}, func(s *scenario) {
+		var violation error
+		if code := s.cancelBehindReportedCommit(2, false); code != committed {
+			violation = fmt.Errorf("the receiver ends with %q although the sender's commit was reported first", code)
 		}
 		testkit.ExpectFailure(s.t, violation)
 	})
