@@ -16,10 +16,13 @@ the marker makes every execution skip the choice. A follower's search for a fetc
 | Drop each payload at its rejection | Every record with a rejection would stop being a prefix of its successors. |
 | Drop them only instead of an abort | Chosen. Every record that was possible before still only grows. |
 
-**Cost.** The audit of such a transaction lacks those payloads, and one that was exported while it was open is not a byte prefix of the final one.
+**Cost.** The audit of such a transaction lacks those payloads, and so does `tx describe` from then on.
+The guarantees first got an exception for this, on the wrong guess that an open transaction has an audit, which would then be no prefix of the final one.
+Only a finished transaction has one (`TestOnlyFinishedTransactionHasAuditedRecord`), and no choice changes, so the exception was removed.
 Each compaction copies the record once, and voids the step that the leader has predicted.
 
 **Test.** `TestRejectedPayloadsDoNotFillTheRecord`, which failed before as a known issue.
 
 **Still open.** A rejection takes an operation and a marker, so some thousands of them still abort the receiver (`TestKnownIssueRejectionsExhaustTheOperations`).
 The worker enforces the limit on operations, so a deployment that is already running cannot be changed.
+A record without room for a payload also aborts before the program can reject it (`TestKnownIssueInvalidMessageOverflowsNearlyFullRecord`). No fix was attempted.

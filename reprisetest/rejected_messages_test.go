@@ -69,3 +69,28 @@ func TestKnownIssueRejectionsExhaustTheOperations(t *testing.T) {
 	}
 	testkit.ExpectFailure(t, violation)
 }
+
+// A payload enters the record before the program can reject it.
+func TestKnownIssueInvalidMessageOverflowsNearlyFullRecord(t *testing.T) {
+	const byteCount = 64000
+	const validCount = limits.MaxRecordBytes / byteCount
+	c := reprisetest.New(t, reprise.NewProgram("send", func(tx *reprise.Tx, _ struct{}) (int, error) {
+		textDocuments.Key("a").Send(tx, strings.Repeat("x", byteCount))
+		return 0, nil
+	}), reprise.NewProgram("receive", func(tx *reprise.Tx, _ struct{}) (int, error) {
+		for range validCount {
+			textDocuments.Key("a").Receive(tx)
+		}
+		return tx.Select(numberedDocuments.Key("a"), reprise.After(time.Hour)), nil
+	}))
+	x := c.Start("receiver", "receive", nil)
+	for index := range validCount + 1 {
+		x.RequireOpen()
+		c.Start(fmt.Sprint("sender-", index), "send", nil).RequireCommit(0)
+	}
+	var violation error
+	if !x.IsOpen() {
+		violation = errors.New("a message that the receiver would reject has aborted it")
+	}
+	testkit.ExpectFailure(t, violation)
+}
