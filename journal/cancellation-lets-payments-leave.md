@@ -22,6 +22,8 @@ lasts until 5 s after that arrival, which covers the backoff between attempts. A
 
 **Cost.** A cancellation beats an earlier message whose handling needs an unsent non-idempotent request, as in the previous release.
 A refused one that is never retried delays such a request by up to 5 s. A later retry can abort the transaction after it. Idempotent requests still leave within the gate's bounds.
+During 100,000 cancellations, the longest contract of another client took 1.3 to 1.6 s instead of 1.1 to 1.2 s (three alternating runs each, busy machine).
+In a further run, beside the simulator tests, it took 2.6 s, and 1 of 200 contracts missed its deadline of 2 s.
 
 **Tests.** `TestNoNonIdempotentRequestFollowsCancellation` counted 18 and 20 requests before the fix, instead of 1 and 0.
 `TestRefusedCancellationWithoutRetryOnlyDelaysRequest` covers the end of the suspension.
