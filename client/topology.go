@@ -27,7 +27,7 @@ const (
 // followTopology learns the addresses of replaced machines until the client is closed. seedAddresses stay among
 // the sources, because a DNS name or a load balancer may outlast every machine.
 func (c *Client) followTopology(seedAddresses []string) {
-	for isCurrent, hasFailure := true, false; ; isCurrent = c.refreshTopology(seedAddresses, hasFailure) {
+	for isCurrent, hasFailure := true, false; ; isCurrent = c.refreshTopology(seedAddresses, hasFailure, !isCurrent) {
 		if !contexttime.Sleep(c.lifetime, minRefreshInterval) {
 			return
 		}
@@ -45,13 +45,19 @@ func (c *Client) followTopology(seedAddresses []string) {
 }
 
 // refreshTopology reports whether a random node answered. It replaces one gateway by another only if hasFailure is set.
-func (c *Client) refreshTopology(seedAddresses []string, hasFailure bool) bool {
+// isRetry means that the previous refresh has failed.
+func (c *Client) refreshTopology(seedAddresses []string, hasFailure, isRetry bool) bool {
 	addresses := slices.Clone(seedAddresses)
 	for _, group := range c.GetTopology().Groups {
 		addresses = append(addresses, group.Addresses...)
 	}
 	index := rand.N(len(addresses))
-	if c.gatewayAddress != "" && rand.N(4) > 0 { // The unreachable addresses of a large topology must not delay a failover.
+	if c.gatewayAddress != "" && hasFailure && !isRetry {
+		index = (1 + slices.IndexFunc(seedAddresses, func(seed string) bool {
+			address, _ := parseAddress(seed)
+			return address == c.gatewayAddress
+		})) % len(seedAddresses)
+	} else if c.gatewayAddress != "" && rand.N(4) > 0 { // The unreachable addresses of a large topology must not delay a failover.
 		index = rand.N(len(seedAddresses))
 	}
 	address, err := parseAddress(addresses[index])

@@ -73,6 +73,7 @@ func (r *Router) runAttempt(ctx context.Context, current call, slotOffset int) *
 		err := rpc.DecodeError((*gateways)[current.group].runAttempt(ctx, current))
 		if isNodeFailure(ctx, err) {
 			r.signalFailure()
+			contexttime.Sleep(ctx, maxRetryDelay) // An immediate retry would precede the change of the gateway.
 		}
 		return err
 	}
