@@ -2191,6 +2191,7 @@ type DeploymentStatus struct {
 	// "active": it gets the starts of at least one program. "draining": it only has open transactions.
 	// "inactive": it was active and has neither. "staged": it was never active. "paused": it is paused.
 	// "partial": the groups disagree on its programs' routes or on the pause.
+	// "archived": it is inactive and only some groups store it, so a rollback cannot activate it.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// The time of the last activation, or zero.
 	ActivationTimeMicros int64 `protobuf:"varint,4,opt,name=activation_time_micros,json=activationTimeMicros,proto3" json:"activation_time_micros,omitempty"`
