@@ -1,9 +1,11 @@
 package schedules
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
@@ -26,5 +28,30 @@ func TestTwoEquallyAlteredReplicasAreRebuiltAtVersion4(t *testing.T) {
 		s.commitTransactions(0, 1)
 		s.require(s.Checker.GetState(0).HasVersion4(), "the group lacks format version 4")
 		s.requireBalances(accounts, 100)
+	})
+}
+
+func TestKnownIssueUpgradeWithoutMajorityStateStalls(t *testing.T) {
+	runKnownIssue(t, simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario, hasThreeStates bool) error {
+		account := s.createAccount(0, 100)
+		s.World.RunFor(time.Second)
+		leader := s.WaitForLeader(0)
+		leader.GetReplica().Upgrades.RaiseFormatVersion(formatversion.Version4, func(uint32, *request.Error) {})
+		if hasThreeStates {
+			for index, node := range append(s.listPeers(leader)[:3], leader) {
+				node.AlterStateBy(int64(1 + index/2))
+			}
+		}
+		s.World.RunFor(10 * time.Second)
+		hasStalled := true
+		s.Read(newReadKeys(account), func(*reprisev1.ReadResponse) { hasStalled = false })
+		s.World.RunFor(20 * time.Second)
+		// Unlike a repaired snapshot, the alteration ends with the process.
+		stopNodes(s.ListNodes()...)
+		restartNodes(s.ListNodes()...)
+		if hasStalled {
+			return errors.New("a group in which no three replicas have the same state answers nothing")
+		}
+		return nil
 	})
 }
