@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // runWithLatency runs rounds of 1 ms for duration, and returns the size of their log entries.
@@ -154,4 +155,18 @@ func TestQueuedWaiterIsNoVictimWithoutACycle(t *testing.T) {
 		c.advanceTime(25 * time.Second)
 		c.requireCommitCount(3)
 	})
+}
+
+func TestKnownIssueLongCycleTimesOutBeforeItsDetection(t *testing.T) {
+	const count = 1000
+	c := newLargeDeadlockCluster(t, 3)
+	for index := range count {
+		c.queueLockPair(index, fmt.Sprint(index), fmt.Sprint((index+1)%count), time.Second)
+	}
+	c.runWithLatency(4 * time.Second)
+	var err error
+	if timeoutCount := c.countOutcomes("lock_timeout"); timeoutCount > 1 {
+		err = fmt.Errorf("%d of %d transactions got lock_timeout, expected 1", timeoutCount, count)
+	}
+	testkit.ExpectFailure(t, err)
 }
