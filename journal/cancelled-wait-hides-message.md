@@ -1,15 +1,21 @@
-# A cancelled wait hid a message
+# A cancelled wait hides a message
 
 **Found by** a model, during the fix of [the losing case of a Select](losing-select-case.md).
 
-**Symptom.** A receiver timed out, because the message had been granted to a wait that its home group had already cancelled.
+**Symptom.** A receiver times out, because the message has been granted to a wait that its home group has already cancelled.
 
-**Cause.** Only a grant to a `Select` across groups was tentative.
+**Cause.** Only a grant to a `Select` across groups is tentative.
 
-**Fix.** Only a step cancels a wait, and only another operation's choice leads to a step. A wait is therefore tentative if its transaction has
-another pending operation. The home group confirms it when it records the answer, or after the next step if an earlier choice awaits that step.
-A paused or held transaction confirms at once, so that it delays no other receiver.
+**Reverted fix.** A wait was made tentative if its transaction had another pending operation, and was confirmed at its answer or at the next
+step. An independent check, by a model, found three regressions, because each such grant was a fence:
 
-**Cost.** One more message between groups for such a wait. Branches that compete for one key of another group get one message per round trip.
+- One waiting branch of an unreachable group stopped all receivers of a healthy group's key.
+- A pause of a deployment prevented the confirming step, and stopped the key for the other deployments.
+- 1,000 receivers with a branch took 36 s instead of 0.9 s, at one round trip per message.
 
-**Tests.** `TestCancelledWaitHidesNoMessage` and `TestRecordedAnswerOfACancelledWaitHidesNoMessage`.
+Those occur in plain use, whereas the bug needs a race and resembles a receiver's abort. Delaying only timeouts was not tried: a receiver without
+another message would still miss its timeout throughout an outage or a pause.
+
+**Tests.** `TestBranchOfAnUnreachableGroupDelaysNoOtherReceiver` and `TestDelayedStepOfABranchDelaysNoOtherReceiver`.
+
+**Still open.** `TestKnownIssueCancelledWaitHidesItsMessage` and `TestKnownIssueRecordedAnswerOfACancelledWaitHidesItsMessage`.

@@ -14,4 +14,4 @@ delays the other receivers of that key, whatever their filters.
 
 **Tests.** `TestLosingCaseNeitherHidesNorReordersMessages` and `TestRandomSelectsAgreeWithASequentialModel`.
 
-**Later.** A grant to [a wait that can be cancelled](cancelled-wait-hides-message.md) is tentative too.
+**Still open.** A grant to [a wait that is cancelled](cancelled-wait-hides-message.md) hides its message until the release arrives.

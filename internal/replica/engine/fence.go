@@ -3,7 +3,6 @@ package engine
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -182,33 +181,3 @@ func (s *State) confirmGrant(p *participation, operationID uint32) {
 
 // tentativeAnswer is the operation ID of an ANSWER whose owner awaits CONFIRM_GRANT.
 const tentativeAnswer = 1
-
-// confirmAnswer is the home group's side of confirmGrant, after it has recorded an answer. If an earlier choice awaits
-// its step, that step may still cancel the operation, so confirmSteppedAnswers does it instead.
-func (s *State) confirmAnswer(owner int, t *Transaction, operationID uint32, followsChoice bool) {
-	if !followsChoice || t.IsHeld() || s.IsPaused(t.Deployment) {
-		s.sendOperationMessage(owner, kindConfirmGrant, t.Number, operationID)
-		return
-	}
-	index, exists := t.searchStoppedTimers(operationID)
-	if !exists {
-		t.StoppedTimers = slices.Insert(t.StoppedTimers, index, &enginepb.StoppedTimer{Operation: operationID})
-	}
-	t.StoppedTimers[index].UnconfirmedOwner = uint32(owner + 1)
-	if h := t.local.findHold(operationID); h != nil && containsItem(&s.tentativeGrants, newTentativeItem(&t.local, h)) {
-		// hasFinalGrant now lets the other waits of t pass the message.
-		s.scheduleKeyTurn(s.hashAddress(s.messages.findRecord(h.message).Content.Address))
-	}
-}
-
-// confirmSteppedAnswers follows the cancellations of a step, and precedes its requests.
-func (s *State) confirmSteppedAnswers(t *Transaction) {
-	for _, stopped := range t.StoppedTimers {
-		if owner := int(stopped.UnconfirmedOwner) - 1; owner == s.group {
-			s.confirmGrant(&t.local, stopped.Operation)
-		} else if owner != noGroup {
-			s.sendOperationMessage(owner, kindConfirmGrant, t.Number, stopped.Operation)
-		}
-		stopped.UnconfirmedOwner = 0
-	}
-}

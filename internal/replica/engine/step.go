@@ -127,7 +127,6 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	}
 	t.CancellationDisabled = t.CancellationDisabled || step.cancellationDisabled
 	if step.held {
-		s.confirmSteppedAnswers(t)
 		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: string(step.diagnostic)}
 		s.GetDeployment(t.Deployment).HeldTransactionCount++
 		s.result.LastHeld = t
@@ -139,14 +138,8 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	// An owner must learn of a rejection before the request that continues the wait.
 	s.rejectMessages(t, step.rejections)
 	lateCancellations := s.cancelKnownOperations(t, step.cancelledOperations)
-	s.confirmSteppedAnswers(t)
-	// Only the choice of another operation can lead to a step that cancels a wait.
-	isCancellable := s.HasVersion4() && len(t.Pending)+len(step.operations) > 1
 	for i := range step.operations {
 		if t.Phase == phaseRunning && !s.isWithdrawnRequest(&step.operations[i], lateCancellations) {
-			if step.operations[i].kind == operationSelect && isCancellable {
-				step.operations[i].exclusive = true // See needsConfirmation.
-			}
 			s.issueOperation(t, &step.operations[i])
 		}
 	}

@@ -105,10 +105,9 @@ func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.
 		}
 	}
 	isTentative = isTentative && t != nil && t.FindPending(choice.Operation) != nil
-	followsChoice := isTentative && t.Runnable
 	s.recordAnswer(source, t, choice)
 	if isTentative && t.Phase != phaseAborting {
-		s.confirmAnswer(source, t, choice.Operation, followsChoice)
+		s.sendOperationMessage(source, kindConfirmGrant, t.Number, choice.Operation)
 	}
 }
 
@@ -129,7 +128,7 @@ func (t *Transaction) searchStoppedTimers(operationID uint32) (index int, exists
 // startOperationTimer sets the timeout of a new operation. One that continues a rejected operation keeps its time.
 func (s *State) startOperationTimer(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
 	index, isStopped := t.searchStoppedTimers(issued.continuedOperation - 1)
-	if issued.continuedOperation == 0 || !isStopped || t.StoppedTimers[index].TimeoutTime == 0 {
+	if issued.continuedOperation == 0 || !isStopped {
 		pending.TimeoutTime = s.root.Time + s.addMargin(issued.timeout, timerOperation, pending.Id, t.Number)
 	} else {
 		stopped := t.StoppedTimers[index]

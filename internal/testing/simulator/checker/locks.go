@@ -14,6 +14,8 @@ type lockWait struct {
 	hasArrived bool
 	// arrivalTime is the owner's time of that entry.
 	arrivalTime int64
+	// followsEarlierRequest is set if a request from before its start was still queued after its arrival.
+	followsEarlierRequest bool
 	// mustTimeOut is set if another transaction still held the lock when the owner's clock had passed the timeout.
 	mustTimeOut bool
 }
@@ -54,6 +56,9 @@ func (c *Checker) markLostLockWaits(g *groupLog) {
 		for _, t := range home.openTransactions {
 			for _, wait := range t.locks {
 				isQueued := wait.choice == nil && c.getOwner(wait.Address) == g.group && (wait.hasArrived || home == g)
+				if isQueued && wait.hasArrived && !wait.followsEarlierRequest {
+					wait.followsEarlierRequest = c.hasEarlierRequest(wait, g)
+				}
 				if isQueued && g.time.wall >= wait.latestStartTime+wait.getOwnerTimeout(g.group) {
 					wait.mustTimeOut = wait.mustTimeOut || c.hasConflictingHolder(wait, g.time.wall)
 				}
@@ -62,16 +67,36 @@ func (c *Checker) markLostLockWaits(g *groupLog) {
 	}
 }
 
-// hasConflictingHolder counts the timeout of a delayed request from its arrival for a holder that has overtaken it.
+// hasEarlierRequest reports whether a conflicting request has reached owner before the start of wait, and is still pending.
+func (c *Checker) hasEarlierRequest(wait *issuedOperation, owner *groupLog) bool {
+	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
+		home := c.groups[other.transaction.home]
+		isEarlier := (other.hasArrived || home == owner) && cmp.Or(other.arrivalTime, other.latestStartTime) <= wait.timerStart.logTime
+		if !isEarlier || other.choice != nil || !c.isConflicting(wait, other) {
+			return false
+		}
+		number, _ := home.state.FindTransactionNumber(other.transaction.id)
+		pending := home.state.FindTransaction(number).FindPending(other.Id)
+		return pending != nil && pending.Digest == other.Digest && len(pending.UnconfirmedGroups) == 0 &&
+			(pending.TimeoutTime == 0 || owner.time.wall < other.timerStart.logTime+other.Timeout)
+	})
+}
+
+func (c *Checker) isConflicting(wait, other *issuedOperation) bool {
+	return other.transaction != wait.transaction && (other.Exclusive || wait.Exclusive) && !other.isCancelled &&
+		c.isRunning(other.transaction)
+}
+
+// hasConflictingHolder counts the timeout of a delayed request from its arrival for a holder that has overtaken it,
+// unless the request would also have been queued without the delay.
 func (c *Checker) hasConflictingHolder(wait *issuedOperation, ownerTime int64) bool {
-	isDelayed := wait.arrivalTime > wait.timerStart.logTime+clockAllowance.Microseconds()
+	isDelayed := !wait.followsEarlierRequest && wait.arrivalTime > wait.timerStart.logTime+clockAllowance.Microseconds()
 	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
 		hasOvertaken := isDelayed && cmp.Or(other.arrivalTime, other.latestStartTime) > wait.timerStart.logTime
 		if hasOvertaken && ownerTime < wait.arrivalTime+wait.Timeout {
 			return false
 		}
-		return other.transaction != wait.transaction && (other.Exclusive || wait.Exclusive) && !other.isCancelled &&
-			other.choice != nil && other.mayBeGranted() && c.isRunning(other.transaction)
+		return other.choice != nil && other.mayBeGranted() && c.isConflicting(wait, other)
 	})
 }
 

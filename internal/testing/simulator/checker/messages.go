@@ -128,7 +128,9 @@ func (c *Checker) checkMessageChoice(t *transaction, operation *programpb.Operat
 	ownerTime := t.groupTimes[keyspace.GetOwner(selectCase.Address, len(c.groups))]
 	overdueTime := m.timerStart.getOverdueTime(m.ttl, ownerTime)
 	if c.getOwner(selectCase.Address) != t.home {
-		overdueTime -= max(0, ownerTime.wall-t.groupTimes[t.home].wall)
+		// Unlike the home's log time, the start of a timer is at most maxTimeLag behind the true time of its proposal.
+		startTime := t.operations[operationKey{choice.Operation, choice.Digest}].timerStart.logTime
+		overdueTime -= max(0, ownerTime.wall-startTime)
 	}
 	if m.ttl != 0 && overdueTime >= 0 && keyspace.GetKind(selectCase.Address) == keyspace.Channel {
 		Fail(CheckMessage, "transaction %q receives message %q, which expired %d µs before its start", t.id, choice.MessageId, overdueTime)
