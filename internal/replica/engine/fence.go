@@ -105,11 +105,17 @@ func (s *State) endPreparedMessages(p *participation, commit *groupMessage) bool
 		if e := &p.effects[i]; e.kind == effectMessage {
 			m := s.messages.modifyRecord(sequences.readNumber())
 			s.fences.Delete(s.newFence(m))
-			if commit != nil {
+			if commit != nil && !m.IsOvertaken {
 				s.setListed(m, false)
 				m.IsPrepared = false
 				s.acceptEffectMessage(e, m, s.getCommitAge(commit, m))
 			} else {
+				if commit != nil {
+					// The publication precedes the discard, so that no waiter times out between them.
+					position := s.takeMessagePosition(e.address, 0)
+					position.acceptTime = m.AcceptTime
+					s.acceptEffectMessage(e, s.createMessage(position), s.getCommitAge(commit, m))
+				}
 				s.forwardDiscard(m)
 				s.deleteMessage(m)
 			}

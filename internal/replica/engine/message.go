@@ -104,6 +104,13 @@ func (s *State) setListed(m *storedMessage, listed bool) {
 	}
 }
 
+func (s *State) setExpiryTime(m *storedMessage, expiryTime int64) {
+	isListed := m.Listed
+	s.setListed(m, false)
+	m.ExpiryTime = expiryTime
+	s.setListed(m, isListed)
+}
+
 // updateMessageIndex lists, unlists or deletes a message according to its expiry and its consumers. While a
 // wake-up runs, the message stays as it is, so that it remains available to the waiters that preceded it.
 func (s *State) updateMessageIndex(m *storedMessage) {
@@ -121,6 +128,9 @@ func (s *State) updateMessageIndex(m *storedMessage) {
 func (s *State) deleteMessage(m *storedMessage) {
 	s.setListed(m, false)
 	s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
+	if m.HasDefaultTtl && s.retained.GetCount() > 0 {
+		s.retained.Delete(newSurplusItem(m))
+	}
 	s.messages.deleteRecord(m)
 }
 

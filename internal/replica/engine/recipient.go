@@ -18,6 +18,7 @@ import (
 //
 // A program can also wait on any other key. From format version 4 on, the group then asks every group in turn for an
 // open transaction that has started within the original TTL or before, and whose deployment declares the channel or topic.
+// That extension ends early if memory is short; see eviction.go.
 
 // recipientQueryInterval is the time by which an open recipient extends a TTL.
 const recipientQueryInterval = 24 * time.Hour
@@ -31,6 +32,7 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 		_, keyParts = keyspace.SplitAddress(m.Content.Address)
 	}
 	if offset := int(keyPartIndex) - len(keyParts); m.HasDefaultTtl && s.HasVersion4() && offset >= 0 && offset < s.groupCount {
+		s.retained.Insert(newSurplusItem(m))
 		// AcceptTime is zero while a restore holds the timers.
 		acceptTime := cmp.Or(m.AcceptTime, s.root.Restoration.GetResumptionTime())
 		s.sendMessage((s.group+offset)%s.groupCount, &groupMessage{kind: kindQueryRecipient, recipient: &enginepb.RecipientQuery{
@@ -41,6 +43,7 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 	}
 	if int(keyPartIndex) >= len(keyParts) {
 		m.HasDefaultTtl = false
+		s.retained.Delete(newSurplusItem(m))
 		s.updateMessageIndex(m)
 		return
 	}
@@ -72,10 +75,10 @@ func (s *State) handleRecipientReport(report *enginepb.RecipientQuery) {
 	// A message that was unlisted and listed again has fired its timer twice, and gets two reports.
 	case m == nil || !m.HasDefaultTtl || m.ExpiryTime > s.root.Time:
 	case report.IsOpen:
-		isListed := m.Listed
-		s.setListed(m, false)
-		m.ExpiryTime = s.root.Time + recipientQueryInterval.Microseconds()
-		s.setListed(m, isListed)
+		if _, keyParts := keyspace.SplitAddress(m.Content.Address); int(report.KeyPartIndex) < len(keyParts) {
+			s.retained.Delete(newSurplusItem(m))
+		}
+		s.setExpiryTime(m, s.root.Time+recipientQueryInterval.Microseconds())
 		if s.HasVersion4() && !m.isCopy() {
 			s.renewReceipt(m)
 		}

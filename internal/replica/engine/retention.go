@@ -14,8 +14,8 @@ import (
 // that they delay no other timer.
 //
 // A barrier tells when no such wait is on its way from another group. It is an EXPIRE for barrierTransaction, which each
-// group answers behind everything that it has sent before. While a group is unreachable, the items accumulate. They are
-// part of Usage, so admission bounds them.
+// group answers behind everything that it has sent before. While a group is unreachable, the items accumulate until
+// they are evicted; see eviction.go.
 const (
 	retentionInterval  = time.Second
 	barrierTransaction = 0
@@ -25,9 +25,11 @@ const (
 const (
 	// retainedMessage waits for a scanning or blocked waiter, a subscriber or a fence, and is checked once per retentionInterval.
 	retainedMessage = iota
-	// The remaining kinds wait for a barrier.
+	// The next two kinds wait for a barrier.
 	retainedOriginal
 	retainedLock
+	// retainedSurplus has outlasted its default TTL, and no key part is the ID of an open transaction. Its rank is its sequence.
+	retainedSurplus
 )
 
 // getPassedBarrierTime returns the time up to which the requests of all other groups have arrived.

@@ -152,8 +152,10 @@ func (s *State) resumeSubscribers(address []byte) {
 func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscriber) (nextSequence uint64) {
 	originals := &s.indexes.messages.originals
 	item, exists := originals.SeekKey(s.hashAddress(c.address), subscriber.NextSequence)
+	var skippedFences []memory.Item
 	for ; exists; item, exists = originals.Seek(getSuccessor(item)) {
 		if !s.takeWork(1) {
+			s.markOvertaken(skippedFences)
 			s.deferContinuation(c)
 			return item.Rank
 		}
@@ -164,13 +166,25 @@ func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscr
 			subscriber.StartTime == stoppedSubscriberTime
 		if wasAvailable && bytes.Equal(m.Content.Address, c.address) {
 			if s.stopsAtFence(subscriber, m) {
-				return item.Rank
+				skippedFences = append(skippedFences, item)
+				continue
 			}
 			s.usedWork += s.getByteWork(m.Content.SizeVT())
 			s.sendPublication(subscriber, m)
+			s.markOvertaken(skippedFences)
+			skippedFences = nil
 		}
 	}
+	if len(skippedFences) > 0 {
+		return skippedFences[0].Rank
+	}
 	return 0
+}
+
+func (s *State) markOvertaken(fences []memory.Item) {
+	for _, fence := range fences {
+		s.messages.modifyRecord(fence.Value).IsOvertaken = true
+	}
 }
 
 func (s *State) handleUnsubscribe(source int, request *enginepb.TopicMessage) {
@@ -183,7 +197,7 @@ func (s *State) handleUnsubscribe(source int, request *enginepb.TopicMessage) {
 }
 
 // stopsAtFence reports whether m is prepared, and the group of subscriber may have format version 3, which has no
-// prepared copies. It then gets no later publication before the outcome.
+// prepared copies. If the subscriber gets a later publication first, m takes a new position at its commit.
 func (s *State) stopsAtFence(subscriber *enginepb.Subscriber, m *storedMessage) bool {
 	return m.IsPrepared && int(subscriber.Group) != s.group && !s.root.Streams[subscriber.Group].HasVersion4
 }
@@ -197,15 +211,20 @@ func hasReachedPublication(subscriber *enginepb.Subscriber, m *storedMessage) bo
 func (s *State) forwardPublication(m *storedMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, m.Content.Address, &list)
+	mayOvertakeFence := false
 	for _, subscriber := range list.Subscribers {
 		switch {
 		case !hasReachedPublication(subscriber, m):
+			mayOvertakeFence = !m.IsPrepared && s.isBehindFence(m)
 		case s.stopsAtFence(subscriber, m):
 			subscriber.NextSequence, subscriber.StartTime = m.getSequence(), stoppedSubscriberTime
 			s.storeRecord(&s.subscribers, m.Content.Address, &list)
 		default:
 			s.sendPublication(subscriber, m)
 		}
+	}
+	if mayOvertakeFence {
+		s.resumeSubscribers(m.Content.Address)
 	}
 }
 
@@ -214,7 +233,7 @@ func (s *State) forwardDiscard(m *storedMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, m.Content.Address, &list)
 	for _, subscriber := range list.Subscribers {
-		if hasReachedPublication(subscriber, m) {
+		if hasReachedPublication(subscriber, m) && !s.stopsAtFence(subscriber, m) {
 			s.sendMessage(int(subscriber.Group), &groupMessage{kind: kindPublication, topic: &enginepb.TopicMessage{
 				Generation: subscriber.Generation, Content: &enginepb.MessageContent{Address: m.Content.Address},
 				Sequence: m.getSequence(), IsDiscarded: true,

@@ -19,6 +19,8 @@ const (
 	// fetchJobBytes estimates the leader's memory for one pending fetch, without its body.
 	fetchJobBytes      = 1 << 10
 	memoryAlarmPercent = 80
+	// Above evictionPercent of a limit, the engine deletes what it retains beyond a TTL or a release.
+	evictionPercent = 70
 )
 
 // MemoryLimits holds the sizes at which a group refuses starts, and messages without a waiter.
@@ -36,7 +38,7 @@ func NewMemoryLimits(memoryBytes int) MemoryLimits {
 
 // CheckUsage returns the cause of an alarm if usage has reached memoryAlarmPercent of a limit.
 func (l MemoryLimits) CheckUsage(usage engine.Usage) error {
-	stateBytes := usage.RecordBytes + usage.LeaderWorkCount*fetchJobBytes
+	stateBytes := estimateStateBytes(usage)
 	switch {
 	case usage.MessageBytes >= l.messageBytes*memoryAlarmPercent/100:
 		return fmt.Errorf("buffered messages have %d bytes; from %d bytes, those without a waiter can be refused",
@@ -46,4 +48,13 @@ func (l MemoryLimits) CheckUsage(usage engine.Usage) error {
 			stateBytes, l.stateBytes)
 	}
 	return nil
+}
+
+// getEvictionBytes returns by how much usage exceeds evictionPercent of a limit.
+func (l MemoryLimits) getEvictionBytes(usage engine.Usage) int {
+	return max(0, usage.MessageBytes-l.messageBytes*evictionPercent/100, estimateStateBytes(usage)-l.stateBytes*evictionPercent/100)
+}
+
+func estimateStateBytes(usage engine.Usage) int {
+	return usage.RecordBytes + usage.LeaderWorkCount*fetchJobBytes
 }

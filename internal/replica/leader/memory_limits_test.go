@@ -92,3 +92,14 @@ func TestEndedFetchesLeaveTheBacklogWithoutAFreeSlot(t *testing.T) {
 		t.Errorf("the backlog has %d jobs, expected only the pending one", queue.backlog.Len())
 	}
 }
+
+func TestEvictionPrecedesTheMemoryAlarm(t *testing.T) {
+	limits := MemoryLimits{stateBytes: 1000, messageBytes: 100}
+	for usage, expected := range map[engine.Usage]int{
+		{RecordBytes: 700, MessageBytes: 70}: 0, {RecordBytes: 790}: 90, {MessageBytes: 79}: 9,
+	} {
+		if actual, alarm := limits.getEvictionBytes(usage), limits.CheckUsage(usage); actual != expected || alarm != nil {
+			t.Errorf("%+v evicts %d bytes with the alarm %v, expected %d bytes and no alarm", usage, actual, alarm, expected)
+		}
+	}
+}

@@ -34,6 +34,7 @@ type proposerConfig struct {
 	configuration *configurationWriter
 	backups       *backupManager
 	streams       *streamManager
+	memory        MemoryLimits
 
 	getBusyTransactionCount func() int
 	hasFetchBacklog         func() bool
@@ -103,6 +104,9 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	entry.WakeBudget = max(entry.WakeBudget, uint32(wakeBudget))
 	entry.PausesAnswers = entry.FormatVersion >= formatversion.Version4 &&
 		p.getBusyTransactionCount() >= maxBusyCountForAnswers && now-p.lastAnswerTime < minAnswerInterval
+	if entry.FormatVersion >= formatversion.Version4 {
+		entry.EvictionBytes = uint64(p.memory.getEvictionBytes(p.state.Usage))
+	}
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.backups.addCut(entry) // A cut overrides Audit and FullAudit.

@@ -286,6 +286,8 @@ type Entry struct {
 	WakeBudget  uint32 `protobuf:"varint,18,opt,name=wake_budget,json=wakeBudget,proto3" json:"wake_budget,omitempty"`
 	// The entry delivers no deferred answer, because the leader has too many transactions to execute.
 	PausesAnswers bool `protobuf:"varint,60,opt,name=pauses_answers,json=pausesAnswers,proto3" json:"pauses_answers,omitempty"`
+	// How many bytes of expired messages and lock intervals are deleted early. From format version 4.
+	EvictionBytes uint64 `protobuf:"varint,90,opt,name=eviction_bytes,json=evictionBytes,proto3" json:"eviction_bytes,omitempty"`
 	// Replicas compare their state hashes after this entry.
 	Audit bool `protobuf:"varint,19,opt,name=audit,proto3" json:"audit,omitempty"`
 	// The source of the seeds that programs ask for in this entry.
@@ -492,6 +494,13 @@ func (x *Entry) GetPausesAnswers() bool {
 		return x.PausesAnswers
 	}
 	return false
+}
+
+func (x *Entry) GetEvictionBytes() uint64 {
+	if x != nil {
+		return x.EvictionBytes
+	}
+	return 0
 }
 
 func (x *Entry) GetAudit() bool {
@@ -2452,7 +2461,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xdd\r\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\x84\x0e\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2480,7 +2489,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\ftimer_budget\x18\x11 \x01(\rR\vtimerBudget\x12\x1f\n" +
 	"\vwake_budget\x18\x12 \x01(\rR\n" +
 	"wakeBudget\x12%\n" +
-	"\x0epauses_answers\x18< \x01(\bR\rpausesAnswers\x12\x14\n" +
+	"\x0epauses_answers\x18< \x01(\bR\rpausesAnswers\x12%\n" +
+	"\x0eeviction_bytes\x18Z \x01(\x04R\revictionBytes\x12\x14\n" +
 	"\x05audit\x18\x13 \x01(\bR\x05audit\x12\x1f\n" +
 	"\vrandom_seed\x18\x14 \x01(\fR\n" +
 	"randomSeed\x12\x1d\n" +

@@ -1115,10 +1115,8 @@ type StoppedTimer struct {
 	TimeoutTime int64                  `protobuf:"varint,2,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
 	// The due time of the monotonic timer, or zero.
 	MonotonicTime int64 `protobuf:"varint,3,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
-	// 1 plus the group that awaits CONFIRM_GRANT after the next step, or zero. From format version 4.
-	UnconfirmedOwner uint32 `protobuf:"varint,10,opt,name=unconfirmed_owner,json=unconfirmedOwner,proto3" json:"unconfirmed_owner,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoppedTimer) Reset() {
@@ -1168,13 +1166,6 @@ func (x *StoppedTimer) GetTimeoutTime() int64 {
 func (x *StoppedTimer) GetMonotonicTime() int64 {
 	if x != nil {
 		return x.MonotonicTime
-	}
-	return 0
-}
-
-func (x *StoppedTimer) GetUnconfirmedOwner() uint32 {
-	if x != nil {
-		return x.UnconfirmedOwner
 	}
 	return 0
 }
@@ -1824,7 +1815,9 @@ type StoredMessage struct {
 	// Its sender is undecided, so it has neither a payload nor an expiry_time. From format version 4.
 	IsPrepared bool `protobuf:"varint,50,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
 	// An expired channel message that is listed only for delayed waits. From format version 4.
-	IsRetained    bool `protobuf:"varint,51,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	IsRetained bool `protobuf:"varint,51,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	// A subscriber has passed this prepared publication without a copy of it. From format version 4.
+	IsOvertaken   bool `protobuf:"varint,52,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1953,6 +1946,13 @@ func (x *StoredMessage) GetIsPrepared() bool {
 func (x *StoredMessage) GetIsRetained() bool {
 	if x != nil {
 		return x.IsRetained
+	}
+	return false
+}
+
+func (x *StoredMessage) GetIsOvertaken() bool {
+	if x != nil {
+		return x.IsOvertaken
 	}
 	return false
 }
@@ -2251,13 +2251,11 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\"\\\n" +
 	"\x11DeadlineExtension\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
-	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"\xa3\x01\n" +
+	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"v\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\x12+\n" +
-	"\x11unconfirmed_owner\x18\n" +
-	" \x01(\rR\x10unconfirmedOwner\"c\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"c\n" +
 	"\rDeadlockCheck\x12\x19\n" +
 	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1b\n" +
@@ -2317,7 +2315,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"lastHolder\x12)\n" +
 	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12\x1b\n" +
 	"\tbusy_time\x18\v \x01(\x03R\bbusyTime\x12.\n" +
-	"\x13exclusive_busy_time\x18\f \x01(\x03R\x11exclusiveBusyTime\"\xa1\x04\n" +
+	"\x13exclusive_busy_time\x18\f \x01(\x03R\x11exclusiveBusyTime\"\xc4\x04\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -2338,7 +2336,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\vis_prepared\x182 \x01(\bR\n" +
 	"isPrepared\x12\x1f\n" +
 	"\vis_retained\x183 \x01(\bR\n" +
-	"isRetained\"}\n" +
+	"isRetained\x12!\n" +
+	"\fis_overtaken\x184 \x01(\bR\visOvertaken\"}\n" +
 	"\fSubscription\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
