@@ -12,5 +12,7 @@ the channel or topic. Later transactions extend nothing, so every message still 
 **Cost.** Up to one exchange per group, surplus message and day. One transaction that lasts a year keeps the surplus messages of its deployment's
 channels and topics for that year, and a full buffer refuses senders. That is visible and an explicit TTL avoids it, whereas the loss was silent.
 
+**Later.** Such messages are now [evicted](retained-messages-cause-refusals.md) before a sender is refused.
+
 **Tests.** `TestDefaultTTLOutlastsATransactionThatWaitsOnAnyKey` and `TestLaterTransactionDoesNotExtendTheDefaultTTL`.
 `TestDefaultTTLOutlastsOpenRecipient` and `TestDefaultTTLLastsWhileRecipientIsOpen` had required the loss.

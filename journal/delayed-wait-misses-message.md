@@ -19,5 +19,7 @@ those it needs every message that has expired meanwhile. With bounded memory it 
 **Cost.** Expired messages stay for about a second, and throughout another group's outage. A full buffer then refuses those without a waiter.
 The start of a wait is measured by its home's clock, so the simulator's check of the TTL now allows for the amount by which that clock is behind.
 
+**Later.** The refusals spread the outage, so retained messages are now [evicted](retained-messages-cause-refusals.md).
+
 **Tests.** `TestDelayedWaitReceivesAChannelMessageThatExpiredAfterItsStart`, `TestRetainedMessageReachesNoLaterWait` and
 `TestDelayedWaitReceivesAPublicationAmongManyExpiredOnes`.

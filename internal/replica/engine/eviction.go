@@ -34,8 +34,8 @@ func (s *State) evictRetained(byteCount int) {
 }
 
 func (s *State) findEvictableItem() (oldest memory.Item, exists bool) {
-	if oldest, exists = s.retained.SeekKey(retainedSurplus, 0); exists {
-		return oldest, true
+	if surplus, hasSurplus := s.retained.SeekKey(retainedSurplus, 0); hasSurplus {
+		return surplus, true
 	}
 	for kind := uint64(retainedMessage); kind <= retainedLock; kind++ {
 		minAge := minEvictionAge
