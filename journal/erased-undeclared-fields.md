@@ -19,13 +19,17 @@ entries of a Go map now share one path.
 The first version also refused an entry that had become equal to a deleted one. An independent check, by a model, showed that decrementing the
 quantities 1 and 2 then aborts.
 
-**Copies and exchanges.** `Set` gets only the new value. Exchanging two structs with the quantities 1 and 2 gives the same value as moving one unit between
-them, so no merge is right for both. An earlier version refused only cycles of changed strings, and an independent check, by a model, then committed three
-updates that gave a carrier another's IBAN. `Set` now refuses every object that takes the nonzero declared part of another stored object with different
-undeclared fields (`TestExchangedObjectsDoNotGetEachOthersFields`). That also refuses coincidences, such as a state or a quantity that becomes equal to
-another entry's, which the previous release accepted.
+**What remains.** `Set` gets only the new value. Exchanging two structs with the quantities 1 and 2 gives the same value as moving one unit between
+them, so no merge is right for both, and a refusal aborts the second, ordinary update. Objects that differ only in numbers and booleans therefore keep the
+fields of their keys; see `TestKnownIssueExchangedNumbersKeepTheFieldsOfTheirKeys`. Where strings change, an exchange, a rotation, or a move that
+clears its source is refused (`TestExchangedObjectsDoNotGetEachOthersFields`). That also refuses two otherwise equal objects that exchange a state
+such as `"active"`, which the previous release accepted. Refusing every object that takes another's former value would also refuse states that advance together.
 
-**What remains.** An object that is moved and changed equals an update in place. See `TestKnownIssueMovedAndChangedObjectGetsTheFieldsOfItsKey`.
+**An undone attempt.** An independent check, by a model, gave a carrier another's IBAN in three ways: an exchange beside an equal object, a copy, and a
+move whose source is refilled. `Set` then refused every object that took the nonzero declared part of another. A further check showed that this aborted 5 of 5
+ordinary updates that the previous release commits correctly, such as a second leg that becomes `delivered`: for states, booleans and small numbers,
+equality is the normal case. That rule is removed. The search for an exchange now follows all objects with an equal declared part, which refuses the first
+of the three. The other two equal updates in place; see `TestKnownIssueCopiedObjectGetsTheFieldsOfItsKey`.
 
 **Cost.** More work for a `Set` whose stored value has undeclared fields; not measured. A program that replaces an undecodable object must call `Delete` first.
 

@@ -180,7 +180,7 @@ func (m *merger) mergeRoots(stored, known, updated item) (item, error) {
 	m.moves = moveSet{}
 	merged, err := m.mergeItems(root, stored, known, updated)
 	if err == nil && !m.mergesCBORPart {
-		err = m.checkCopies(storedObject{root, stored, known})
+		err = m.checkExchanges()
 	}
 	if err != nil || !haveUnknownFields(m.moves.removed) {
 		return merged, err
@@ -204,7 +204,7 @@ func (m *merger) mergeItems(at location, stored, known, updated item) (item, err
 		return m.mergeAdded(at, updated)
 	case updated.major == majorMap:
 		merged, err := m.mergeObjects(at, stored, known, updated)
-		m.moves.addChanged(changedObject{storedObject{at, stored, known}, updated, merged})
+		m.moves.addChanged(changedObject{at, stored, known, updated, merged})
 		return merged, err
 	case updated.major == majorArray:
 		return m.mergeArrays(at, stored, known, updated)

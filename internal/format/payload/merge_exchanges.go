@@ -3,33 +3,35 @@ package payload
 import (
 	"bytes"
 	"reflect"
+	"slices"
 )
 
 // An object outside a slice keeps its unknown fields when its known part changes. That is wrong if the program has
-// copied another object over it. The update alone cannot distinguish a copy from a coincidence, so both are refused.
+// exchanged it with another, or has moved another over it and cleared that one. The update alone cannot prove either,
+// so it is refused. Objects whose strings are unchanged are exempt: a transfer between two amounts can exchange them.
 
-// storedObject is an object of the stored value, with its known part.
-type storedObject struct {
+// changedObject is an object in which the update changes a string.
+type changedObject struct {
 	location
-	stored, known item
+	stored, known, updated, merged item
 }
 
-// changedObject is an object whose known part the update changes.
-type changedObject struct {
-	storedObject
-	updated, merged item
+func appendStrings(buffer []byte, value item) []byte {
+	if value.major == majorText {
+		return append(buffer, value.encoded...)
+	}
+	for index, child := range value.children {
+		if value.major != majorMap || index%2 == 1 {
+			buffer = appendStrings(buffer, child)
+		}
+	}
+	return buffer
 }
 
 func (s *moveSet) addChanged(object changedObject) {
-	if !bytes.Equal(object.known.encoded, object.updated.encoded) {
+	if !bytes.Equal(appendStrings(nil, object.known), appendStrings(nil, object.updated)) {
 		s.changed = append(s.changed, object)
 	}
-}
-
-// sourceIndex holds the objects that a program may have copied, without duplicates.
-type sourceIndex struct {
-	byKnownPart map[string][]storedObject
-	isIndexed   map[objectKey]bool
 }
 
 type objectKey struct {
@@ -37,60 +39,63 @@ type objectKey struct {
 	encoded   string
 }
 
-func newSourceIndex() sourceIndex {
-	return sourceIndex{map[string][]storedObject{}, map[objectKey]bool{}}
+// exchangeGraph links each changed object to its sources: the changed objects that had its updated known part.
+type exchangeGraph struct {
+	// objects has no duplicates.
+	objects     []changedObject
+	byKnownPart map[string][]changedObject
+	// isExchanged caches hasExchangedSource by the updated known part.
+	isExchanged map[objectKey]bool
+	merger      *merger
 }
 
-func (i sourceIndex) addSource(object storedObject) {
-	if key := (objectKey{object.valueType, string(object.stored.encoded)}); !i.isIndexed[key] {
-		i.isIndexed[key] = true
-		i.byKnownPart[string(object.known.encoded)] = append(i.byKnownPart[string(object.known.encoded)], object)
-	}
-}
-
-// visitStoredObjects calls visit for each object in stored that has a known part.
-func (m *merger) visitStoredObjects(at location, stored, known item, visit func(storedObject)) {
-	switch {
-	case stored.major != known.major:
-	case stored.major == majorArray:
-		for index := range min(len(stored.children), len(known.children)) {
-			m.visitStoredObjects(at.locateElement(), stored.children[index], known.children[index], visit)
-		}
-	case stored.major == majorMap:
-		visit(storedObject{at, stored, known})
-		storedValues := matchMembers(known, stored)
-		for name, value := range known.visitMembers {
-			m.visitStoredObjects(m.locateMember(at, name), storedValues[name], value, visit)
+func (m *merger) newExchangeGraph() *exchangeGraph {
+	graph := &exchangeGraph{byKnownPart: map[string][]changedObject{}, isExchanged: map[objectKey]bool{}, merger: m}
+	isAdded := map[objectKey]bool{}
+	for _, object := range m.moves.changed {
+		if key := (objectKey{object.valueType, string(object.stored.encoded) + string(object.updated.encoded)}); !isAdded[key] {
+			isAdded[key], graph.objects = true, append(graph.objects, object)
+			graph.byKnownPart[string(object.known.encoded)] = append(graph.byKnownPart[string(object.known.encoded)], object)
 		}
 	}
+	return graph
 }
 
-// checkCopies refuses an object that has got the known part of another object in root, and would get other unknown
-// fields than that has.
-func (m *merger) checkCopies(root storedObject) error {
-	allSources, changedSources := newSourceIndex(), newSourceIndex()
-	m.visitStoredObjects(root.location, root.stored, root.known, allSources.addSource)
-	for _, object := range m.moves.changed {
-		changedSources.addSource(object.storedObject)
+// isExchangedSource reports whether a chain from object through source reaches a cycle or a cleared object. A chain
+// that ends with a new value is an ordinary update, such as states that all advance.
+func (g *exchangeGraph) isExchangedSource(object, source changedObject) bool {
+	return mayHaveSameType(object.location, source.location) &&
+		(g.hasExchangedSource(source) || len(g.byKnownPart[string(source.updated.encoded)]) == 0 &&
+			bytes.Equal(source.updated.encoded, g.merger.reencodeMember(source.location, nil).encoded))
+}
+
+func (g *exchangeGraph) hasExchangedSource(object changedObject) bool {
+	key := objectKey{object.valueType, string(object.updated.encoded)}
+	if _, isVisited := g.isExchanged[key]; !isVisited {
+		g.isExchanged[key] = true // A chain that returns to key is a cycle.
+		g.isExchanged[key] = slices.ContainsFunc(g.byKnownPart[key.encoded], func(source changedObject) bool {
+			return g.isExchangedSource(object, source)
+		})
 	}
-	for _, object := range m.moves.changed {
-		sources := allSources.byKnownPart[string(object.updated.encoded)]
-		// The zero value is no evidence of a copy.
-		if len(sources) == 0 || bytes.Equal(object.updated.encoded, m.reencodeMember(location{valueType: object.getTargetType()}, nil).encoded) {
+	return g.isExchanged[key]
+}
+
+// checkExchanges refuses an object that has got the known part of another in an exchange, and would get other unknown
+// fields than that had.
+func (m *merger) checkExchanges() error {
+	graph := m.newExchangeGraph()
+	for _, object := range graph.objects {
+		if !graph.hasExchangedSource(object) {
 			continue
 		}
-		hasUnknownFields := m.findUnknownField(object.location, object.stored, object.known)
-		if !hasUnknownFields {
-			// The copy gets no wrong field, and an unchanged source keeps its own.
-			sources = changedSources.byKnownPart[string(object.updated.encoded)]
-		}
-		for _, source := range sources {
-			if !mayHaveSameType(object.location, source.location) ||
-				!hasUnknownFields && !m.findUnknownField(source.location, source.stored, source.known) {
+		for _, source := range graph.byKnownPart[string(object.updated.encoded)] {
+			if !graph.isExchangedSource(object, source) {
 				continue
 			}
 			moved, err := m.mergeItems(object.location, source.stored, source.known, source.known)
-			if err != nil || !bytes.Equal(moved.encoded, object.merged.encoded) {
+			if err != nil || !bytes.Equal(moved.encoded, object.merged.encoded) &&
+				(m.findUnknownField(source.location, source.stored, source.known) ||
+					m.findUnknownField(object.location, object.stored, object.known)) {
 				return prependPath(errAmbiguousElement, Abbreviate(object.path))
 			}
 		}

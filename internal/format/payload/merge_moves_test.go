@@ -102,20 +102,23 @@ func TestExchangedObjectsDoNotGetEachOthersFields(t *testing.T) {
 		stored, updated string
 		isRefused       bool
 	}{
-		"exchange":                    {stored, `{"k":{"n":"b"},"l":{"n":"a"},"m":{"n":"c"}}`, true},
-		"rotation":                    {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"a"}}`, true},
-		"move and clear":              {stored, `{"k":{"n":"b"},"l":{"n":""},"m":{"n":"c"}}`, true},
-		"equal unknown fields":        {stored, `{"k":{"n":"a"},"l":{"n":"c"},"m":{"n":"b"}}`, false},
-		"move and refill":             {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"d"}}`, true},
-		"copy":                        {stored, `{"k":{"n":"b"},"l":{"n":"b"},"m":{"n":"c"}}`, true},
+		"exchange":                     {stored, `{"k":{"n":"b"},"l":{"n":"a"},"m":{"n":"c"}}`, true},
+		"rotation":                     {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"a"}}`, true},
+		"move and clear":               {stored, `{"k":{"n":"b"},"l":{"n":""},"m":{"n":"c"}}`, true},
+		"equal unknown fields":         {stored, `{"k":{"n":"a"},"l":{"n":"c"},"m":{"n":"b"}}`, false},
+		"advancing states":             {stored, `{"k":{"n":"b"},"l":{"n":"c"},"m":{"n":"d"}}`, false},
+		"state of an unchanged object": {stored, `{"k":{"n":"b"},"l":{"n":"b"},"m":{"n":"c"}}`, false},
+		"quantity of an unchanged object": {
+			`{"k":{"n":"a","c":5,"x":1},"l":{"n":"a","c":4,"x":2}}`, `{"k":{"n":"a","c":4},"l":{"n":"a","c":4}}`, false,
+		},
 		"new values":                  {stored, `{"k":{"n":"d"},"l":{"n":"d"},"m":{"n":"c"}}`, false},
 		"zero value":                  {`{"k":{"n":"a","x":1},"l":{"n":"","x":2}}`, `{"k":{"n":""},"l":{"n":""}}`, false},
 		"copy without unknown fields": {`{"k":{"n":"a"},"l":{"n":"b","x":2}}`, `{"k":{"n":"b"},"l":{"n":"b"}}`, false},
 		"exchange beside an equal object": {
 			`{"k":{"n":"a","x":1},"l":{"n":"b","x":2},"m":{"n":"a","x":1}}`, `{"k":{"n":"b"},"l":{"n":"a"},"m":{"n":"d"}}`, true,
 		},
-		"exchanged numbers": {
-			`{"k":{"n":"a","c":1,"x":1},"l":{"n":"a","c":2,"x":2}}`, `{"k":{"n":"a","c":2},"l":{"n":"a","c":1}}`, true,
+		"transfer": {
+			`{"k":{"n":"a","c":1,"x":1},"l":{"n":"a","c":2,"x":2}}`, `{"k":{"n":"a","c":2},"l":{"n":"a","c":1}}`, false,
 		},
 	} {
 		_, err := KeepUnknownFields[map[string]line](require(FromJSON([]byte(test.stored))), require(FromJSON([]byte(test.updated))))
@@ -125,15 +128,14 @@ func TestExchangedObjectsDoNotGetEachOthersFields(t *testing.T) {
 	}
 }
 
-// The program assigns l to k and renames it. Renaming k in place gives the same update, and must keep the field of k.
-func TestKnownIssueMovedAndChangedObjectGetsTheFieldsOfItsKey(t *testing.T) {
+func TestKnownIssueExchangedNumbersKeepTheFieldsOfTheirKeys(t *testing.T) {
 	require := requireBytes(t)
 	stored := require(FromJSON([]byte(`{"k":{"ID":7,"x":1},"l":{"ID":8,"x":2}}`)))
-	updated := require(FromJSON([]byte(`{"k":{"ID":9},"l":{"ID":8}}`)))
-	expected := require(FromJSON([]byte(`{"k":{"ID":9,"x":2},"l":{"ID":8,"x":2}}`)))
+	updated := require(FromJSON([]byte(`{"k":{"ID":8},"l":{"ID":7}}`)))
+	expected := require(FromJSON([]byte(`{"k":{"ID":8,"x":2},"l":{"ID":7,"x":1}}`)))
 	var violation error
 	if merged, err := KeepUnknownFields[map[string]struct{ ID int }](stored, updated); err == nil && !Equal(merged, expected) {
-		violation = fmt.Errorf("the move gives %s", require(ToJSON(merged)))
+		violation = fmt.Errorf("the exchange gives %s", require(ToJSON(merged)))
 	}
 	testkit.ExpectFailure(t, violation)
 }
@@ -258,5 +260,25 @@ func TestCBORNamesOfProtocol1AreDeclaredFields(t *testing.T) {
 		if !Equal(stored, updated) {
 			t.Fatalf("got %s, expected %s", require(ToJSON(stored)), require(ToJSON(updated)))
 		}
+	}
+}
+
+// The program assigns l to k. An update of k in place gives the same value, and must keep the field of k.
+func TestKnownIssueCopiedObjectGetsTheFieldsOfItsKey(t *testing.T) {
+	for name, test := range map[string]struct{ updated, expected string }{
+		"copy":            {`{"k":{"N":"b"},"l":{"N":"b"}}`, `{"k":{"N":"b","x":2},"l":{"N":"b","x":2}}`},
+		"copy and change": {`{"k":{"N":"c"},"l":{"N":"b"}}`, `{"k":{"N":"c","x":2},"l":{"N":"b","x":2}}`},
+		"move and refill": {`{"k":{"N":"b"},"l":{"N":"c"}}`, `{"k":{"N":"b","x":2},"l":{"N":"c"}}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require := requireBytes(t)
+			stored := require(FromJSON([]byte(`{"k":{"N":"a","x":1},"l":{"N":"b","x":2}}`)))
+			merged, err := KeepUnknownFields[map[string]struct{ N string }](stored, require(FromJSON([]byte(test.updated))))
+			var violation error
+			if err == nil && !Equal(merged, require(FromJSON([]byte(test.expected)))) {
+				violation = fmt.Errorf("the update gives %s, expected %s", require(ToJSON(merged)), test.expected)
+			}
+			testkit.ExpectFailure(t, violation)
+		})
 	}
 }
