@@ -52,8 +52,8 @@ func (p Endpoint[Request, Reply]) WithTimeout(timeout time.Duration) Endpoint[Re
 
 // WithRequestID returns a handle to the same endpoint whose idempotency keys derive from requestID, such as the ID of
 // the message that causes the request. Use it if the order of messages decides which request a branch sends first:
-// after a restore from a backup, that order can differ. Use it for retries too: after ErrFetchFailed, the next request
-// with the same requestID keeps the key. A service that stores a 4xx reply under its key needs another requestID then.
+// after a restore from a backup, that order can differ. Use it for retries after a timeout too: if that gave
+// ErrFetchFailed, the next request with the same requestID keeps the key. A retry after a 4xx status gets a new key.
 //
 // By default, and for an empty requestID, a key derives from the branch instead. Either way it also derives from the
 // transaction, the endpoint and the number of earlier such fetches, so no two processed requests share it.

@@ -122,15 +122,15 @@ func TestRetryWithTwoTimesKeepsItsFetchID(t *testing.T) {
 	}
 }
 
-func TestOnlyANamedRetryKeepsItsFetchIDAfterARefusal(t *testing.T) {
-	for requestID, expected := range map[string]bool{"payout": true, "": false} {
+func TestRetryGetsANewFetchIDAfterARefusal(t *testing.T) {
+	for _, requestID := range []string{"payout", ""} {
 		x := startProgram(t, func(tx *reprise.Tx) (any, error) {
 			_, _ = datedPayments.WithRequestID(requestID).Fetch(tx, datedPayment{})
 			return datedPayments.WithRequestID(requestID).Fetch(tx, datedPayment{})
 		})
 		x.Answer(0, &programpb.Choice{Status: programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED, Number: 402})
-		if actual := x.Operations[0].FetchId == x.Operations[1].FetchId; actual != expected {
-			t.Errorf("with the request ID %q the retry keeps its fetch ID: %t, expected %t", requestID, actual, expected)
+		if x.Operations[0].FetchId == x.Operations[1].FetchId {
+			t.Errorf("with the request ID %q the retry keeps the fetch ID of the refused request", requestID)
 		}
 	}
 }

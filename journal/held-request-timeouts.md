@@ -8,15 +8,15 @@ Found by an independent check of [the holds](uncertain-idempotency-keys.md), by 
 | `send` paid twice. | The held request timed out, and its retry took the next key. | A timer that fires during a hold only stops. The leader's claim ends the hold and restarts the timer, so a decision does no work per request in its entry. |
 | A migration after the restore aborted every contract under `unknown`. | It made all further keys uncertain. | In `running` it does so only if the transaction may be behind the source, and then returns the group to `hold`. |
 | `send` paid twice after a second restore, or a repeated deployment. | The restore guessed the source's key derivation. | Starts by clients and by programs have separate flags. The operator states a raise with `--repeat-upgrade`. |
-| A named retry after a 402 paid twice. | Only a timeout kept the key. | Every `ErrFetchFailed` keeps the key of a named request. |
+| A named retry after a 402 paid twice. | Only a timeout kept the key. | None. Keeping the key was [undone](overdue-held-requests.md). |
 | A transaction of version 3 that branched on `tx.Now()` paid twice. | Readings did not make its keys uncertain. | They do in `timers_held`, where the source's work is repeated. |
 
 **What remains.** `--endpoint-requests` holds all requests to an endpoint, and avoids each of these. The default does not.
 
-- One source does nothing after its backup. Another gets a 402, and pays with an unnamed retry. Both have the same backup and lead to the same
+- One source does nothing after its backup. Another gets a 402, and pays with a retry. Both have the same backup and lead to the same
   first request, which must be sent for the first and not for the second. The retry cannot keep its key: a service that stores the 402 would
   refuse an unchanged program forever. A retry with another body cannot be distinguished from the next payee's request. The removed hold covered
-  that case after a timeout. See `TestKnownIssueUnnamedRetryInTheSourceIsPaidAgain`.
+  that case after a timeout. See `TestKnownIssueRetryInTheSourceIsPaidAgain`.
 - An earlier SDK issues the same operations for a program that always reads a map before it pays, and for one that reads it only when late. Holding
   both in `running` would stop ordinary contracts whose proofs arrive for the first time. See `TestKnownIssueOperationCountChangesAKeyOfVersion3`.
 - A transaction's deadline, and the timers of its other branches, still run during a hold.

@@ -863,8 +863,12 @@ type RestoreStatus struct {
 	EndpointPolicies []*EndpointPolicy `protobuf:"bytes,18,rep,name=endpoint_policies,json=endpointPolicies,proto3" json:"endpoint_policies,omitempty"`
 	// An endpoint is idempotent, and a key or all further keys of a transaction have become uncertain since the restore.
 	HasUncertainKeys bool `protobuf:"varint,19,opt,name=has_uncertain_keys,json=hasUncertainKeys,proto3" json:"has_uncertain_keys,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The transactions past a deadline or a timeout that wait for a request, a step or their commit. It is zero unless
+	// the restore may have held requests. Keep the timers held until it is zero, or these transactions can abort although
+	// a service has processed their requests.
+	OverdueActiveCount uint64 `protobuf:"varint,20,opt,name=overdue_active_count,json=overdueActiveCount,proto3" json:"overdue_active_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -1028,6 +1032,13 @@ func (x *RestoreStatus) GetHasUncertainKeys() bool {
 		return x.HasUncertainKeys
 	}
 	return false
+}
+
+func (x *RestoreStatus) GetOverdueActiveCount() uint64 {
+	if x != nil {
+		return x.OverdueActiveCount
+	}
+	return 0
 }
 
 type ResumeRestoreRequest struct {
@@ -1259,7 +1270,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x18ReleaseCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x1b\n" +
 	"\x19ReleaseCheckpointResponse\"\x19\n" +
-	"\x17GetRestoreStatusRequest\"\xad\a\n" +
+	"\x17GetRestoreStatusRequest\"\xdf\a\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12,\n" +
@@ -1280,7 +1291,8 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x14uncertain_key_policy\x18\x10 \x01(\x0e2\x1e.reprise.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12,\n" +
 	"\x12held_request_count\x18\x11 \x01(\x04R\x10heldRequestCount\x12G\n" +
 	"\x11endpoint_policies\x18\x12 \x03(\v2\x1a.reprise.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
-	"\x12has_uncertain_keys\x18\x13 \x01(\bR\x10hasUncertainKeys\"\xa2\x02\n" +
+	"\x12has_uncertain_keys\x18\x13 \x01(\bR\x10hasUncertainKeys\x120\n" +
+	"\x14overdue_active_count\x18\x14 \x01(\x04R\x12overdueActiveCount\"\xa2\x02\n" +
 	"\x14ResumeRestoreRequest\x12\x1f\n" +
 	"\vhold_timers\x18\x01 \x01(\bR\n" +
 	"holdTimers\x12'\n" +

@@ -706,6 +706,13 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverdueActiveCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverdueActiveCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HasUncertainKeys {
 		i--
 		if m.HasUncertainKeys {
@@ -1333,6 +1340,9 @@ func (m *RestoreStatus) SizeVT() (n int) {
 	}
 	if m.HasUncertainKeys {
 		n += 3
+	}
+	if m.OverdueActiveCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverdueActiveCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3220,6 +3230,25 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUncertainKeys = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueActiveCount", wireType)
+			}
+			m.OverdueActiveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueActiveCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5411,6 +5440,25 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUncertainKeys = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueActiveCount", wireType)
+			}
+			m.OverdueActiveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueActiveCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

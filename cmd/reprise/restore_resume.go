@@ -60,6 +60,7 @@ type restoreStatusOutput struct {
 	OverdueTransactionCount uint64          `json:"overdue_transaction_count"`
 	OverdueTimeoutCount     uint64          `json:"overdue_timeout_count"`
 	OverdueMessageCount     uint64          `json:"overdue_message_count"`
+	OverdueActiveCount      uint64          `json:"overdue_active_count"`
 	HeldRequestCount        uint64          `json:"held_request_count"`
 	HasUncertainKeys        bool            `json:"has_uncertain_keys"`
 	NonIdempotentEndpoints  []string        `json:"non_idempotent_endpoints"`
@@ -138,6 +139,7 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 			group.EndpointRequests = append(group.EndpointRequests, decision.Endpoint+"="+formatKeyPolicy(decision.Policy))
 		}
 		output.HasUncertainKeys = output.HasUncertainKeys || status.HasUncertainKeys
+		output.OverdueActiveCount += status.OverdueActiveCount
 		output.HeldRequestCount += status.HeldRequestCount
 		output.BackupID, output.Groups = status.BackupId, append(output.Groups, group)
 		output.OverdueTransactionCount += status.OverdueTransactionCount
@@ -197,6 +199,10 @@ func explainOverdueTimers(output io.Writer, status restoreStatusOutput) {
 		fmt.Fprintf(output, "\nTransactions past a timeout or sleep: %d, among them %q. "+
 			"It fires when the timers run, unless their message is repeated before.\n",
 			status.OverdueTimeoutCount, timeoutIDs[:min(len(timeoutIDs), maxPrintedOverdueIDs)])
+	}
+	if status.OverdueActiveCount > 0 {
+		fmt.Fprintf(output, "\nOverdue transactions that wait for a request, a step or their commit: %d. "+
+			"They can finish while the timers are held.\n", status.OverdueActiveCount)
 	}
 	if status.OverdueMessageCount > 0 {
 		fmt.Fprintf(output, "\nMessages past their TTL: %d. Transactions can receive them until the timers run.\n",
@@ -334,7 +340,13 @@ func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 			"clients repeat their writes, or --abort-overdue if they have", status.OverdueTimeoutCount))
 	}
 	isUndecided := slices.ContainsFunc(status.Groups, func(group restoredGroup) bool { return group.UncertainKeys == "" })
-	if (status.HasUncertainKeys || status.HeldRequestCount > 0) && isUndecided && f.uncertainKeys == "" && !f.holdsTimers {
+	if status.OverdueActiveCount > 0 && !f.holdsTimers && !strings.EqualFold(f.uncertainKeys, requestsHold) {
+		// The timers would fire before a released request has its reply.
+		err = errors.Join(err, fmt.Errorf("- %d overdue transactions wait for a request, a step or their commit, and %d requests are held; "+
+			"pass --hold-timers with %s or %s in --uncertain-keys and for each held endpoint, and repeat this command when they have finished; "+
+			"--uncertain-keys=%s fires their timers now, although a service may have processed their requests",
+			status.OverdueActiveCount, status.HeldRequestCount, requestsSend, requestsUnknown, requestsHold))
+	} else if (status.HasUncertainKeys || status.HeldRequestCount > 0) && isUndecided && f.uncertainKeys == "" && !f.holdsTimers {
 		err = errors.Join(err, fmt.Errorf("- transactions have uncertain idempotency keys; %d requests are held, and more can follow; "+
 			"pass --uncertain-keys=%s to decide later, =%s or =%s", status.HeldRequestCount, requestsHold, requestsUnknown, requestsSend))
 	}

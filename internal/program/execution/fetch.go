@@ -151,8 +151,8 @@ func (e *Execution) AwaitFetch(request *programpb.Operation, requestID string, l
 		e.AwaitChoice(request)
 	}
 	choice := &e.workspace.choice
-	// A service may store a refusal under its key. Only a named retry keeps that key, because another name avoids it.
-	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED && (choice.Number == 0 || requestID != "") {
+	// A service may store a refusal under its key. Only a retry after a timeout keeps the key.
+	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED && choice.Number == 0 {
 		e.addUnprocessedFetch(request, requestID)
 	}
 	return choice

@@ -44,7 +44,8 @@ func (s *State) applyKeyDecisions(resumption *enginepb.Resumption, now int64) {
 		}
 	}
 	if resumption.RepeatsUpgrade {
-		restoration.PredatesFetchIds, restoration.ChildrenPredateFetchIds = false, false
+		// ChildrenPredateFetchIds remains, because the operator cannot order the starts by programs.
+		restoration.PredatesFetchIds = false
 	}
 }
 

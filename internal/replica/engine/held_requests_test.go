@@ -228,13 +228,15 @@ func checkRandomRestore(t *testing.T, seed uint64, program func(*reprise.Tx, fun
 	const end = " resume timeout timeout "
 	source, restored := newRandomScript(random, senders[cut:]), newRandomScript(random, senders[cut:])+end
 	checkHistories(source, "bank=hold", restored+"bank=unknown timeout").requireOutcome("t", "committed")
+	// TestKnownIssueRetryInTheSourceIsPaidAgain shows the effect of these faults in the source.
+	faultFilter := strings.NewReplacer("refuse", "", "disconnect", "")
 	if isNamed {
-		checkHistories(source, "", restored).requireOutcome("t", "committed")
-	} else {
-		// TestKnownIssueUnnamedRetryInTheSourceIsPaidAgain shows the effect of a fault in the source.
-		withoutFaults := strings.NewReplacer("refuse", "", "disconnect", "").Replace(source)
-		checkHistories(withoutFaults, "", restored+"unknown timeout").requireOutcome("t", "committed")
+		faultFilter = strings.NewReplacer("refuse", "")
 	}
+	if isNamed && !strings.Contains(beforeBackup, "refuse") { // A retry after a refusal has a new key, and can be held.
+		checkHistories(faultFilter.Replace(source), "", faultFilter.Replace(restored)).requireOutcome("t", "committed")
+	}
+	checkHistories(faultFilter.Replace(source), "", restored+"unknown timeout").requireOutcome("t", "committed")
 	inOrder := " " + strings.Join(senders[cut:], " ")
 	if version == 4 || !dependsOnTime { // A key of version 3 counts all operations.
 		checkHistories(inOrder, "send", inOrder+end).requireOutcome("t", "committed")
@@ -246,11 +248,19 @@ func checkRandomRestore(t *testing.T, seed uint64, program func(*reprise.Tx, fun
 }
 
 // The backup is the same if the source has done nothing after it, and the request must then be sent.
-func TestKnownIssueUnnamedRetryInTheSourceIsPaidAgain(t *testing.T) {
-	bank := mockBank{}
-	newBankCluster(t, 4, payFirstSender, bank).runEvents("start refuse a recover timeout")
-	newBankCluster(t, 4, payFirstSender, bank).runEvents("start restore a")
-	testkit.ExpectFailure(t, bank.checkPayments())
+func TestKnownIssueRetryInTheSourceIsPaidAgain(t *testing.T) {
+	for name, test := range map[string]struct{ requestID, source string }{
+		"unnamed after a refusal": {"", "start refuse a recover timeout"},
+		"named after a refusal":   {"payout", "start refuse a recover timeout"},
+		"unnamed after a timeout": {"", "start disconnect a timeout recover timeout"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bank, run := mockBank{}, func(tx *reprise.Tx) { payWithRetries(tx, receiveSender(tx), test.requestID) }
+			newBankCluster(t, 4, run, bank).runEvents(test.source)
+			newBankCluster(t, 4, run, bank).runEvents("start restore a")
+			testkit.ExpectFailure(t, bank.checkPayments())
+		})
+	}
 }
 
 // The operations are those of a program that reads the map at any time, and whose request must be sent.

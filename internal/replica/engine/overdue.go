@@ -32,6 +32,8 @@ type OverdueScan struct {
 	PastDeadline, PastTimeout OverdueTransactions
 	// MessageCount is the number of messages and publications whose TTL has passed.
 	MessageCount uint64
+	// ActiveCount is the number of transactions in PastDeadline and PastTimeout for which mayBeDelayedByHold is true.
+	ActiveCount uint64
 
 	time, monotonicTime int64
 	// next is the first timer that the scan has not visited.
@@ -63,17 +65,23 @@ func (s *State) ContinueOverdueScan(scan *OverdueScan, timerLimit int) (isComple
 
 func (s *State) countOverdueTimer(scan *OverdueScan, timer memory.Item) {
 	isFirstVisit := func(ordinaryTime int64) bool { return timer.Key < monotonicKeyBase || ordinaryTime > scan.time }
+	addOverdue := func(overdue *OverdueTransactions, t *Transaction) {
+		overdue.addTransaction(t.Id)
+		if s.mayBeDelayedByHold(t) {
+			scan.ActiveCount++
+		}
+	}
 	switch timerKind((timer.Rank &^ monotonicRankFlag) >> 32) {
 	case timerDeadline:
 		t := s.FindTransaction(timer.Value)
 		if isFirstVisit(t.getDeadline()) {
-			scan.PastDeadline.addTransaction(t.Id)
+			addOverdue(&scan.PastDeadline, t)
 		}
 	case timerOperation:
 		t := s.FindTransaction(timer.Value)
 		first := s.findOverdueOperation(scan, t)
 		if first != nil && first.Id == uint32(timer.Rank) && isFirstVisit(first.TimeoutTime) {
-			scan.PastTimeout.addTransaction(t.Id)
+			addOverdue(&scan.PastTimeout, t)
 		}
 	case timerMessage:
 		m := s.messages.findRecord(timer.Value)
@@ -99,4 +107,13 @@ func (s *State) findOverdueOperation(scan *OverdueScan, t *Transaction) *enginep
 func (s *State) isOverdue(scan *OverdueScan, timer memory.Item) bool {
 	dueTime, hasMargin := s.findMonotonicTimer(timer)
 	return int64(timer.Key) <= scan.time || (hasMargin && int64(dueTime) <= scan.monotonicTime)
+}
+
+// mayBeDelayedByHold reports whether the restore may have held requests, and t waits for a request, a step or its commit.
+func (s *State) mayBeDelayedByHold(t *Transaction) bool {
+	restoration := s.root.Restoration
+	hasUncertainKeys := restoration.GetHasUncertainKeys() &&
+		slices.ContainsFunc(s.GetConfiguration().GetEndpoints(), (*enginepb.EndpointDeclaration).GetIdempotent)
+	return (hasUncertainKeys || len(restoration.GetEndpointPolicies()) > 0) &&
+		(t.Runnable || len(t.Pending) == 0 || slices.ContainsFunc(t.Pending, IsFetch))
 }

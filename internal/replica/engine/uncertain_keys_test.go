@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 )
 
@@ -183,6 +184,52 @@ func TestRepeatedStartGetsTheKeysOfItsReleaseAfterABackupOfVersion3(t *testing.T
 		expected := newPaymentCluster(t, 3, run).runEvents(source).keys["a"]
 		if actual := newPaymentCluster(t, 3, run).runEvents(restored).keys["a"]; actual != expected || actual == "" {
 			t.Errorf("after %q the key is %q, expected %q", restored, actual, expected)
+		}
+	}
+}
+
+// The source cluster may have started the child before its upgrade.
+func TestRepeatedUpgradeLeavesTheKeysOfAChildUncertain(t *testing.T) {
+	state := newPaymentCluster(t, 3, func(*reprise.Tx) {}).runEvents("restore repeat-upgrade resume").states[0]
+	child := &Transaction{}
+	child.Deployment, child.MayHaveRunInSource = 1, true
+	state.chooseKeyDerivation(child, &decodedStep{hasFetchIDs: true})
+	if child.UsesFetchIds || !child.HasUncertainKeys {
+		t.Errorf("UsesFetchIds is %t and HasUncertainKeys is %t, expected false and true", child.UsesFetchIds, child.HasUncertainKeys)
+	}
+}
+
+// The request is unsent in the backup, but the source cluster may have sent it afterwards.
+func TestPendingRequestOfABackupHasAnUnknownOutcomeAtItsTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		endpoints       []*enginepb.EndpointDeclaration
+		repeatsRequests bool
+	}{
+		"missing, send":           {nil, true},
+		"missing, unknown":        {nil, false},
+		"idempotent, send":        {[]*enginepb.EndpointDeclaration{{Name: "bank", Idempotent: true}}, true},
+		"idempotent, unknown":     {[]*enginepb.EndpointDeclaration{{Name: "bank", Idempotent: true}}, false},
+		"not idempotent, unknown": {[]*enginepb.EndpointDeclaration{{Name: "bank"}}, false},
+	} {
+		for _, version := range []uint32{3, 4} {
+			c := newPaymentCluster(t, version, func(tx *reprise.Tx) {
+				_, _ = restoredBank.WithTimeout(time.Minute).Fetch(tx, "attempt 1")
+				receiveSender(tx)
+			})
+			c.next[0].Configuration = &enginepb.Configuration{}
+			c.startTransaction("t", "program", 0, 0)
+			c.runRound()
+			c.next[0].FetchReplies = nil
+			c.restoreAndHoldTimers()
+			c.next[0].Configuration = &enginepb.Configuration{Endpoints: test.endpoints}
+			c.runRound()
+			c.next[0].Resumption = &enginepb.Resumption{RepeatsRequests: test.repeatsRequests}
+			c.runUntilIdle()
+			var record programpb.Record
+			decodeMessage(c.findTransaction().Record, &record)
+			if len(record.Choices) != 1 || record.Choices[0].Status != programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN {
+				t.Errorf("%s, version %d: the choices are %v, expected an unknown outcome", name, version, record.Choices)
+			}
 		}
 	}
 }
