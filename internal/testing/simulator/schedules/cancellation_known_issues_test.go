@@ -1,0 +1,51 @@
+package schedules
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// startPaymentSeries starts a transaction that sends 30 requests to endpoint after a message. It returns once the first
+// is sent.
+func (s *scenario) startPaymentSeries(endpoint string) (id string, requestCount *int) {
+	requestCount = new(0)
+	s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+		if stage == simulator.FetchSending {
+			*requestCount++
+		}
+	}
+	payments := slices.Repeat([]script.Instruction{{Kind: script.KindFetch, Key: endpoint}}, 30)
+	id = s.startSuspended(0, slices.Insert(payments, 0, newReceive("key"))...)
+	s.requireProofAccepted("key")
+	s.runUntil("a request is sent", func() bool { return *requestCount > 0 })
+	return id, requestCount
+}
+
+// The suspension of claims is not replicated.
+func TestKnownIssueNewLeaderSendsRequestsDuringCancellation(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = time.Second
+		id, requestCount := s.startPaymentSeries(script.OneShotEndpoint)
+		s.require(s.attemptCancellation(id) != nil, "the first attempt succeeds, expected a refusal")
+		s.World.RunFor(time.Second)
+		s.require(*requestCount == 1, "requestCount is %d before the leader fails, expected 1", *requestCount)
+		stoppedNodes := s.failGroup(0, false)
+		s.World.RunFor(3 * time.Second)
+		var violation error
+		if *requestCount > 1 {
+			violation = fmt.Errorf("requestCount is %d within 5 s of the attempt, expected 1", *requestCount)
+		}
+		restartNodes(stoppedNodes...)
+		s.Cancel(id)
+		s.requireOutcome(id, abortcode.Cancelled)
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
