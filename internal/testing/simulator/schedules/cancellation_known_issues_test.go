@@ -49,3 +49,18 @@ func TestKnownIssueNewLeaderSendsRequestsDuringCancellation(t *testing.T) {
 		testkit.ExpectFailure(s.t, violation)
 	})
 }
+
+// A waiting cancellation suspends only non-idempotent requests.
+func TestKnownIssueIdempotentPaymentsContinueDuringCancellation(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = 80 * time.Millisecond
+		id, requestCount := s.startPaymentSeries(script.IdempotentEndpoint)
+		s.Cancel(id)
+		s.requireOutcome(id, abortcode.Cancelled)
+		var violation error
+		if *requestCount > 1 {
+			violation = fmt.Errorf("requestCount of the cancelled transaction is %d, expected 1", *requestCount)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
