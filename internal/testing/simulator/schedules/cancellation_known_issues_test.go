@@ -64,3 +64,21 @@ func TestKnownIssueIdempotentPaymentsContinueDuringCancellation(t *testing.T) {
 		testkit.ExpectFailure(s.t, violation)
 	})
 }
+
+// engine.Transaction.IsHandlingMessage does not distinguish branches.
+func TestKnownIssueSleepOfOtherBranchLetsCancellationOvertakeMessage(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = 1500 * time.Millisecond
+		id := s.startSuspended(0, script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
+			{newReceive("key"), {Kind: script.KindFetch, Key: script.IdempotentEndpoint}},
+			{newSelect(time.Second)},
+		}})
+		s.requireProofAccepted("key")
+		s.Cancel(id)
+		var violation error
+		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
+			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
