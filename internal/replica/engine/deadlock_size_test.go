@@ -170,3 +170,24 @@ func TestKnownIssueLongCycleTimesOutBeforeItsDetection(t *testing.T) {
 	}
 	testkit.ExpectFailure(t, err)
 }
+
+// A probe selects a random holder of each lock, and ends at one that waits for no lock.
+func TestKnownIssueSuspendedReadersHideDeadlock(t *testing.T) {
+	const cycleLength, readerCount = 6, 20
+	c := newLargeDeadlockCluster(t, 1)
+	for index := range cycleLength {
+		heldKey := fmt.Sprint("shared:", index)
+		for range readerCount {
+			c.queueBody(0, newLockerBody(time.Minute, time.Hour, heldKey))
+		}
+		c.queueLockPair(index, heldKey, fmt.Sprint((index+1)%cycleLength), time.Minute)
+	}
+	for range 500 {
+		c.advanceTime(firstProbeInterval)
+	}
+	var err error
+	if timeoutCount := c.countOutcomes("lock_timeout"); timeoutCount != 1 {
+		err = fmt.Errorf("%d transactions got lock_timeout within 50 s, expected 1", timeoutCount)
+	}
+	testkit.ExpectFailure(t, err)
+}
