@@ -82,3 +82,26 @@ func TestKnownIssueSleepOfOtherBranchLetsCancellationOvertakeMessage(t *testing.
 		testkit.ExpectFailure(s.t, violation)
 	})
 }
+
+// The later cancellation reuses the barrier of the refused one.
+func TestKnownIssueCancellationAfterRefusedAttemptOvertakesMessage(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		key := s.newName("key", 1)
+		id := s.startSuspended(0, newReceive(key))
+		s.World.RunFor(settleTime)
+		s.dropChunks(1, 0)
+		s.require(s.attemptCancellation(id) != nil, "the first attempt succeeds, expected a refusal")
+		s.World.SetMessageFilter(nil)
+		s.World.RunFor(10 * time.Second)
+		s.dropChunks(1, 0)
+		s.WaitForResult(s.Send(newMessage(script.JobsChannel, key, "proof")))
+		s.Cancel(id)
+		s.World.RunFor(settleTime)
+		s.World.SetMessageFilter(nil)
+		var violation error
+		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
+			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
