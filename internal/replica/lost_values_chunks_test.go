@@ -272,7 +272,8 @@ func (c *lossyCluster) runRandomLoad(random *rand.Rand, keys []string) {
 	}
 }
 
-// Only damaged data with messages in flight may stop a group.
+// Intact data must not stop a group, nor must an idle cluster whose last answers were followed by a commit in the same
+// term. Other idle clusters can stop; see TestKnownIssueAnswersWithLostValueStopIdleGroup.
 func TestRandomUpgradesApplyEachDepositOnce(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
