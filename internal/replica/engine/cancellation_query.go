@@ -49,23 +49,36 @@ func (s *State) FindAwaitedFence(t *Transaction) (fenceSequence, lastSequence ui
 	return fenceSequence, s.root.Sequence
 }
 
-// IsHandlingMessage reports whether a message or a publication has answered an operation of t, and no later operation
-// was a sleep or a wait that timed out.
-func (t *Transaction) IsHandlingMessage() (isHandling bool) {
+// MessagePhase describes what follows the last message or publication in a record. Later constants are closer to it.
+type MessagePhase uint8
+
+const (
+	// NoMessage means that the record has none, or that a later operation was a sleep or a wait that timed out.
+	NoMessage MessagePhase = iota
+	// AfterFirstReply means that a later fetch has been answered.
+	AfterFirstReply
+	// BeforeFirstReply means that no later fetch has been answered.
+	BeforeFirstReply
+)
+
+// GetMessagePhase returns the MessagePhase at the end of record.
+func GetMessagePhase(record []byte) (phase MessagePhase) {
 	var choice programpb.Choice
 	var messageOperation uint32
-	for reader := wire.NewReader(t.Record); reader.Next(); {
+	for reader := wire.NewReader(record); reader.Next(); {
 		choice = programpb.Choice{}
 		decodeMessage(reader.Bytes, &choice)
 		switch {
-		case choice.Kind != operationSelect:
-		case choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK:
-			isHandling, messageOperation = true, choice.Operation
-		case choice.Operation > messageOperation:
-			isHandling = false
+		case choice.Kind == operationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK:
+			phase, messageOperation = BeforeFirstReply, choice.Operation
+		case choice.Operation <= messageOperation:
+		case choice.Kind == operationSelect:
+			phase = NoMessage
+		case choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH:
+			phase = min(phase, AfterFirstReply)
 		}
 	}
-	return isHandling
+	return phase
 }
 
 // GetAbortTime returns when t has aborted, or zero.

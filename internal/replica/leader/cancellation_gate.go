@@ -24,10 +24,10 @@ const (
 	maxStepsBeforeCancellation = 16
 	// maxRequestWait bounds the time for which a cancellation waits for endpoints and other groups.
 	maxRequestWait = 2 * time.Second
-	// claimSuspension is the time after an attempt for which its transaction sends no non-idempotent request. It
+	// claimSuspension is the time after an attempt for which its transaction is subject to rule 1 of the gate. It
 	// exceeds the backoff of the routers, and bounds the delay by a refused cancellation that is never retried.
 	claimSuspension = 5 * time.Second
-	// suspendedClaimInterval is the time between the checks of such a request.
+	// suspendedClaimInterval is the time between the checks of a suspended request.
 	suspendedClaimInterval = 50 * time.Millisecond
 	// maxRetryInterval is the time without a check after which an attempt may belong to a new cancellation. It is also
 	// the time between the checks whether the transaction of a targetProgress has ended.
@@ -50,7 +50,8 @@ type cancellationGateConfig struct {
 
 // cancellationGate decides when a cancellation enters the log. Its rules, in order of precedence:
 //
-//  1. While a cancellation waits, its transaction sends no new request to a non-idempotent endpoint.
+//  1. While a cancellation waits, its transaction sends no new request, except idempotent ones that it has issued
+//     between a message and the first reply after it.
 //  2. The wait ends. All attempts share maxStepsBeforeCancellation and maxRequestWait, and a transaction whose own code
 //     is slow or paused is cancelled at once.
 //  3. The cancellation follows the work that was enabled before its first attempt: what this group has queued, requests
@@ -114,8 +115,8 @@ type cancellationTarget struct {
 	participants []barrierStream
 	// awaitsAnswer is set if another group owes the answer to a prepare, a reservation or a read.
 	awaitsAnswer bool
-	// isHandlingMessage is set only together with fetches.
-	isHandlingMessage bool
+	// messagePhase is set only together with fetches.
+	messagePhase engine.MessagePhase
 	// fenceSequence and lastSequence are the results of engine.State.FindAwaitedFence.
 	fenceSequence, lastSequence uint64
 	// logTime is that of the last applied entry. abortTime is zero unless the transaction waits for its releases.
@@ -201,7 +202,13 @@ func (g *cancellationGate) flushQueries() {
 				c.done(false)
 			case g.checkTarget(&targets[i]):
 				c.done(true)
-				g.fetches.resumeClaims(c.id) // A further claim follows the cancellation in the log.
+				if t := &targets[i]; t.number != 0 && (len(t.fetches) > 0 || t.status == stateview.Runnable) {
+					// An idempotent request could leave before the cancellation is applied, so the suspension
+					// remains. expireProgress deletes it.
+					g.ensureProgress(c.id)
+				} else {
+					g.fetches.resumeClaims(c.id)
+				}
 			case g.getNow()-c.startTime >= maxCancellationDelay:
 				c.done(false)
 			default:
@@ -216,6 +223,7 @@ func (g *cancellationGate) checkTarget(t *cancellationTarget) (isAdmitted bool) 
 	if g.isStopped(t) {
 		return true
 	}
+	g.updateMessagePhases(t)
 	hasQueuedWork, hasRequest := g.hasQueuedWork(t), g.hasRequestInFlight(t)
 	hasChunk := slices.ContainsFunc(t.participants, func(s barrierStream) bool { return g.chunks.hasQueuedChunk(s.group) })
 	if !hasQueuedWork && !hasRequest && !hasChunk && t.fenceSequence == 0 && len(t.owners) == 0 {
@@ -290,7 +298,9 @@ func copyCancellationTarget(
 			target.awaitsAnswer = target.awaitsAnswer || slices.ContainsFunc(operation.Groups, isRemote)
 		}
 	}
-	target.isHandlingMessage = len(target.fetches) > 0 && t.IsHandlingMessage()
+	if len(target.fetches) > 0 {
+		target.messagePhase = engine.GetMessagePhase(t.Record)
+	}
 	target.fenceSequence, target.lastSequence = state.FindAwaitedFence(t)
 	return target
 }
@@ -301,6 +311,15 @@ func (g *cancellationGate) isStopped(t *cancellationTarget) bool {
 		g.steps.isStalled(t.number, t.deployment, t.program)
 }
 
+// updateMessagePhases passes the phase of the current record to the jobs of t, which may lack a copy of it.
+func (g *cancellationGate) updateMessagePhases(t *cancellationTarget) {
+	for _, key := range t.fetches {
+		if job := g.fetches.findJob(key); job != nil {
+			job.messagePhase = max(job.messagePhase, t.messagePhase)
+		}
+	}
+}
+
 // hasQueuedWork reports whether t waits for this group.
 func (g *cancellationGate) hasQueuedWork(t *cancellationTarget) bool {
 	return t.status == stateview.Runnable || t.status == stateview.Undecided || t.awaitsWakeUp ||
@@ -308,7 +327,7 @@ func (g *cancellationGate) hasQueuedWork(t *cancellationTarget) bool {
 }
 
 // isFetchQueued is false for a fetch that waits for its endpoint: from its first attempt on, or while all slots are used.
-// It is also false for one whose claim is suspended.
+// It is also false for one that is suspended.
 func (g *cancellationGate) isFetchQueued(key stateview.FetchKey) bool {
 	job := g.fetches.jobs.Get(key.GetHash(), key)
 	if job == nil {
@@ -318,17 +337,23 @@ func (g *cancellationGate) isFetchQueued(key stateview.FetchKey) bool {
 		job.queue.usedSlotCount < g.fetches.getEndpoint(job.queue.name).MaxConcurrency
 }
 
-// isFetchStopped reports whether job has failed, or needs a claim that rule 1 prevents.
+// isFetchStopped reports whether job has failed, or rule 1 prevents its request.
 func (g *cancellationGate) isFetchStopped(job *fetchJob) bool {
-	return job.retry != nil || !job.IsClaimed && !g.fetches.getEndpoint(job.queue.name).Idempotent
+	if job.retry != nil {
+		return true
+	}
+	if !g.fetches.getEndpoint(job.queue.name).Idempotent {
+		return !job.IsClaimed
+	}
+	return !job.isSent && job.getMessagePhase() != engine.BeforeFirstReply
 }
 
 // hasRequestInFlight reports whether t waits for another group, or for a fetch that follows a message and is not
 // stopped. Any other fetch is interrupted.
 func (g *cancellationGate) hasRequestInFlight(t *cancellationTarget) bool {
-	return t.awaitsAnswer || t.isHandlingMessage && slices.ContainsFunc(t.fetches, func(key stateview.FetchKey) bool {
+	return t.awaitsAnswer || slices.ContainsFunc(t.fetches, func(key stateview.FetchKey) bool {
 		job := g.fetches.jobs.Get(key.GetHash(), key)
-		return job != nil && !g.isFetchStopped(job)
+		return job != nil && job.getMessagePhase() != engine.NoMessage && !g.isFetchStopped(job)
 	})
 }
 

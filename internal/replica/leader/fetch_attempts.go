@@ -47,6 +47,7 @@ func (f *fetchScheduler) newRequest(job *fetchJob) platform.FetchRequest {
 
 // sendAttempt sends request once the entries that permit it are confirmed. It need not wait for later ones.
 func (f *fetchScheduler) sendAttempt(job *fetchJob, endpoint *platform.Endpoint) {
+	job.isSent = true
 	attempt := f.takeAttempt()
 	attempt.job, attempt.sendTime, attempt.publicKeys = job, f.state.Time, endpoint.PublicKeys
 	attempt.isRevoked.Store(false)

@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
@@ -120,6 +121,11 @@ type fetchJob struct {
 	recordByteCount int
 	// attempt is nil unless one is in flight.
 	attempt *fetchAttempt
+	// isSent is set once this Leader has started an attempt.
+	isSent bool
+	// messagePhase is the result of getMessagePhase, which sets isRecordScanned.
+	messagePhase    engine.MessagePhase
+	isRecordScanned bool
 	// ownsClaim is set while the operation has an exclusive claim of this Leader.
 	ownsClaim bool
 	// hasUnknownHistory is set if an earlier leader has left the operation without a FetchState.
@@ -353,7 +359,8 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 		f.proposeUnknownOutcome(job, fmt.Sprintf(
 			"an earlier attempt may have been processed, and the service remembers its key only for %v",
 			endpoint.KeyRetention))
-	case !endpoint.Idempotent && !job.ownsClaim && f.loop.Now() < f.suspendedClaims[job.Transaction.ID]:
+	case !job.ownsClaim && f.loop.Now() < f.suspendedClaims[job.Transaction.ID] &&
+		(!endpoint.Idempotent || job.getMessagePhase() != engine.BeforeFirstReply):
 		f.term.scheduleCallback(suspendedClaimInterval, func() { job.queue.backlog.Push(job) })
 	case !endpoint.Idempotent && !job.ownsClaim, job.HasState && job.FirstSendTime == 0:
 		f.proposeClaim(job)
@@ -362,7 +369,17 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 	}
 }
 
-// suspendClaims delays the non-idempotent requests of the transaction with id until endTime or resumeClaims.
+// getMessagePhase returns the phase of the job's copy of the record, which lacks what other branches have received
+// since the job was created. A compacted job has no copy, and depends on cancellationGate.updateMessagePhases.
+func (j *fetchJob) getMessagePhase() engine.MessagePhase {
+	if !j.isRecordScanned {
+		j.messagePhase, j.isRecordScanned = max(j.messagePhase, engine.GetMessagePhase(j.Transaction.Record)), true
+	}
+	return j.messagePhase
+}
+
+// suspendClaims delays the requests of the transaction with id until endTime or resumeClaims, except idempotent ones
+// in engine.BeforeFirstReply.
 func (f *fetchScheduler) suspendClaims(id string, endTime time.Duration) {
 	f.suspendedClaims[strings.Clone(id)] = endTime
 }

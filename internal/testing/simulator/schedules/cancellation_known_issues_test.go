@@ -50,39 +50,6 @@ func TestKnownIssueNewLeaderSendsRequestsDuringCancellation(t *testing.T) {
 	})
 }
 
-// A waiting cancellation suspends only non-idempotent requests.
-func TestKnownIssueIdempotentPaymentsContinueDuringCancellation(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		s.FetchFaults.ReplyDelay = 80 * time.Millisecond
-		id, requestCount := s.startPaymentSeries(script.IdempotentEndpoint)
-		s.Cancel(id)
-		s.requireOutcome(id, abortcode.Cancelled)
-		var violation error
-		if *requestCount > 1 {
-			violation = fmt.Errorf("requestCount of the cancelled transaction is %d, expected 1", *requestCount)
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
-
-// engine.Transaction.IsHandlingMessage does not distinguish branches.
-func TestKnownIssueSleepOfOtherBranchLetsCancellationOvertakeMessage(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		s.FetchFaults.ReplyDelay = 1500 * time.Millisecond
-		id := s.startSuspended(0, script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
-			{newReceive("key"), {Kind: script.KindFetch, Key: script.IdempotentEndpoint}},
-			{newSelect(time.Second)},
-		}})
-		s.requireProofAccepted("key")
-		s.Cancel(id)
-		var violation error
-		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
-			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
-
 // The later cancellation reuses the barrier of the refused one.
 func TestKnownIssueCancellationAfterRefusedAttemptOvertakesMessage(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
@@ -98,6 +65,26 @@ func TestKnownIssueCancellationAfterRefusedAttemptOvertakesMessage(t *testing.T)
 		s.Cancel(id)
 		s.World.RunFor(settleTime)
 		s.World.SetMessageFilter(nil)
+		var violation error
+		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
+			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+// engine.GetMessagePhase does not distinguish branches.
+func TestKnownIssueSleepOfOtherBranchLetsCancellationOvertakeMessage(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = time.Second
+		steps := slices.Repeat([]script.Instruction{{Kind: script.KindNow}}, 8)
+		id := s.startSuspended(0, newReceive("key"), script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
+			append(steps, script.Instruction{Kind: script.KindFetch, Key: script.IdempotentEndpoint}),
+			{newSelect(50 * time.Millisecond)},
+		}})
+		s.setTaskDuration(40 * time.Millisecond)
+		s.requireProofAccepted("key")
+		s.Cancel(id)
 		var violation error
 		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
 			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)

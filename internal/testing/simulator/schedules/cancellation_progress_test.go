@@ -162,6 +162,41 @@ func TestNoNonIdempotentRequestFollowsCancellation(t *testing.T) {
 	})
 }
 
+func TestCancellationStopsSeriesOfIdempotentPayments(t *testing.T) {
+	for _, replyDelay := range []time.Duration{80 * time.Millisecond, 700 * time.Millisecond} {
+		runSchedule(t, replyDelay.String(), simulator.Options{}, func(s *scenario) {
+			s.FetchFaults.ReplyDelay = replyDelay
+			id, requestCount := s.startPaymentSeries(script.IdempotentEndpoint)
+			s.Cancel(id)
+			s.requireOutcome(id, abortcode.Cancelled)
+			s.require(*requestCount == 1, "requestCount is %d, expected 1", *requestCount)
+		})
+	}
+}
+
+func TestCancellationWaitsForLastPaymentInFlight(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = 80 * time.Millisecond
+		id, requestCount := s.startPaymentSeries(script.IdempotentEndpoint)
+		s.runUntil("the last request is sent", func() bool { return *requestCount == 30 })
+		s.Cancel(id)
+		s.requireOutcome(id, committed)
+	})
+}
+
+func TestOtherBranchDoesNotLetCancellationOvertakeMessage(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = 1500 * time.Millisecond
+		id := s.startSuspended(0, script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
+			{newReceive("key"), {Kind: script.KindFetch, Key: script.IdempotentEndpoint}},
+			{newSelect(time.Second)},
+		}})
+		s.requireProofAccepted("key")
+		s.Cancel(id)
+		s.requireOutcome(id, committed)
+	})
+}
+
 func TestRefusedCancellationWithoutRetryOnlyDelaysRequest(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		key := s.newName("key", 1)
