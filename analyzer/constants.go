@@ -14,8 +14,8 @@ import (
 // invariantUse is a statement that returns or assigns such a value.
 type invariantUse struct {
 	destination, value string
-	// isFinal is set if the loop ends after an assignment, which then prevails over all that are not final.
-	isFinal bool
+	// isFinal is set if the loop ends after an assignment, which then prevails over all without mayBeFinal.
+	isFinal, mayBeFinal bool
 	// branches is the result of findInvariantBranches.
 	branches map[ast.Node]ast.Node
 }
@@ -36,7 +36,7 @@ func (m *mapLoop) checkInvariantReturn(statement *ast.ReturnStmt, ancestors []as
 		}
 		texts = append(texts, m.formatInvariant(result))
 	}
-	use := invariantUse{"return", strings.Join(texts, ", "), true, m.findInvariantBranches(statement, ancestors)}
+	use := invariantUse{"return", strings.Join(texts, ", "), true, true, m.findInvariantBranches(statement, ancestors)}
 	if len(texts) > 0 && m.hasOtherInvariant(use) {
 		m.addOrderViolation(statement, "returns another result than an earlier line")
 	}
@@ -45,7 +45,10 @@ func (m *mapLoop) checkInvariantReturn(statement *ast.ReturnStmt, ancestors []as
 // checkInvariantAssignment accepts a target that the loop also reads, as to keep the highest of several states.
 func (m *mapLoop) checkInvariantAssignment(assignment *ast.AssignStmt, target, value ast.Expr, ancestors []ast.Node) {
 	text := types.ExprString(target)
-	use := invariantUse{text, m.formatInvariant(value), precedesBreak(ancestors), m.findInvariantBranches(assignment, ancestors)}
+	use := invariantUse{
+		text, m.formatInvariant(value), precedesExit(assignment, ancestors), mayPrecedeExit(ancestors),
+		m.findInvariantBranches(assignment, ancestors),
+	}
 	if m.isVarying(target) || text == "_" || !m.hasOtherInvariant(use) {
 		return
 	}
@@ -55,6 +58,8 @@ func (m *mapLoop) checkInvariantAssignment(assignment *ast.AssignStmt, target, v
 			switch syntax := syntax.(type) {
 			case *ast.AssignStmt:
 				targets = append(targets, syntax.Lhs...)
+			case *ast.ReturnStmt:
+				targets = append(targets, syntax.Results...) // Returning the target does not compare it.
 			case ast.Expr:
 				if types.ExprString(syntax) == text && !slices.Contains(targets, syntax) {
 					return
@@ -74,7 +79,8 @@ func (m *mapLoop) hasOtherInvariant(use invariantUse) bool {
 				return false
 			}
 		}
-		return other.destination == use.destination && other.isFinal == use.isFinal && other.value != use.value
+		hasPrecedence := use.isFinal && !other.mayBeFinal || other.isFinal && !use.mayBeFinal
+		return other.destination == use.destination && !hasPrecedence && other.value != use.value
 	})
 }
 
@@ -113,18 +119,56 @@ func (m *mapLoop) findInvariantBranches(statement ast.Node, ancestors []ast.Node
 	return branches
 }
 
-// getLastStatement returns nil unless syntax is a block with statements.
+// getLastStatement returns nil unless syntax is a block or a case with statements.
 func getLastStatement(syntax ast.Node) ast.Stmt {
+	if clause, isClause := syntax.(*ast.CaseClause); isClause && len(clause.Body) > 0 {
+		return clause.Body[len(clause.Body)-1]
+	}
 	if block, isBlock := syntax.(*ast.BlockStmt); isBlock && len(block.List) > 0 {
 		return block.List[len(block.List)-1]
 	}
 	return nil
 }
 
-// precedesBreak reports whether the last of ancestors is a block that ends with a break of the loop.
-func precedesBreak(ancestors []ast.Node) bool {
-	branch, isBranch := getLastStatement(ancestors[len(ancestors)-1]).(*ast.BranchStmt)
-	return isBranch && breaksLoop(branch, ancestors)
+// precedesExit reports whether the last of ancestors is a block that ends with a return or a break of the loop, and
+// no branch statement after assignment can skip that.
+func precedesExit(assignment ast.Node, ancestors []ast.Node) bool {
+	block := ancestors[len(ancestors)-1]
+	if !endsWithExit(ancestors) {
+		return false
+	}
+	isSkippable := false
+	ast.PreorderStack(block, slices.Clone(ancestors[:len(ancestors)-1]), func(syntax ast.Node, stack []ast.Node) bool {
+		if other, isBranch := syntax.(*ast.BranchStmt); isBranch && other.Pos() > assignment.Pos() && !breaksLoop(other, stack) {
+			isSkippable = true
+		}
+		return true
+	})
+	return !isSkippable
+}
+
+// mayPrecedeExit reports whether the innermost of ancestors that ends with a jump leaves the loop.
+func mayPrecedeExit(ancestors []ast.Node) bool {
+	for index, ancestor := range slices.Backward(ancestors) {
+		if endsWithExit(ancestors[:index+1]) {
+			return true
+		}
+		if branch, isBranch := getLastStatement(ancestor).(*ast.BranchStmt); isBranch && branch.Tok == token.CONTINUE {
+			return false
+		}
+	}
+	return false
+}
+
+// endsWithExit reports whether the last statement of the last of ancestors leaves the loop.
+func endsWithExit(ancestors []ast.Node) bool {
+	switch last := getLastStatement(ancestors[len(ancestors)-1]).(type) {
+	case *ast.BranchStmt:
+		return breaksLoop(last, ancestors)
+	case *ast.ReturnStmt:
+		return !slices.ContainsFunc(ancestors, isSyntax[*ast.FuncLit])
+	}
+	return false
 }
 
 // dependsOnlyOn reports whether expression is equal in all iterations in which operand is. operand may be nil.
@@ -149,7 +193,7 @@ func (m *mapLoop) dependsOnlyOn(expression, operand ast.Expr) bool {
 	return !isVarying
 }
 
-// countAssignments counts the assignments of the loop to the variable that expression is a part of.
+// countAssignments counts the loop's assignments, deletes and clears of the variable that expression is a part of.
 func (m *mapLoop) countAssignments(expression ast.Expr) (count int) {
 	var targets []ast.Expr
 	for _, body := range m.bodies {
@@ -159,6 +203,11 @@ func (m *mapLoop) countAssignments(expression ast.Expr) (count int) {
 				targets = append(targets, syntax.Lhs...)
 			case *ast.IncDecStmt:
 				targets = append(targets, syntax.X)
+			case *ast.CallExpr:
+				name, _ := ast.Unparen(syntax.Fun).(*ast.Ident)
+				if builtin, isBuiltin := m.info.Uses[name].(*types.Builtin); isBuiltin && (builtin.Name() == "delete" || builtin.Name() == "clear") {
+					targets = append(targets, syntax.Args[0])
+				}
 			}
 		}
 	}

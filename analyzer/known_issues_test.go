@@ -18,13 +18,3 @@ func TestKnownIssueVetMissesWritesThroughPointersAndDerivedKeys(t *testing.T) {
 	}
 	testkit.ExpectFailure(t, violation)
 }
-
-func TestKnownIssueVetMissesConstantsThatMapOrderSelects(t *testing.T) {
-	findings, err := CheckPackages(packages.Config{}, "./testdata/undetectedconstants")
-	testkit.RequireNoError(t, err)
-	var violation error
-	if len(findings) < 5 {
-		violation = fmt.Errorf("got %d findings, expected one for each of the 5 loops", len(findings))
-	}
-	testkit.ExpectFailure(t, violation)
-}

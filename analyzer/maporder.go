@@ -259,7 +259,13 @@ func breaksLoop(branch *ast.BranchStmt, ancestors []ast.Node) bool {
 	isNested := slices.ContainsFunc(ancestors, func(ancestor ast.Node) bool {
 		return isSyntax[*ast.ForStmt](ancestor) || isSyntax[*ast.RangeStmt](ancestor) || isSyntax[*ast.CaseClause](ancestor)
 	})
-	return branch.Tok == token.BREAK && (!isNested || branch.Label != nil)
+	if branch.Label != nil {
+		isNested = slices.ContainsFunc(ancestors, func(ancestor ast.Node) bool {
+			statement, isLabeled := ancestor.(*ast.LabeledStmt)
+			return isLabeled && statement.Label.Name == branch.Label.Name
+		})
+	}
+	return branch.Tok == token.BREAK && !isNested
 }
 
 func isSyntax[T ast.Node](syntax ast.Node) bool {

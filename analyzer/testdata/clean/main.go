@@ -224,3 +224,16 @@ func deriveElementsFromIndexes(_ *reprise.Tx, amounts map[string]int64) (map[int
 	}
 	return fees, nil
 }
+
+func assignBeforeReturn(_ *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	for _, amount := range amounts {
+		switch {
+		case amount < 0:
+			status = "refused"
+			return status, nil
+		case amount > 1000:
+			status = "review"
+		}
+	}
+	return status, nil
+}

@@ -358,3 +358,72 @@ func selectConstantsByOrder(_ *reprise.Tx, amounts map[string]int64) (status str
 	}
 	return status, nil
 }
+
+func returnAfterDelete(tx *reprise.Tx, amounts map[string]int64) (string, error) {
+	missing := map[string]bool{"deposit": true}
+	for name, amount := range amounts { // expect: returns another result than an earlier line
+		delete(missing, name)
+		if amount < 0 {
+			if len(missing) == 0 {
+				return "covered", nil
+			}
+			return "uncovered", nil
+		}
+	}
+	return "", nil
+}
+
+func assignBeforeContinue(tx *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	for _, amount := range amounts { // expect: overwrites status
+		if amount < 0 {
+			status = "refused"
+			if amount > -100 {
+				continue
+			}
+			break
+		}
+		status = "accepted"
+	}
+	return status, nil
+}
+
+func breakInnerLoop(tx *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	for _, amount := range amounts { // expect: overwrites status
+		status = "accepted"
+	limits:
+		for _, limit := range []int64{0, 100} {
+			if amount > limit {
+				status = "review"
+				break limits
+			}
+		}
+	}
+	return status, nil
+}
+
+func assignAfterFinalAssignment(tx *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	for _, amount := range amounts { // expect: overwrites status
+		if amount != 0 {
+			status = "credit"
+			if amount < 0 {
+				status = "debit"
+			}
+			break
+		}
+	}
+	return status, nil
+}
+
+func returnOrBreak(tx *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	for _, amount := range amounts { // expect: overwrites status
+		if amount < 0 {
+			status = "refused"
+			return status, nil
+		}
+		if amount > 0 {
+			status = "review"
+			break
+		}
+	}
+	return status, nil
+}
