@@ -16,7 +16,7 @@ remaining offset: the chunks that it would have saved without any large value.
 
 | Remaining case | Result |
 |---|---|
-| The proof comes in a later Raft term, whose leader may have sent the new numbers. | The sender stops. |
+| The proof comes in a later Raft term, whose leader may have sent the new numbers, and its request is [from an earlier term](upgrade-stops-after-leader-change.md). | The sender stops. |
 | The data is known to be damaged, the bound is above zero, and the outbox has more than answers. | The sender stops before it leads. |
 | An acknowledgment exceeds the last chunk, because an older value was longer. | The sender stops. |
 | A chunk repeats a PREPARE, a COMMIT or a whole chunk with requests, or has more than answers and a lower clock than its predecessor. | The receiver stops before it applies the chunk. |

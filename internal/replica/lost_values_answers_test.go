@@ -1,25 +1,20 @@
 package replica
 
-import (
-	"fmt"
-	"testing"
+import "testing"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
-)
-
-// The first leader replays the answers. A later one has them in its snapshot, and raises alarmLostState if the receiver
-// has more chunks than its Stream.LastSent.
-func TestKnownIssueRepeatedAnswersExceedChunkCountOfOtherReplicas(t *testing.T) {
-	c := newClusterAfterReads(t, 11, 200, largeValueBytes)
-	sender, receiver := c.groups[0], c.groups[1]
-	lastSent := sender.loadReplica(sender.writeDamagedSnapshot()).state.GetStream(1).LastSent
-	if failure := c.upgradeGroups(formatversion.MinActive); failure != nil {
+// One replica replays the answers, and another has them in its snapshot. The first must not send its additional chunks
+// without a majority, because the second would raise alarmLostState as the next leader.
+func TestReplayedAnswersMakeChunkNumbersUncertain(t *testing.T) {
+	sender := newClusterAfterReads(t, 11, 200, largeValueBytes).groups[0]
+	loaded, replayed := sender.loadReplica(sender.writeDamagedSnapshot()), sender.loadReplica("")
+	if failure := sender.replayEntries(replayed, 0, len(sender.log)); failure != nil {
 		t.Fatal(failure)
 	}
-	var violation error
-	if lastReceived := receiver.state.GetStream(0).LastReceived; lastReceived > lastSent {
-		violation = fmt.Errorf("the receiver has %d chunks, but a replica of the sender has sent %d", lastReceived, lastSent)
+	if !replayed.state.HasUncertainChunkNumbers() || loaded.state.HasUncertainChunkNumbers() {
+		t.Errorf("HasUncertainChunkNumbers is %t after the replay and %t after the snapshot, expected true and false",
+			replayed.state.HasUncertainChunkNumbers(), loaded.state.HasUncertainChunkNumbers())
 	}
-	testkit.ExpectFailure(t, violation)
+	if replayed.state.GetAttestedHash() == loaded.state.GetAttestedHash() {
+		t.Error("replicas with different chunk numbers have the same attested hash")
+	}
 }

@@ -205,8 +205,8 @@ func TestRepeatedAnswersDoNotStopUpgrade(t *testing.T) {
 func TestSenderStopsIfItsChunkNumbersAreUnknown(t *testing.T) {
 	t.Run("reply in a later term", func(t *testing.T) {
 		c := newClusterAfterReads(t, 11, 200, largeValueBytes)
-		c.groups[0].term++
 		c.startDeposit(0, 1)
+		c.groups[0].term++
 		c.drainStreams()
 		c.requireRemedy(c.upgradeGroups(formatversion.Version4), "a reply to the unacknowledged chunk")
 	})

@@ -29,7 +29,7 @@ type OutputGate struct {
 	// unlogged is the latest confirmation that ProposeConfirmation has not passed on, or zero.
 	unlogged    Confirmation
 	requiresLog bool
-	// requiresMajority is set from RequireMajorityConfirmation to ReleaseOutputs.
+	// requiresMajority is set from RequireMajorityConfirmation or RequireInitialMajority to ReleaseOutputs.
 	requiresMajority bool
 }
 
@@ -140,6 +140,10 @@ func (g *OutputGate) RequireMajorityConfirmation() {
 	}
 	g.requiresLog, g.requiresMajority = true, true
 }
+
+// RequireInitialMajority makes the first confirmation of the term, which covers the inherited state, need two peers. It
+// must precede HandleApplied.
+func (g *OutputGate) RequireInitialMajority() { g.requiresMajority = true }
 
 // ProposeConfirmation passes the entry of a new confirmation to propose. After an error, the next call tries again.
 func (g *OutputGate) ProposeConfirmation(propose func(data []byte) error) {

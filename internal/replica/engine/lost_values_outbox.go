@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -29,6 +30,9 @@ type outboxReplay struct {
 	// minChunkCount chunks, and minOpenBytes would follow them.
 	chunkCount, minChunkCount uint64
 	minOpenBytes              int
+
+	// termChunkCount is the number of chunks that entries of lastSealTerm have sealed since the last Load.
+	lastSealTerm, termChunkCount uint64
 
 	// positions locates the requests in the chunks up to lastIndexedSequence. expectedReplies has its keys in order.
 	positions           map[messageKey]outboxPosition
@@ -96,7 +100,12 @@ func (s *State) observeSentMessage(group int, message *groupMessage, byteCount i
 
 func (s *State) observeSealedChunk(group int) {
 	if tracker := s.getLostValueTracker(); tracker != nil {
-		tracker.outboxes[group].chunkCount++
+		o := &tracker.outboxes[group]
+		if o.lastSealTerm != tracker.term {
+			o.lastSealTerm, o.termChunkCount = tracker.term, 0
+		}
+		o.chunkCount++
+		o.termChunkCount++
 	}
 }
 
@@ -149,13 +158,16 @@ func (s *State) reconcileOutbox(group int, content []byte) {
 	}
 	o, stream := &tracker.outboxes[group], s.root.Streams[group]
 	o.updateIndex(s, group)
-	lastReceived := stream.LastAcknowledged
+	lastReceived, hasRequestOfTerm := stream.LastAcknowledged, false
 	for key := range visitMessageKeys(content) {
 		position, exists := o.positions[key]
 		if !exists {
 			continue
 		}
 		tracker.isDamaged, tracker.isSuspect = true, true
+		if o.lastSealTerm == tracker.term && stream.LastSent-position.sequence < o.termChunkCount {
+			hasRequestOfTerm = true
+		}
 		// The chunk of the other release may have ended before the remaining messages.
 		if !position.isLastInChunk && position.sequence <= o.lastSplitSequence {
 			position.sequence--
@@ -166,8 +178,9 @@ func (s *State) reconcileOutbox(group int, content []byte) {
 	if offset == 0 {
 		return
 	}
-	// A later leader may run this release, and may have sent the chunks with their present numbers.
-	if o.term != tracker.term || offset > o.maxOffset {
+	// A later leader may run this release, and may have sent the chunks with their present numbers. That is
+	// excluded if a request is from its own term: no other leader has sent it, so this one gave it a lower number.
+	if o.term != tracker.term && !hasRequestOfTerm || offset > o.maxOffset {
 		s.failAssertion("the log has a reply to the unacknowledged chunk %d, so %s", lastReceived, describeUnknownChunks(group))
 		return
 	}
@@ -222,6 +235,13 @@ func (o *outboxReplay) updateIndex(s *State, group int) {
 		}
 	}
 	o.lastIndexedSequence = stream.LastSent
+}
+
+// HasUncertainChunkNumbers reports whether a replica that has replayed the log from another snapshot may have lower
+// numbers for the chunks of the outbox.
+func (s *State) HasUncertainChunkNumbers() bool {
+	tracker := s.getLostValueTracker()
+	return tracker != nil && slices.ContainsFunc(tracker.outboxes, func(o outboxReplay) bool { return o.maxOffset > 0 })
 }
 
 // CheckOutbox must succeed before a replica that has applied its whole log sends a chunk. It fails if the data has lost

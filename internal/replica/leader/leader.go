@@ -156,6 +156,7 @@ func (l *Leader) startScheduler() {
 		link: l.link, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
 		work: copyInheritedWork(l.copier), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
 		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
+		hasUncertainChunkNumbers: c.State.HasUncertainChunkNumbers(),
 	}
 	if !c.State.IsShardMapReplicated() {
 		initial.unloggedShardMap = c.State.EncodeShardMap()

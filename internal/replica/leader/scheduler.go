@@ -37,6 +37,9 @@ type initialState struct {
 	status           GroupStatus
 	clock            *groupclock.Clock
 	peers            *peers.Directory
+
+	// hasUncertainChunkNumbers is the result of engine.State.HasUncertainChunkNumbers.
+	hasUncertainChunkNumbers bool
 }
 
 // scheduler passes the events of a term to its components. It is confined to the scheduling stage.
@@ -97,6 +100,10 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 	})
 	// No output of this stage is derived from the data store.
 	s.outputs = attestation.NewOutputGate(maxUnappliedEntries, func() uint64 { return 0 })
+	if initial.hasUncertainChunkNumbers {
+		// Two replicas can have the same wrong numbers. Their chunks would advance the receiver beyond the majority's outbox.
+		s.outputs.RequireInitialMajority()
+	}
 	s.configuration = newConfigurationWriter(s.state, s.proposals, initial.unloggedShardMap)
 	s.backups = newBackupManager(s.proposals, s.state.BackupEpoch, func() int { return s.status.BackupSlot })
 	s.congestion = newCongestionControl(s.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
