@@ -122,6 +122,13 @@ func TestDamagedRequestIsNotRetried(t *testing.T) {
 			s.FetchFaults.HTTPStatus = 0
 			s.requireOutcome(id, committed)
 		})
+		runSchedule(t, endpoint+" in the scheduling stage", simulator.Options{}, func(s *scenario) {
+			leader, id := s.WaitForLeader(0), s.startRefusedFetch(endpoint)
+			leader.DamageFetchJobs()
+			s.FetchFaults.HTTPStatus = 0
+			s.requireOutcome(id, committed)
+			s.requireRestartForDamage(leader)
+		})
 	}
 }
 

@@ -37,6 +37,7 @@ var scriptedTests = map[string]scriptedTest{
 	"unverified-cache-index":            {schedules, "TestDamagedIndexOfTheDataCacheHidesNoValue"},
 	"skip-colliding-publication":        {"replica/engine", "TestEqualAddressHashesHideNoPublication"},
 	"drop-refused-proposal":             {"consensus", "TestProposalsThatMeetAFailedTransferLeaveNoGap"},
+	"unverified-request":                {schedules, "TestDamagedRequestIsNotRetried"},
 	"unverified-record":                 {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},
 	"unverified-cached-value":           {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},
 }
@@ -129,7 +130,7 @@ var bugs = []bug{
 	{"no-chunk-deduplication", "replica/leader/streams.go", "if chunk.Sequence <= position.LastReceived {",
 		"if chunk.Sequence <= position.LastReceived {\ns.lastProposed++\n" +
 			"chunk.Sequence, chunk.Group = s.lastProposed, uint32(from.Group)\n" +
-			"entry := m.proposals.reserveEntry(0)\nentry.Chunks = append(entry.Chunks, chunk)"},
+			"m.chunks.addChunk(chunk)"},
 	{"new-leader-forgets-fetches", "replica/leader/scheduler.go", "s.fetches.takeOverFetches(slice.Fetches)",
 		""},
 	{"trust-local-clock", "replica/groupclock/groupclock.go",
@@ -217,6 +218,7 @@ var bugs = []bug{
 		"record := slot[getMetadataBytes[M]():]\nkeyLength, first := binary.Uvarint(record)\n" +
 			"valueLength, second := binary.Uvarint(record[first:])\nrecord = record[first+second:]\n" +
 			"r.Key, r.Value = record[:keyLength], slices.Clip(record[keyLength:][:valueLength])"},
+	{"unverified-request", "replica/leader/fetch_attempts.go", "if job.HashRequest() != job.requestHash {", "if false {"},
 	{"unverified-history-block", "replica/history/storage.go", "if xxh3.Hash(b.encoded) != b.checksum {", "if false {"},
 	{"accept-step-on-damaged-input", "replica/engine/outputs.go", "return step.InputHash == 0 ||", "return true ||"},
 	{"compact-before-history-sync", "replica/snapshot.go", "r.history.Sync(finishPart)", "finishPart(nil)"},
