@@ -10,4 +10,4 @@
 | `TestDamagedRequestIsNotRetried` no longer requires the leader to find the damage. | Restored; see [damage-of-the-sent-request](damage-of-the-sent-request.md). |
 | The restore workload skips repeated starts of a child's ID. | Not examined yet |
 | Random seeds miss planted bugs that they used to catch, and several checks have exemptions. | Not examined yet |
-| The promise check accepts more aborts, and never runs `--hold-timers`, retention or overload. | Not examined yet |
+| The promise check accepts more aborts, and never runs `--hold-timers`, retention or overload. | It runs them, and [still accepts some aborts](promise-check-held-timers-retention-overload.md). |

@@ -14,7 +14,7 @@ import (
 // longScenarioClaims get their evidence only from scenarios that the short check leaves out.
 var longScenarioClaims = []string{
 	fullDiskClaim, "operations.upgrade", "operations.replace", "operations.old-machine-refuses", "operations.reload", "operations.retired-key-rejected",
-	"monitoring.alarms-end", "releases.pause-stops",
+	"monitoring.alarms-end", "releases.pause-stops", "restore.holds-timers", "retention.*", "overload.*",
 }
 
 // getShortCheckRate returns the operations per second. The load is open loop and must stay below the machine's capacity,

@@ -296,3 +296,23 @@ func backUpWhileCrashing(j *injector) {
 		<-ctx.Done()
 	})
 }
+
+// backUpForHeldTimers creates a backup with pending timers, whose restored cluster is resumed with --hold-timers.
+func backUpForHeldTimers(j *injector) {
+	j.recordMaintenance(func() {
+		if backup, err := j.workload.CreateBackupWithPendingTimers(j.directory); err == nil {
+			j.backups = append(j.backups, backup)
+		}
+	})
+}
+
+// backUpForShortRetention creates a backup in whose restored cluster all outcomes expire. The source cluster has to keep
+// its results and audits for the other claims.
+func backUpForShortRetention(j *injector) {
+	j.recordMaintenance(func() {
+		if backup, err := j.workload.CreateBackup(j.directory, record.Success); err == nil {
+			backup.ShortensRetention = true
+			j.backups = append(j.backups, backup)
+		}
+	})
+}

@@ -73,5 +73,5 @@ func (s *session) restoreBackup(ctx context.Context, source *workload.Workload, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
 	defer cancel()
-	return source.RecordRestoredCluster(ctx, backup, nodes.Operator, restartNodes)
+	return source.RecordRestoredCluster(ctx, backup, nodes.Operator, workload.NodeControl{RestartNodes: restartNodes, ReloadSettings: nodes.ReloadSettings})
 }

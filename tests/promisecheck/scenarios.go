@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/checker"
@@ -34,6 +35,8 @@ func listScenarios() []scenario {
 		{"replace-leader", false, replaceLeader},
 		{"rotate-keys", false, rotateKeys},
 		{"backup", true, func(j *injector) { j.recordMaintenance(j.createBackup) }},
+		{"backup-and-hold-timers", false, backUpForHeldTimers},
+		{"backup-and-shorten-retention", false, backUpForShortRetention},
 		{"backup-while-crashing", false, backUpWhileCrashing},
 		{"replace-crashed-leader", false, replaceCrashedLeader},
 		{"revoke-while-crashed", true, revokeWhileCrashed},
@@ -88,6 +91,7 @@ func listScenarios() []scenario {
 		scenario{"misbehaving-programs", true, func(j *injector) { j.recordFault(record.Other, nil, func() {}, j.workload.RunMisbehavingPrograms) }},
 		scenario{"slow-step-burst", false, func(j *injector) { j.recordFault(record.Other, nil, func() {}, j.workload.RunSlowStepBurst) }},
 		scenario{"diverging-replicas", true, func(j *injector) { j.recordFault(record.Other, nil, func() {}, j.workload.RunDivergingPrograms) }},
+		scenario{"overload", false, overloadCluster},
 	)
 }
 
@@ -224,4 +228,27 @@ func fillDisks(j *injector) {
 		}
 	})
 	j.applyToSlots(slots, (*cluster.Node).FreeDisk)
+}
+
+// overloadCluster restarts the cluster with a low max_backlog, and sends far more concurrent starts than that: once with
+// all nodes running, and once while a leader crashes.
+func overloadCluster(j *injector) {
+	const maxBacklog, clientCount, startsPerClient = 64, 1000, 5
+	restartWithSettings := func(settings string) {
+		crashClusterWhile(j, func() { j.err = errors.Join(j.err, j.cluster.ReloadSettings(settings)) })
+		j.applyToNodes(j.cluster.GetNodes(), start)
+		j.err = errors.Join(j.err, j.waitForRecovery(context.Background()))
+	}
+	restartWithSettings(fmt.Sprint("max_backlog = ", maxBacklog))
+	j.recordFault(record.Other, nil, func() {}, func() {
+		j.workload.RunStartBurst(clientCount, startsPerClient)
+		leader := j.getSlots()[:1]
+		var burst sync.WaitGroup
+		burst.Go(func() { j.workload.RunStartBurst(clientCount, startsPerClient) })
+		time.Sleep(100 * time.Millisecond)
+		j.applyToSlots(leader, kill, start)
+		burst.Wait()
+	})
+	j.err = errors.Join(j.err, j.waitForRecovery(context.Background()))
+	restartWithSettings("")
 }

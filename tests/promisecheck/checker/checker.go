@@ -105,12 +105,16 @@ var claims = []claim{
 	{"backup.is-complete", checkJoinedHistories(checkStartsSurvive, checkOutcomesStable, checkMessagesSurvive, checkCancellationsSurvive,
 		checkLookupsLinearizable, checkChoicesStable, checkRecordsGrow)},
 	{"backup.is-consistent", checkJoinedHistories(checkExportSnapshots, checkExportFreshness, checkSnapshots, checkLocks, checkMessagesConsumedOnce, checkRelays)},
-	{"restore.succeeds", checkJoinedHistories(checkRecoveries, checkCommands(record.Resume))},
+	{"restore.succeeds", checkJoinedHistories(checkRecoveries, checkCommands(record.Resume, record.HoldTimers))},
 	{"restore.pauses", checkRestorations(checkPause)},
+	{"restore.holds-timers", checkRestorations(checkHeldTimers)},
 	{"restore.money-conserved", checkRestorations(checkRestoredMoney)},
 	{"restore.executes-once", checkRestorations(checkRestoredExecutions)},
 	{"restore.contracts-settle", checkRestorations(checkRestoredSettlements)},
 	{"restore.requests-safe", checkRestorations(checkRestoredRequests)},
+	{"retention.outcomes-remain", checkJoinedHistories(checkExpiredOutcomes)},
+	{"retention.ids-deduplicated", checkJoinedHistories(checkExpiredIDs)},
+	{"overload.refuses-or-commits", checkOverload},
 }
 
 // Evaluation is the result for one claim or one measurement.

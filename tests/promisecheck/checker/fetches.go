@@ -58,11 +58,11 @@ func (t *transaction) mayHaveFetchTimeout() bool {
 	return timeoutMillis > 0 && earliestExpiry < t.outcome.Received
 }
 
-// hasUnusableReply reports whether the feed's own answers explain an unknown outcome of t's request for a quote. An
-// idempotent request is also sent again after a graceful handover, which makes its rejection uncertain.
+// hasUnusableReply reports whether the feed's own answers explain an unknown outcome of t's request for a quote.
+// An idempotent request is sent again after a lost reply, so only a later rejection ends it.
 func (t *transaction) hasUnusableReply() bool {
-	if t.start.Input.Endpoint != schema.AtMostOnceFeed {
-		return t.hasRejectedRequest()
+	if t.start.Input.Endpoint != schema.AtMostOnceFeed && !t.hasRejectedRequest() {
+		return false
 	}
 	return slices.ContainsFunc(t.fetches, func(f *record.Fetch) bool {
 		return f.Quote == nil && f.MayBeProcessed()

@@ -152,6 +152,7 @@ func newFixture() *fixture {
 	f.addMinorFaults()
 	f.addDeployments()
 	f.addRestoration()
+	f.addOverload()
 
 	keys := []schema.Key{accountKey("shipper"), accountKey("carrier"), markKey("paid"), markKey("delayed"), markKey("expired"), markKey("refused"), markKey("elsewhere")}
 	paid := int64(500 * (3 + plainContractCount))

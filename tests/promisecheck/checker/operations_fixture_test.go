@@ -8,9 +8,11 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
 
-// The fixture's backup is taken from backupMillis until 100 ms later. The restored cluster is resumed at resumeMillis.
+// The fixture's backup is taken from backupMillis until 100 ms later. The restored cluster holds its timers from
+// holdMillis, and is resumed at resumeMillis.
 const (
 	backupMillis = 4500
+	holdMillis   = 60_500
 	resumeMillis = 61_000
 )
 
@@ -164,6 +166,8 @@ func (f *fixture) addRestoration() {
 	}
 	r.addExport(60_100, schema.AccountsCounter, newBalances(500))
 	r.addStart(60_200, "in-pause", schema.DepositProgram, schema.Input{}).Answer = record.Refused
+	r.addCommand(holdMillis, holdMillis+10, record.HoldTimers, "hold timers")
+	r.addObservation(holdMillis+100, record.TimersHeld, record.Observation{ID: "expired", Status: record.Open})
 	r.addCommand(resumeMillis, resumeMillis+10, record.Resume, "all groups")
 
 	repetition := r.addContract(61_100, "paid", schema.IdempotentFeed)
@@ -188,7 +192,27 @@ func (f *fixture) addRestoration() {
 		}
 	}
 	r.addRead(72_000, []schema.Key{accountKey("shipper"), accountKey("carrier"), markKey("paid")}, 1e9-1000, 1000, 1).Final = true
+	for _, answer := range []record.Answer{record.Duplicate, record.Conflict} {
+		start := *f.getWrite("paid")
+		start.Answer = answer
+		if answer == record.Conflict {
+			start.Input.Attempt = 1001
+		}
+		r.Expiries = append(r.Expiries, &record.Expiry{
+			FirstReported: toTime(80_000), IsExpired: true, Status: record.Committed,
+			Timestamp: f.getObservation("paid", record.Stream).Timestamp, RepeatedStart: &start,
+		})
+	}
 	r.Recoveries = []*record.Recovery{{Scenario: "restore"}}
+}
+
+const acceptedInOverload, refusedInOverload = schema.OverloadIDPrefix + "-accepted", schema.OverloadIDPrefix + "-refused"
+
+func (f *fixture) addOverload() {
+	f.addTransaction(45_200, acceptedInOverload, schema.DepositProgram, schema.Input{Payee: "carrier"}, schema.Result{})
+	refused := f.addStart(45_200, refusedInOverload, schema.DepositProgram, schema.Input{Payee: "carrier"})
+	refused.Answer, refused.Code = record.Refused, "overloaded"
+	f.addObservation(51_000, record.Final, record.Observation{ID: refusedInOverload, Status: record.NotFound})
 }
 
 // removeTransaction deletes every report of id.

@@ -1,8 +1,10 @@
 package checker
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
@@ -17,6 +19,32 @@ func failCommand(subject string) func(*fixture) {
 
 func abortMaintainedContract(code string) func(*fixture) {
 	return func(f *fixture) { f.changeOutcome("maintained", setStatus(record.Aborted, code)) }
+}
+
+// rejectMaintainedContract ends an idempotent request whose only reply is 422 with outcome_unknown. Meanwhile the
+// leader's term rises by termIncrement.
+func rejectMaintainedContract(termIncrement uint64) func(*fixture) {
+	return func(f *fixture) {
+		f.getWrite("maintained").Input.Endpoint = schema.IdempotentFeed
+		fetch := f.addFetch(44_150, "maintained", schema.IdempotentFeed, "proof-of-maintained", 0)
+		fetch.Status, fetch.Quote = 422, nil
+		f.addStatus(44_050, 0, 0, record.Status{Role: "leader", Serving: true, Term: 100})
+		f.addStatus(44_400, 0, int(termIncrement), record.Status{Role: "leader", Serving: true, Term: 100 + termIncrement})
+		abortMaintainedContract("outcome_unknown")(f)
+	}
+}
+
+// A graceful handover does not wait for idempotent requests, so operations.no-abort has to accept this abort.
+func TestKnownIssueMaintenanceMayMakeARejectionUncertain(t *testing.T) {
+	f := newFixture()
+	rejectMaintainedContract(1)(f)
+	var evaluation Evaluation
+	checkMaintenanceAborts(buildIndex(&f.History), &evaluation)
+	var violation error
+	if evaluation.ViolationCount == 0 {
+		violation = errors.New("the checker accepts outcome_unknown after a handover, although no reply was lost")
+	}
+	testkit.ExpectFailure(t, violation)
 }
 
 // operationDefects are the defects for the claims on security, operations, inspection, monitoring and backups.
@@ -48,6 +76,7 @@ var operationDefects = []defect{
 	{"operations.reload", "endpoints unchanged", failCommand(string(record.Reload))},
 	{"operations.retired-key-rejected", "reply used", func(f *fixture) { f.getFetch(410).HasRetiredKey = true }},
 	{"operations.no-abort", "lost reply", abortMaintainedContract("outcome_unknown")},
+	{"operations.no-abort", "uncertain rejection without a handover", rejectMaintainedContract(0)},
 	{"operations.no-abort", "lock timeout", abortMaintainedContract("lock_timeout")},
 	{"operations.no-abort", "killed worker", abortMaintainedContract("worker_crash")},
 	{"operations.no-failed-call", "failed start", func(f *fixture) { f.getWrite("maintained").Answer = record.Unknown }},
@@ -118,10 +147,34 @@ var operationDefects = []defect{
 	{"backup.is-consistent", "debit without credit", func(f *fixture) { delete(f.restored.Exports[0].Values[schema.AccountsCounter], "carrier") }},
 	{"restore.succeeds", "node does not start", func(f *fixture) { f.restored.Recoveries[0].Error = "node 0/1 does not answer" }},
 	{"restore.pauses", "start accepted", func(f *fixture) { f.restored.getWrite("in-pause").Answer = record.Accepted }},
-	{"restore.pauses", "request sent", func(f *fixture) { f.restored.Fetches[0].Received = toTime(resumeMillis - 1) }},
+	{"restore.pauses", "request sent", func(f *fixture) { f.restored.Fetches[0].Received = toTime(holdMillis - 1) }},
 	{"restore.pauses", "deadline ended", func(f *fixture) {
 		setStatus(record.Aborted, "deadline")(f.restored.getObservation("expired", record.Paused))
 	}},
+	{"restore.holds-timers", "deadline ended", func(f *fixture) {
+		setStatus(record.Aborted, "deadline")(f.restored.getObservation("expired", record.TimersHeld))
+	}},
+	{"restore.holds-timers", "deadline never ends", func(f *fixture) {
+		setStatus(record.Open, "")(f.restored.getObservation("expired", record.Drained))
+	}},
+	{"restore.holds-timers", "timeout fired", func(f *fixture) {
+		f.getWrite("expired").Input.TimeoutMillis = 10_000
+		f.restored.addFetch(holdMillis+50, "expired", schema.IdempotentFeed, schema.TimeoutChoice, 0)
+	}},
+	{"restore.holds-timers", "sleep ended", func(f *fixture) {
+		f.getWrite("expired").Input.SleepMillis = 10_000
+		setStatus(record.Committed, "")(f.restored.getObservation("expired", record.TimersHeld))
+	}},
+	{"restore.holds-timers", "proof ignored", func(f *fixture) { f.restored.addProof(holdMillis+50, record.Accepted, "overdue-proof", "expired") }},
+	{"retention.outcomes-remain", "early expiry", func(f *fixture) { f.restored.Expiries[0].FirstReported = toTime(5000) }},
+	{"retention.outcomes-remain", "forgotten", func(f *fixture) { f.restored.Expiries[0].Status = record.NotFound }},
+	{"retention.outcomes-remain", "other timestamp", func(f *fixture) { f.restored.Expiries[0].Timestamp++ }},
+	{"retention.outcomes-remain", "result still decodes", func(f *fixture) { f.restored.Expiries[0].HasResult = true }},
+	{"retention.ids-deduplicated", "accepted again", func(f *fixture) { f.restored.Expiries[0].RepeatedStart.Answer = record.Accepted }},
+	{"retention.ids-deduplicated", "retry conflicts", func(f *fixture) { f.restored.Expiries[0].RepeatedStart.Answer = record.Conflict }},
+	{"retention.ids-deduplicated", "other input matches", func(f *fixture) { f.restored.Expiries[1].RepeatedStart.Answer = record.Duplicate }},
+	{"overload.refuses-or-commits", "refused start exists", func(f *fixture) { f.getObservation(refusedInOverload, record.Final).Status = record.Open }},
+	{"overload.refuses-or-commits", "accepted start aborts", func(f *fixture) { f.changeOutcome(acceptedInOverload, setStatus(record.Aborted, "cpu_limit")) }},
 	{"restore.money-conserved", "created cent", func(f *fixture) { f.restored.getRead(72_000).Values[1]++ }},
 	{"restore.money-conserved", "leaked reservation", func(f *fixture) {
 		f.restored.changeOutcome("last-probe", setStatus(record.Aborted, "insufficient_funds"))

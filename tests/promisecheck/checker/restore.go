@@ -75,7 +75,7 @@ func (x *index) indexRestorations() {
 			r.own = &record.History{}
 		}
 		for _, command := range r.own.Commands {
-			if command.Kind == record.Resume && command.Error == "" {
+			if (command.Kind == record.Resume || command.Kind == record.HoldTimers) && command.Error == "" {
 				r.resumed = min(r.resumed, command.Began)
 			}
 		}

@@ -41,6 +41,8 @@ type Cluster struct {
 	options    Options
 	addresses  []Addresses
 	keyIndexes []int
+	// settings are further lines of the topology's [settings].
+	settings string
 }
 
 // Create writes the topology and the credentials, and formats or restores the nodes. It does not start them.
@@ -93,13 +95,23 @@ func (c *Cluster) newNode(id record.Node, binary string) (*Node, error) {
 }
 
 func (c *Cluster) writeTopology(path string, addresses []Addresses) error {
-	topology := FormatTopology(c.options.ID, addresses, c.options.FeedAddress, c.keyIndexes...)
+	topology := FormatTopology(c.options.ID, addresses, c.options.FeedAddress, c.keyIndexes...) + c.settings
 	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(topology), 0o644))
 }
 
 // ReloadEndpoints makes every node accept the feed's keys keyIndexes. It does not wait for the nodes.
 func (c *Cluster) ReloadEndpoints(keyIndexes ...int) error {
 	c.keyIndexes = keyIndexes
+	return c.reloadTopologies()
+}
+
+// ReloadSettings replaces the lines that an earlier call added to every node's [settings]. It does not wait for the nodes.
+func (c *Cluster) ReloadSettings(settings string) error {
+	c.settings = settings
+	return c.reloadTopologies()
+}
+
+func (c *Cluster) reloadTopologies() error {
 	err := c.writeTopology(c.TopologyPath, c.addresses)
 	for _, node := range c.GetNodes() {
 		err = errors.Join(err, c.writeTopology(node.getPath(topologyFile), node.addresses), node.sendSignal(syscall.SIGHUP))

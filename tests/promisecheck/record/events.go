@@ -139,6 +139,8 @@ const (
 	Stream Source = "stream"
 	// Paused is a Lookup of each ID in a restored cluster, before it is resumed.
 	Paused Source = "paused"
+	// TimersHeld is a Lookup of each ID in a restored cluster that was resumed with --hold-timers.
+	TimersHeld Source = "timers_held"
 	// Drained is a Lookup of each ID after all faults and all load have ended, and the cluster is idle.
 	Drained Source = "drained"
 	// Final is a Lookup of each ID, with audit, after the remaining transactions were cancelled.

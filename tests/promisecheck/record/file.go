@@ -30,6 +30,7 @@ type Event struct {
 	Listing     *Listing     `json:"listing,omitempty"`
 	Health      *Health      `json:"health,omitempty"`
 	Scrape      *Scrape      `json:"scrape,omitempty"`
+	Expiry      *Expiry      `json:"expiry,omitempty"`
 	// Backup, if not empty, means that the event belongs to the cluster that was restored from that backup.
 	Backup string `json:"backup,omitempty"`
 }
@@ -112,6 +113,7 @@ type History struct {
 	Listings     []*Listing
 	Healths      []*Health
 	Scrapes      []*Scrape
+	Expiries     []*Expiry
 	// Restores holds the histories of the restored clusters by the name of their backup.
 	Restores map[string]*History
 }
@@ -172,6 +174,7 @@ func (h *History) addEvent(event Event) {
 	appendIfSet(&h.Listings, event.Listing)
 	appendIfSet(&h.Healths, event.Health)
 	appendIfSet(&h.Scrapes, event.Scrape)
+	appendIfSet(&h.Expiries, event.Expiry)
 }
 
 func appendIfSet[T any](list *[]*T, element *T) {

@@ -14,6 +14,8 @@ const (
 	VerifyBackup CommandKind = "verify_backup"
 	// Resume ends the pause of a restored cluster.
 	Resume CommandKind = "resume"
+	// HoldTimers ends that pause, except that no timer fires until Resume.
+	HoldTimers CommandKind = "hold_timers"
 	// Stop sends SIGTERM and waits for the exit status 0.
 	Stop CommandKind = "stop"
 	// Replace, Reload and Upgrade are the steps of those procedures.
@@ -150,4 +152,16 @@ type Scrape struct {
 	Call
 	StartCount   int `json:"start_count"`
 	OutcomeCount int `json:"outcome_count"`
+}
+
+// Expiry is a lookup of a transaction after its retention and a restart of all nodes, and a later start of its ID.
+type Expiry struct {
+	// FirstReported is when a lookup before the restart first reported the outcome as expired.
+	FirstReported Time   `json:"first_reported"`
+	IsExpired     bool   `json:"expired"`
+	HasResult     bool   `json:"has_result,omitempty"`
+	Status        string `json:"status"`
+	Code          string `json:"code,omitempty"`
+	Timestamp     int64  `json:"timestamp,omitempty"`
+	RepeatedStart *Write `json:"repeated_start"`
 }

@@ -53,6 +53,12 @@ const (
 // than an injected clock jump.
 const LifetimeMillis = 50 * 60 * 1000
 
+// ShortRetentionMillis is the retention with which outcomes expire during a run.
+const ShortRetentionMillis = 10_000
+
+// OverloadIDPrefix begins the IDs of the deposits that overload the cluster.
+const OverloadIDPrefix = "overload"
+
 // GetRelayedID returns the ID of the message that the RelayProgram transaction relayID sends.
 func GetRelayedID(relayID string) string { return "message-of-" + relayID }
 

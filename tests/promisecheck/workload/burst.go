@@ -23,3 +23,24 @@ func (w *Workload) RunSlowStepBurst() {
 		w.waitForOutcome(w.getClientRoute(), id)
 	}
 }
+
+// RunStartBurst sends startCount deposits from each of clientCount concurrent clients to random nodes, without retries,
+// and waits for the outcome of each client's last acknowledged one.
+func (w *Workload) RunStartBurst(clientCount, startCount int) {
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() {
+			lastID := ""
+			for range startCount {
+				start := w.newStartWithPrefix(schema.OverloadIDPrefix, schema.DepositProgram, schema.Input{Payee: newContract().Payee, Amount: 1})
+				if w.submitWrite(chooseElement(w.nodeRoutes), start).IsAcknowledged() {
+					lastID = start.ID
+				}
+			}
+			if lastID != "" {
+				w.waitForOutcome(w.getClientRoute(), lastID)
+			}
+		})
+	}
+	clients.Wait()
+}

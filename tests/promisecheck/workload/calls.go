@@ -33,6 +33,19 @@ func chooseElement[T any](elements []T) T { return elements[rand.IntN(len(elemen
 
 // submitWrite sends write once through via, records it and returns it with its answer.
 func (w *Workload) submitWrite(via route, write record.Write) *record.Write {
+	if write.Kind == record.Start {
+		if write.Input.Attempt == 0 {
+			write.Input.Attempt = w.sequence.Add(1)
+		}
+		w.rememberStart(write)
+	}
+	answered := sendWrite(via, write)
+	w.writer.Append(record.Event{Write: answered})
+	return answered
+}
+
+// sendWrite sends write once through via, and returns it with its answer.
+func sendWrite(via route, write record.Write) *record.Write {
 	message := client.Message{
 		ID: write.ID, Name: write.Name, Key: []string{write.Key}, Sender: write.Sender,
 		Payload: schema.Note{Text: write.ID}, TTL: time.Duration(write.TTLMillis) * time.Millisecond, Consumers: write.ConsumerCount,
@@ -42,12 +55,6 @@ func (w *Workload) submitWrite(via route, write record.Write) *record.Write {
 	}
 	if write.HasOtherPayload {
 		message.Payload = schema.Note{Text: "other than " + write.ID}
-	}
-	if write.Kind == record.Start {
-		if write.Input.Attempt == 0 {
-			write.Input.Attempt = w.sequence.Add(1)
-		}
-		w.rememberStart(write)
 	}
 	var result client.WriteResult
 	var err error
@@ -81,7 +88,6 @@ func (w *Workload) submitWrite(via route, write record.Write) *record.Write {
 			write.Code = string(clientError.Code)
 		}
 	}
-	w.writer.Append(record.Event{Write: &write})
 	return &write
 }
 

@@ -28,6 +28,17 @@ type Backup struct {
 	Name, Directory string
 	// idCountBefore and idCountAfter are the numbers of registered IDs when the command began and ended.
 	idCountBefore, idCountAfter int
+	// ShortensRetention makes all outcomes of the restored cluster expire, after its final state is recorded.
+	ShortensRetention bool
+	// overdueProofs, if not empty, are sent to the restored cluster while it holds its timers.
+	overdueProofs []record.Write
+}
+
+// NodeControl has the operations on all nodes of a restored cluster. Neither waits for the nodes.
+type NodeControl struct {
+	RestartNodes func() error
+	// ReloadSettings takes lines of the topology's [settings].
+	ReloadSettings func(settings string) error
 }
 
 func (w *Workload) rememberStart(start record.Write) {
@@ -54,9 +65,9 @@ func (w *Workload) CreateBackup(parentDirectory string, expected record.Expectat
 }
 
 // RecordRestoredCluster drives the paused cluster that was restored from a backup of w's cluster, whose load must
-// have ended. It calls restartNodes, records the paused state, resumes, repeats starts, sends a proof to each contract
+// have ended. It restarts the nodes, records the paused state, resumes, repeats starts, sends a proof to each contract
 // that still waits, and records the final state.
-func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clusterOperator *operator.Operator, restartNodes func() error) (err error) {
+func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clusterOperator *operator.Operator, nodes NodeControl) (err error) {
 	restored, err := connectToCluster(ctx, clusterOperator, w.writer.NewRestoreWriter(backup.Name))
 	if err != nil {
 		return err
@@ -69,10 +80,18 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 	for range repeatedOldIDCount {
 		repeatedIDs = append(repeatedIDs, chooseElement(restored.ids))
 	}
-	if err := errors.Join(restored.WaitForRecovery(ctx), restartNodes(), restored.WaitForRecovery(ctx)); err != nil {
+	if err := errors.Join(restored.WaitForRecovery(ctx), nodes.RestartNodes(), restored.WaitForRecovery(ctx)); err != nil {
 		return err
 	}
 	if err := restored.recordPause(); err != nil {
+		return err
+	}
+	if len(backup.overdueProofs) > 0 {
+		if err := restored.recordHeldTimers(ctx, backup.overdueProofs, nodes.RestartNodes); err != nil {
+			return err
+		}
+	}
+	if err := restored.resumeCluster(record.Resume, "--abort-overdue"); err != nil {
 		return err
 	}
 	for _, id := range repeatedIDs {
@@ -96,7 +115,10 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 		}
 	}
 	restored.operations.Wait()
-	return restored.finishTransactions(openIDs)
+	if err := restored.finishTransactions(openIDs); err != nil || !backup.ShortensRetention {
+		return err
+	}
+	return restored.recordExpiries(nodes)
 }
 
 // repeatStart submits start, unless its ID is that of a relayed deposit that does not exist yet. A client has started
@@ -112,7 +134,7 @@ func (w *Workload) repeatStart(start record.Write) {
 	w.submitWrite(w.getClientRoute(), start)
 }
 
-// recordPause tries a start at each node, records all transactions and counters, and resumes the cluster.
+// recordPause tries a start at each node, and records all transactions and counters.
 func (w *Workload) recordPause() error {
 	for _, via := range w.nodeRoutes {
 		w.submitWrite(via, w.newStart(schema.DepositProgram, schema.Input{Payee: scopedCarrier, Amount: 1}))
@@ -124,9 +146,14 @@ func (w *Workload) recordPause() error {
 	if export := w.exportCounters(""); export.Error != "" {
 		return fmt.Errorf("export all counters: %s", export.Error)
 	}
-	arguments := []string{"restore", "resume", "--abort-overdue", "--non-idempotent-requests=unknown"}
-	_ = w.writer.RecordCommand(record.Resume, "without --source-stopped", record.Failure, func() error { return w.operator.RunCommand(arguments...) })
-	return w.writer.RecordCommand(record.Resume, "all groups", record.Success, func() error {
+	return nil
+}
+
+// resumeCluster runs "restore resume" with flags, without and with --source-stopped, and records both as kind.
+func (w *Workload) resumeCluster(kind record.CommandKind, flags ...string) error {
+	arguments := append([]string{"restore", "resume", "--non-idempotent-requests=unknown"}, flags...)
+	_ = w.writer.RecordCommand(kind, "without --source-stopped", record.Failure, func() error { return w.operator.RunCommand(arguments...) })
+	return w.writer.RecordCommand(kind, "all groups", record.Success, func() error {
 		return w.operator.RunCommand(append(arguments, "--source-stopped")...)
 	})
 }
