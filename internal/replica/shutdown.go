@@ -22,6 +22,8 @@ type shutdownCoordinator struct {
 	leadership *leadership
 
 	isStopping bool
+	// isHandoverPending is set while the handoverPolicy needs the claims paused.
+	isHandoverPending bool
 	// stopTime is when isStopping was set. Before nextScanTime, the state is assumed to have a claim.
 	stopTime, nextScanTime time.Duration
 	// pause is nil unless the present Leader's claims are paused.
@@ -42,7 +44,7 @@ func (c *shutdownCoordinator) updatePause() {
 	if serving == nil {
 		return
 	}
-	switch needsPause := c.isStopping || c.isMajorityEnding(); {
+	switch needsPause := c.isStopping || c.isHandoverPending || c.isMajorityEnding(); {
 	case needsPause && c.pause == nil:
 		pause := &claimPause{leader: serving}
 		c.pause = pause

@@ -1,7 +1,6 @@
 package schedules
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -103,22 +101,21 @@ func TestGroupsCommitDespiteAFailedLinkBetweenTheirLeaders(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLeaderWithSlowDiskAndClaimedRequestsKeepsLeading(t *testing.T) {
+func TestLeaderWithSlowDiskHandsOverBetweenClaimedRequests(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		s.commitTransactions(0, 3)
 		leader := s.WaitForLeader(0)
 		setStealPercent(0, s.listPeers(leader)...)
 		s.World.RunFor(10 * time.Second)
 		leader.SetDiskDelay(100 * time.Millisecond)
+		var ids []string
 		for range 30 {
-			s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+			ids = append(ids, s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint}))
 			s.World.RunFor(time.Second)
 		}
-		var violation error
-		if s.WaitForLeader(0) == leader {
-			violation = errors.New("the node with the slow disk leads after 30 s")
-			s.waitForSuccessor(leader) // Without the requests it hands over.
+		s.require(s.WaitForLeader(0) != leader, "the node with the slow disk leads after 30 s")
+		for _, id := range ids {
+			s.requireOutcome(id, committed)
 		}
-		testkit.ExpectFailure(s.t, violation)
 	})
 }
