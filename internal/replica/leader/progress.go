@@ -32,6 +32,12 @@ func (s *scheduler) newProgressMonitors() []*progressMonitor {
 		{description: "fetches wait for the replay of their request", getCounts: func() (int, uint64) {
 			return gate.GetHeldCount(), gate.GetReleasedCount()
 		}},
+		{description: "fetches wait for the leader's lease, which no majority renews in time", getCounts: func() (int, uint64) {
+			if s.fetches.jobs.Len() == 0 || s.fetches.lease.IsValid() {
+				return 0, 0
+			}
+			return s.fetches.jobs.Len(), 0
+		}},
 	}
 }
 

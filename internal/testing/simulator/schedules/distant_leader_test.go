@@ -48,6 +48,7 @@ func TestKnownIssueGroupWithOnlySlowLinksSendsNoFetch(t *testing.T) {
 		var violation error
 		if s.findOpen(0, id) != nil {
 			violation = errors.New("the fetch is pending after 15s with a round trip of 800ms on every link")
+			s.require(hasAlarm(s.WaitForLeader(0), "leader's lease"), "the leader has no alarm")
 		}
 		testkit.ExpectFailure(s.t, violation)
 		setDelays(0)
