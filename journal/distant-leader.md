@@ -12,5 +12,6 @@ the last entry, and abandons the transfer after one election timeout. So after t
 `MsgTimeoutNow` itself if all entries are on their way. That starts an ordinary election, so Raft's safety is unaffected.
 
 A group in which no node reaches a majority within 750 ms still sends no fetch (`TestKnownIssueGroupWithOnlySlowLinksSendsNoFetch`).
+It now raises the alarm `stalled`. Sending would need a longer lease, which was not attempted.
 
 Test: `TestLeaderWhoseLeaseExpiresInTransitHandsOver`.

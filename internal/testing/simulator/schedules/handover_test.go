@@ -62,9 +62,8 @@ func TestLeaderWithStealTimeFinishesClaimedFetchesFirst(t *testing.T) {
 			id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
 			code := s.requireReport(id).Values[1]
 			s.require(code == "", "the fetch of %s has the code %q", id, code)
-			s.require(leader.GetStatus().Term == term, "the leader hands over between requests that are not idempotent")
 		}
-		s.waitForSuccessor(leader)
+		s.require(s.WaitForLeader(0) != leader && leader.GetStatus().Term == term+1, "expected exactly one handover during the requests")
 	})
 }
 

@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -117,5 +119,25 @@ func TestLeaderWithSlowDiskHandsOverBetweenClaimedRequests(t *testing.T) {
 		for _, id := range ids {
 			s.requireOutcome(id, committed)
 		}
+	})
+}
+
+func TestKnownIssueLongClaimedRequestsPreventHandover(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		leader := s.WaitForLeader(0)
+		setStealPercent(0, s.listPeers(leader)...)
+		s.FetchFaults.ReplyDelay = 12 * time.Second
+		for index := range 7 {
+			if index == 2 {
+				leader.SetDiskDelay(100 * time.Millisecond)
+			}
+			s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+			s.World.RunFor(6 * time.Second)
+		}
+		var violation error
+		if s.WaitForLeader(0) == leader {
+			violation = errors.New("the node with the slow disk leads after 30 s")
+		}
+		testkit.ExpectFailure(s.t, violation)
 	})
 }
