@@ -57,9 +57,13 @@ func (c *shutdownCoordinator) updatePause() {
 
 // isMajorityEnding reports whether a peer is stopping, and this replica has no majority that is known to stay.
 func (c *shutdownCoordinator) isMajorityEnding() bool {
-	remainingCount := 1 + c.statuses.countPeers(func(status *peerpb.Status) bool {
-		return isRemainingVoter(status) && coordinatesShutdown(status)
-	})
+	remainingCount := 1
+	for slot, peer := range c.statuses.peers {
+		// A peer whose disk fails is still a voter, but is delayed.
+		if status := c.statuses.getStatus(slot); status != nil && isRemainingVoter(status) && coordinatesShutdown(status) && !peer.isDelayed {
+			remainingCount++
+		}
+	}
 	return remainingCount < platform.Majority && c.statuses.countPeers((*peerpb.Status).GetStopping) > 0
 }
 

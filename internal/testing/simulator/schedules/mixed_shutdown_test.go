@@ -38,6 +38,15 @@ func (s *scenario) stopMixedGroup(hasOldLeader bool, oldFollowerCount int) progr
 	}
 	s.sendStatusesOfVersion3(oldNodes)
 	s.World.RunFor(time.Second)
+	id := s.stopDuringPayment(s.GetGroup(0), oldNodes)
+	restartNodes(s.listPeers(leader)...)
+	status := s.waitForFirstChoice(id).Status
+	restartNodes(leader)
+	return status
+}
+
+// stopDuringPayment starts a payment, stops nodes gracefully once it is processed, and returns its transaction's ID.
+func (s *scenario) stopDuringPayment(nodes, oldNodes []*simulator.Node) string {
 	isServed := false
 	s.FetchFaults.ReplyDelay = 5 * time.Second
 	s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
@@ -45,7 +54,7 @@ func (s *scenario) stopMixedGroup(hasOldLeader bool, oldFollowerCount int) progr
 	}
 	id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
 	s.WaitUntil("the request is processed", func() bool { return isServed })
-	running := slices.Clone(s.GetGroup(0))
+	running := slices.Clone(nodes)
 	for deadline := s.World.Now() + 12*time.Second; len(running) > 0; s.World.RunFor(10 * time.Millisecond) {
 		running = slices.DeleteFunc(running, func(node *simulator.Node) bool {
 			prepare := node.GetReplica().PrepareShutdown
@@ -59,10 +68,7 @@ func (s *scenario) stopMixedGroup(hasOldLeader bool, oldFollowerCount int) progr
 			return isPrepared
 		})
 	}
-	restartNodes(s.listPeers(leader)...)
-	status := s.waitForFirstChoice(id).Status
-	restartNodes(leader)
-	return status
+	return id
 }
 
 func TestShutdownOfAMixedGroupLosesNoReply(t *testing.T) {
@@ -81,5 +87,20 @@ func TestKnownIssueShutdownOfThreeOldFollowersLosesReplies(t *testing.T) {
 			return fmt.Errorf("the fetch ends with %v", status)
 		}
 		return nil
+	})
+}
+
+func TestShutdownDoesNotCountOnAFollowerWithAFullDisk(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		followers := s.listPeers(s.WaitForLeader(0))
+		followers[0].GetDisk().SetFull(true)
+		s.commitTransactions(0, 1)
+		s.World.RunFor(3 * time.Second)
+		id := s.stopDuringPayment(followers[1:3], nil)
+		s.World.RunFor(10 * time.Second)
+		followers[0].GetDisk().SetFull(false)
+		restartNodes(followers[1:3]...)
+		status := s.waitForFirstChoice(id).Status
+		s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v", status)
 	})
 }
