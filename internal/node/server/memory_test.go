@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/node/server"
@@ -120,9 +122,12 @@ func TestUnreadResponsesAreBounded(t *testing.T) {
 		{"Lookup", "proto", encodeProto(&reprisev1.LookupRequest{Ids: slices.Repeat([]string{"a"}, 130)})},
 		{"StreamOutcomes", "connect+proto", string(binary.BigEndian.AppendUint32([]byte{0}, 0))},
 	} {
-		t.Run(test.method, func(t *testing.T) {
+		checkBound := func(t *testing.T) {
 			var calls sync.WaitGroup
-			t.Cleanup(calls.Wait)
+			t.Cleanup(func() {
+				calls.Wait()
+				time.Sleep(time.Minute) // The watchdog of the router ends.
+			})
 			handler, prefixes := newLargeValueHandler(), make(chan string)
 			const maxResponseCount = 40
 			for index := range maxResponseCount {
@@ -137,7 +142,9 @@ func TestUnreadResponsesAreBounded(t *testing.T) {
 				}
 			}
 			t.Errorf("the node holds %d unread responses of 7.8 MB", maxResponseCount)
-		})
+		}
+		// With a real clock, a slow machine would evict the first responses instead of refusing the last.
+		t.Run(test.method, func(t *testing.T) { synctest.Test(t, checkBound) })
 	}
 }
 

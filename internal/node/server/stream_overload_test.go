@@ -32,6 +32,8 @@ func (b twoBatchBackend) StreamOutcomes(ctx context.Context, query *reprisev1.St
 	return ctx.Err()
 }
 
+const largeWriteBytes = 1000
+
 // limitedWriter blocks a large write until ctx ends.
 type limitedWriter struct {
 	*httptest.ResponseRecorder
@@ -39,11 +41,24 @@ type limitedWriter struct {
 }
 
 func (w limitedWriter) Write(data []byte) (int, error) {
-	if len(data) < 1000 {
+	if len(data) < largeWriteBytes {
 		return len(data), nil
 	}
 	<-w.ctx.Done()
 	return 0, w.ctx.Err()
+}
+
+// timedWriter records the time of its last large write.
+type timedWriter struct {
+	*httptest.ResponseRecorder
+	largeWriteTime time.Time
+}
+
+func (w *timedWriter) Write(data []byte) (int, error) {
+	if len(data) >= largeWriteBytes {
+		w.largeWriteTime = time.Now()
+	}
+	return w.ResponseRecorder.Write(data)
 }
 
 func TestStreamOutlastsAFullResponsePool(t *testing.T) {
@@ -60,15 +75,14 @@ func TestStreamOutlastsAFullResponsePool(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		response := httptest.NewRecorder()
+		response, startTime := &timedWriter{ResponseRecorder: httptest.NewRecorder()}, time.Now()
 		calls.Go(func() {
 			handler.ServeHTTP(response, newCall("StreamOutcomes", "connect+proto", emptyEnvelope).WithContext(ctx))
 		})
-		synctest.Wait()
-		if strings.Contains(response.Body.String(), "second-batch") {
+		calls.Wait()
+		if response.largeWriteTime.Equal(startTime) {
 			t.Error("the stalled streams have not filled the pool")
 		}
-		calls.Wait()
 		time.Sleep(time.Minute) // The watchdog of the router ends.
 		for _, id := range []string{"first-batch", "second-batch"} {
 			if count := strings.Count(response.Body.String(), id); count != 1 {
