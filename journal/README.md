@@ -22,49 +22,79 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 These entries say who found a bug, how it showed, its cause, its fix and its test.
 
 - [Backups chose unusable followers, and empty nodes could neither be restored nor go back](backup-and-restore-refusals.md)
+- [Binary bytes counted as invalid text](binary-bytes-as-invalid-text.md)
 - [A blocked log stopped a group](blocked-log.md)
+- [A blocked read named the healthy group](blocked-read-names-wrong-group.md)
 - [One entry needed gigabytes on every replica](bounded-entry-output.md)
 - [Searches for a message stopped a group](bounded-message-search.md)
 - [A bulk cancellation stalled other clients](bulk-cancellation-backlog.md)
 - [A cancellation reported an unknown outcome that it knew](cancellation-after-lost-answer.md)
 - [A cancelled transaction was still open](cancellation-before-outcome.md)
 - [A cancellation overtook an acknowledged proof](cancellation-behind-backlog.md)
+- [A cancellation delayed its whole batch by 3 s](cancellation-blocks-its-batch.md)
+- [A waiting cancellation let 16 idempotent payments leave](cancellation-lets-idempotent-payments-leave.md)
+- [A waiting cancellation let 16 payments leave](cancellation-lets-payments-leave.md)
+- [A slowly retried cancellation was always refused](cancellation-never-finishes.md)
 - [A transaction that looped over reads could not be cancelled](cancellation-of-runnable-transaction.md)
+- [A cancellation overtook the message of a reported commit](cancellation-overtakes-prepared-message.md)
+- [A cancellation overtook a message in transit or a request in flight](cancellation-overtakes-work-in-flight.md)
+- [A cancellation reported its own abort as a duplicate](cancellation-reports-own-abort.md)
 - [A step's requests preceded its cancellations](cancellations-before-requests.md)
 - [Waiting cancellations blocked a client's other writes](cancellations-block-client.md)
 - [A call at a shutdown was answered with `canceled`](cancelled-before-handler.md)
+- [A cancelled wait hides a message](cancelled-wait-hides-message.md)
 - [Values changed instead of being refused](changed-values.md)
 - [Five faults in the repair of lost map values](checking-the-map-repair.md)
 - [A rollback aborted contracts that start others](child-start-after-rollback.md)
 - [The Go client through a tunnel](client-through-tunnel.md)
 - [A fast clock let a timeout win against an acknowledged message](clock-skew-and-short-timeouts.md)
+- [A change of leader opened one connection per wait](connection-per-wait.md)
 - [Failed look-ups in the console](console-failed-lookups.md)
 - [The upgrade from format version 2 stranded transactions](converted-waiters-and-proofs.md)
+- [A parent with costly children made its counters unreadable](costly-start-checks.md)
+- [A covered reservation waited behind thousands of larger ones](covered-reservation-waits.md)
 - [One wrong clock decided about credentials](credentials-and-wrong-clocks.md)
 - [Three ways in which a damaged node cost the group more than itself](damage-and-the-majority.md)
+- [The simulator did not damage the request that is sent](damage-of-the-sent-request.md)
+- [Probes of many lock upgrades stalled a group](deadlock-probe-cost.md)
+- [Early lock timeouts of transactions that hold no lock](deadlock-victims-without-locks.md)
 - [Deadlock detection missed cycles and chose wrong victims](deadlock-victims.md)
 - [The default deadline cut short a longer wait](default-deadline-and-long-waits.md)
+- [The default TTL lost a message whose key had no transaction ID](default-ttl-of-other-keys.md)
+- [Later holders made a delayed lock request time out](delayed-lock-requests.md)
+- [A delayed wait missed an expired message](delayed-wait-misses-message.md)
 - [Diagnostics and secrets reached the wrong readers](diagnostics-and-secrets.md)
 - [A distant leader never sent a fetch](distant-leader.md)
+- [Duplicates still filled a link below 8 Mbit/s](duplicates-on-slow-links.md)
 - [Map.Set erased undeclared fields](erased-undeclared-fields.md)
 - [An excluded follower could confirm a failed step](excluded-follower-confirms-failure.md)
 - [An exclusion outlived its deployment](exclusion-outlives-deployment.md)
+- [An exclusion outlived a change of leader or of the machine](exclusion-outlives-its-cause.md)
+- [The cluster deleted the executable of an outcome that could still be exported](executable-of-retained-outcome.md)
 - [Expired lock waits blocked others, or got the lock](expired-lock-waits.md)
+- [A start with other content succeeded after `retention`](expired-start-digest.md)
+- [One failed link between two leaders stopped all commits across their groups](failed-link-between-leaders.md)
+- [A fence blocked its whole key](fence-blocks-its-key.md)
 - [A fence delayed receivers that could not receive its message](fence-ignores-filters.md)
 - [An undecided sender spread an outage to other groups](fence-spreads-an-outage.md)
 - [A node deleted and moved files that were not its own](foreign-files-in-data-directory.md)
 - [A request was sent after the service had forgotten its key](forgotten-idempotency-key.md)
 - [A delayed request timed out on a lock that had been free](free-lock-times-out.md)
+- [One full disk blocked the election after a reboot](full-disk-blocked-election-after-reboot.md)
 - [One transaction moved leadership every 2 s](handover-for-one-transaction.md)
+- [Holding a request aborted contracts and changed keys](held-request-timeouts.md)
+- [A buffered write ended the alarm of a failed history sync](history-sync-fault-cleared.md)
 - [A restore changed idempotency keys](idempotency-key-after-restore.md)
 - [Results did not expire in an idle group](idle-retention.md)
 - [A program's invalid message committed and was never delivered](invalid-program-message.md)
+- [The client chose between tunnels at random](isolated-tunnel.md)
 - [Small search bounds spread outages, and a deadlock had two victims](isolation-beyond-small-bounds.md)
 - [A kept message outlived the deduplication of its ID](kept-message-deduplication.md)
 - [A leader that could not serve kept leading](leader-that-cannot-serve.md)
 - [A lease outlasted the suspension of its machine](lease-during-suspension.md)
 - [The limits of one step applied to a whole record](limits-of-long-replays.md)
 - [A long cluster ID prevented backups](long-cluster-id.md)
+- [A cycle of more than 128 waits was not detected](long-deadlock-cycles.md)
 - [A transaction of many short steps blocked its batch](long-replay-blocks-its-batch.md)
 - [A looping program blocked all others](looping-program-blocks-others.md)
 - [The losing case of a Select hid its message](losing-select-case.md)
@@ -72,28 +102,44 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Admission ignored the node's memory](memory-limits.md)
 - [The message of a reported commit was not there yet](message-of-a-reported-commit.md)
 - [A migration dropped a recorded price](migration-ignored-fields.md)
+- [Two replicas logged their hash, and the other three stopped](minority-hash-stopped-the-majority.md)
+- [A leader in the minority repeated answers](minority-leader-repeats-answers.md)
 - [A wrongly predicted step blocked a local transaction](mispredicted-blocked-step.md)
 - [A new leader skipped an equally loaded replica](new-leader-skips-loaded-replica.md)
 - [During a rolling upgrade, a loaded follower's dissent was skipped](old-follower-skipped.md)
+- [During a rolling upgrade, every retry paid again](old-leader-misread-paid-at-every-retry.md)
 - [A subscription of format version 3 lost a publication](old-subscription-behind-a-fence.md)
 - [One dissent behind a backlog excluded a replica](one-dissent-excludes-replica.md)
 - [One node's configuration decided outcomes](one-nodes-configuration.md)
 - [Starts that damaged other files, failed after a move, or raised an old alarm](operator-mistakes-at-start.md)
 - [Outcome count of stream batches](outcome-count-of-stream-batches.md)
+- [Overdue contracts aborted after a hold, and two undone fixes](overdue-held-requests.md)
 - [A growing map value overwrote its key](overwritten-map-key.md)
 - [Work that bypassed admission stopped a group](paced-chunks-and-child-starts.md)
+- [A `read` token got a panic's value through an audit's completion](panic-value-in-completion.md)
 - [One waiting parent blocked all reads of a counter](parent-blocks-reads.md)
 - [A paused deployment's code still decided outcomes](paused-code.md)
+- [Certificates from a fast clock could not be replaced](postdated-certificate.md)
+- [A prepared counter blocked reads during an unrelated outage](prepared-counter-blocks-reads.md)
+- [A program's message outlived its TTL](program-message-outlives-ttl.md)
+- [The promise check lacked held timers, retention and overload](promise-check-held-timers-retention-overload.md)
 - [A rebuilt node became a voter while two nodes had the history](promotion-without-history.md)
 - [A publication's TTL was wrong across groups](publication-ttl-across-groups.md)
+- [The client's writes collapsed on a slow link with a queue](queued-client-link.md)
+- [Reads of an unavailable group used up the memory of all reads](read-budget-during-outage.md)
 - [A read across groups ended the leader's process](read-reply-size.md)
 - [An unchanged program could not migrate to its rebuild](rebuild-cannot-migrate.md)
 - [A short retention made the files of message IDs grow without bound](receipt-segments.md)
 - [Refused starts kept the Go client from sending others](refused-writes-block-the-queue.md)
+- [Disks of the previous release did not reveal initialized peers](reinitialized-disks-after-upgrade.md)
 - [Initialized disks gave a healthy group without its commits](reinitialized-disks.md)
+- [Seventeen rejected messages aborted their receiver](rejected-payloads-fill-record.md)
+- [A parent aborted because its child's group had removed its deployment](removed-parent-deployment.md)
+- [State from format version 2 lacked later fixes](repairing-converted-state.md)
 - [Upgrading data with lost map values](repairing-lost-map-values.md)
 - [A repeated rollback reactivated the faulty release](repeated-rollback.md)
 - [A start that is repeated after a restore sends its request again](repeated-start-after-restore.md)
+- [The replay check missed the last acknowledged entries](replay-check-missed-last-entries.md)
 - [A burst of resumptions stopped a group's commits](replay-livelock.md)
 - [Load alone made the leader skip replicas](replicas-skipped-under-load.md)
 - [Programs got truncated replies, other requests' replies, and false timeouts](reply-attribution.md)
@@ -102,6 +148,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Memory of decoding and of responses](response-memory.md)
 - [The restore procedure aborted or stranded contracts](restore-procedure.md)
 - [Restored results stayed on the disk after they had expired](restored-results-stay-on-disk.md)
+- [Retained messages made a healthy group refuse work](retained-messages-cause-refusals.md)
 - [Retired credentials kept working](retired-credentials.md)
 - [A retried cancellation overtook an acknowledged message](retried-cancellation-overtakes-fetch.md)
 - [A dry run made the first rollback fail](rollback-after-dry-run.md)
@@ -110,28 +157,49 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A second restore dropped message IDs and skipped outcomes](second-restore.md)
 - [A Select with two filters on one key skipped publications](select-with-two-filters.md)
 - [A defect that all replicas share could destroy a group](shared-defect-destroys-group.md)
+- [A graceful stop counted on a follower whose disk had failed](shutdown-counts-failed-follower.md)
 - [A graceful stop lost the replies to payments](shutdown-lost-replies.md)
+- [A graceful stop during a rolling upgrade lost replies](shutdown-of-a-mixed-group.md)
+- [Lost map values changed outcomes without a stop](silent-cases-of-the-map-repair.md)
 - [The simulator ran no upgrade](simulated-upgrades.md)
+- [A listing showed sleeps as waits for a message](sleep-listed-as-message.md)
 - [A clock 1.9 s behind made deadlines late](slightly-slow-clock.md)
 - [On a slow link, streams delivered nothing and writes hardly drained](slow-client-links.md)
+- [A slow leader kept leading while it claimed requests](slow-leader-with-claims.md)
 - [256 slow steps stopped every transaction of their program](slow-steps-block-their-program.md)
 - [Installing a snapshot discarded acknowledged history](snapshot-discards-acknowledged-history.md)
 - [A cached execution outlived two migrations](stale-execution-after-migration.md)
 - [Idle requests made a node refuse all writes and reads](stalled-requests.md)
 - [A renewal made a healthy cluster look unavailable](status-after-renewal.md)
 - [A stopped follower delayed a commit beyond the documented bound](stopped-follower-gets-allowance.md)
+- [A full pool of responses ended streams](stream-during-full-pool.md)
+- [A stream outlived the retirement of its certificate](stream-of-retired-certificate.md)
 - [Retransmissions saturated the link between two groups](stream-retransmissions.md)
 - [One publisher with a subscriber blocked all senders](subscribed-publisher-fills-buffer.md)
 - [A large backlog left a group without a serving leader](takeover-in-one-event.md)
+- [A power loss while the log opened destroyed its last append](torn-page-during-open.md)
 - [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)
 - [The error of a transfer depended on the order of a loop](transfer-error-order.md)
 - [Failover between tunnels](tunnel-failover.md)
+- [A restored cluster sent requests whose keys had changed](uncertain-idempotency-keys.md)
 - [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)
 - [One replica's failed step aborted transactions](unconfirmed-step-failure.md)
 - [An undecided transaction blocked the reads of its counter](undecided-mark-blocks-reads.md)
 - [One invalid input failed a whole JSON Submit](undecodable-json-write.md)
 - [The release of a lock with very many waiters delays other commits](unpaced-lock-grants.md)
+- [An unreadable file kept a follower down](unreadable-replica-file.md)
+- [The upgrade delivered chunks again](upgrade-repeats-chunks.md)
+- [The upgrade repeated a payment that followed a wrong read](upgrade-repeats-payment-after-misread.md)
+- [The upgrade's stop of all nodes aborted paid contracts](upgrade-stop-loses-replies.md)
+- [The repair of chunk numbers stopped groups after a leader change](upgrade-stops-after-leader-change.md)
+- [The upgrade voided the migration of a transaction with a wrong read](upgrade-voids-migration-of-misread.md)
+- [`verify` refused a transaction that was cancelled after a fetch](verify-after-cancellation.md)
 - [`verify` accepted a changed outcome, and refused genuine exports](verify-claims.md)
+- [A subscriber with format version 3 timed out behind a fence](version-3-subscriber-behind-a-fence.md)
+- [Vet accepted five loops whose constants compete](vet-accepts-competing-constants.md)
+- [Vet missed dependences on duplicate map values](vet-duplicate-map-values.md)
 - [False positives of the map order rules](vet-false-positives-in-map-order.md)
+- [Vet accepted plain loops that depend on map order](vet-plain-map-loops.md)
+- [Vet refused five deterministic loops](vet-refuses-constant-selection.md)
 - [Watches lost their cursor, and waits hid or ignored a change of token](waits-and-watches.md)
 - [Fault tests that had become weaker](weakened-fault-tests.md)
