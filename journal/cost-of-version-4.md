@@ -25,5 +25,7 @@ in between, so the runs do not isolate that one. Every check of outcomes and bal
 |---|---|---|---|---|---|
 | `cfa96f1` | 34, 30, 30 | 55, 46, 47 | 493, 453, 462 | 100, 100, 100 | 15.3, 14.6, 14.2 |
 | `92066f6` | 53, 52, 58 | 100, 95, 109 | 569, 593, 597 | 98.6, 99.5, 99.4 | 16.8, 17.9, 18.6 |
+| `cfa96f1` | 33, 31, 30 | 52, 52, 46 | 474, 461, 444 | 100, 100, 100 | 14.2, 14.3, 14.2 |
+| `ddb43fc1` | 57, 54, 51 | 135, 102, 90 | 616, 565, 565 | 99.25, 99.7, 99.7 | 17.9, 17.5, 16.6 |
 
-The rate holds, but one run missed the benchmark's limit of 100 ms. The reason for the skipped replicas was not recorded.
+The rate holds, but three of the six runs missed the benchmark's limit of 100 ms. The reason for the skipped replicas was not recorded.

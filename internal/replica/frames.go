@@ -52,10 +52,6 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, payload []byte) {
 	if frame == nil {
 		return
 	}
-	if frame.Packet != nil && !r.isStopped && !r.shardMap.isForeign(frame) {
-		r.peers.GetRouter().ReceivePacket(from, frame.Packet)
-		return
-	}
 	isAccepted, leaderChanged := r.acceptHeader(from, frame)
 	if !isAccepted {
 		return

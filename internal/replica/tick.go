@@ -39,7 +39,6 @@ func (r *Replica) handleTick() {
 	}
 	r.handover.handleTick()
 	r.lostState.handleTick()
-	r.peers.GetRouter().HandleTick()
 	// The statuses come last, so that they include the changes of this tick.
 	r.broadcastStatus()
 	// The confirmation that followed Apply may have been lost.

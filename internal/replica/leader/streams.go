@@ -17,8 +17,8 @@ const (
 	// acknowledgmentDelay is how long an acknowledgment waits for a chunk to travel with.
 	acknowledgmentDelay = 100 * time.Millisecond
 	retransmitTimeout   = 400 * time.Millisecond
-	// A leader of the previous release reports no gap, so its chunks are repeated after each timeout.
-	// retransmitBytesPerSecond bounds the share of a link that those duplicates can take.
+	// retransmitBytesPerSecond bounds the share of a link that duplicates can take. A missing acknowledgment more often
+	// means a stalled connection, which still delivers the originals, than a loss.
 	retransmitBytesPerSecond = 1 << 20
 	// More than maxBlindRetransmitBytes are repeated only after a frame has shown that the receiver is reachable.
 	maxBlindRetransmitBytes = 16 << 10
@@ -35,9 +35,8 @@ type streamConfig struct {
 }
 
 // streamManager carries the chunks of the outbox to the leaders of other groups, and proposes theirs.
-// The receiver accepts chunks in order only and acknowledges what it has applied. After a timeout the sender
-// asks whether a chunk is missing. The question follows the chunks on their connection, so no delay causes a duplicate.
-// After a gap or a change of leader the sender starts again behind the last acknowledgment.
+// The receiver accepts chunks in order only and acknowledges what it has applied. After a timeout or a
+// change of leader the sender starts again behind the last acknowledgment.
 type streamManager struct {
 	streamConfig
 	// streams is indexed by group.
@@ -67,11 +66,6 @@ type stream struct {
 	needsRewind bool
 	// nextRewindTime is the earliest time of a rewind to the same leader.
 	nextRewindTime time.Duration
-	// transmission is peerpb.Frame.Transmission.
-	transmission uint64
-	// reportsGaps is set if the other group's leader of leaderTerm answers peerpb.Frame.SentSequence.
-	reportsGaps bool
-	leaderTerm  uint64
 
 	// lastProposed is the last incoming chunk that is applied or passed to the chunkPacer. lastReported is the
 	// last one that the sender was told about, at reportTime.
@@ -86,7 +80,7 @@ func newStreamManager(config streamConfig) *streamManager {
 		position, now := m.state.Streams[group], m.loop.Now()
 		acknowledged := position.LastAcknowledged
 		m.streams[group] = stream{
-			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged, transmission: 1,
+			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged,
 			lastProposed: position.LastReceived, progressTime: now, recovery: peerRecovery{sampleTime: now},
 		}
 		m.peers.ProbeGroup(group)
@@ -172,25 +166,17 @@ func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	s.lastReported, s.reportTime = lastReceived, m.loop.Now()
 	return m.peers.SendToLeader(group, &peerpb.Frame{
 		Chunks: chunks, AcknowledgedSequence: lastReceived, BackupEpoch: m.state.BackupEpoch,
-		Transmission: s.transmission,
 	})
 }
 
-func (m *streamManager) requestGapReport(group int) {
-	s := &m.streams[group]
-	m.peers.SendToLeader(group, &peerpb.Frame{Transmission: s.transmission, SentSequence: s.lastSent})
-	m.peers.Flush() // A later part of this frame could replace Transmission.
-}
-
 func (m *streamManager) rewindIfDue(s *stream) {
-	if s.needsRewind && !s.reportsGaps && m.loop.Now() >= s.nextRewindTime {
+	if s.needsRewind && m.loop.Now() >= s.nextRewindTime {
 		m.rewindStream(s)
 	}
 }
 
 func (m *streamManager) rewindStream(s *stream) {
 	s.needsRewind = false
-	s.transmission++
 	s.nextRewindTime = m.loop.Now() + time.Duration(s.bytesInFlight)*time.Second/retransmitBytesPerSecond
 	s.setLastSent(s.lastAcknowledged)
 	s.sentSizes, s.bytesInFlight, s.progressTime = fifo.Queue[int]{}, 0, m.loop.Now()
@@ -210,7 +196,6 @@ func (m *streamManager) handleTick(now time.Duration) {
 			s.progressTime = now
 		} else if now-s.progressTime >= retransmitTimeout {
 			m.peers.ProbeGroup(group)
-			m.requestGapReport(group)
 			s.needsRewind, s.progressTime = true, now
 			if s.bytesInFlight <= maxBlindRetransmitBytes {
 				m.rewindIfDue(s)
@@ -230,19 +215,14 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 		s.lastAcknowledged, s.progressTime, s.needsRewind = acknowledged, m.loop.Now(), false
 		m.hasWork = true
 	}
-	isFromLeader := frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot
-	if leaderChanged || isFromLeader && frame.Term != s.leaderTerm {
-		s.leaderTerm, s.reportsGaps = frame.Term, false
-	}
-	s.reportsGaps = s.reportsGaps || isFromLeader && frame.Transmission != 0
 	// A leader probes when it starts to lead and when it misses acknowledgments.
-	if leaderChanged || frame.Probe && isFromLeader {
+	if leaderChanged || (frame.Probe && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot) {
 		s.needsRewind = s.lastSent > s.lastAcknowledged
 		m.sendFrame(from.Group)
 	}
-	if leaderChanged || frame.IncompleteTransmission == s.transmission {
+	if leaderChanged {
 		m.rewindStream(s)
-	} else if isFromLeader {
+	} else if frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot {
 		m.rewindIfDue(s)
 	}
 	for _, chunk := range frame.Chunks {
@@ -253,9 +233,6 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 			chunk.Group = uint32(from.Group)
 			m.chunks.addChunk(chunk)
 		}
-	}
-	if frame.SentSequence > s.lastProposed {
-		m.peers.SendToLeader(from.Group, &peerpb.Frame{IncompleteTransmission: frame.Transmission})
 	}
 }
 

@@ -2,8 +2,6 @@
 package peers
 
 import (
-	"sync/atomic"
-
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -27,8 +25,6 @@ type Directory struct {
 	// pending lists the frames that the next Flush sends.
 	pending        []*pendingFrame
 	shardMapDigest uint64
-	// router is shared with the clones.
-	router *Router
 }
 
 type group struct {
@@ -52,17 +48,13 @@ func New(
 	for i := range d.groups {
 		d.groups[i].leaderSlot = platform.NoSlot
 	}
-	d.router = &Router{directory: d, relays: make([][platform.GroupSize]atomic.Pointer[platform.NodeID], groupCount)}
 	return d
 }
-
-// GetRouter returns the Router, which runs on the stage that was passed to New.
-func (d *Directory) GetRouter() *Router { return d.router }
 
 // Clone returns a directory for another stage, which knows the same leaders and has no pending frame.
 func (d *Directory) Clone(stage platform.Stage) *Directory {
 	clone := New(d.self, len(d.groups), stage, d.receive)
-	clone.shardMapDigest, clone.router = d.shardMapDigest, d.router
+	clone.shardMapDigest = d.shardMapDigest
 	for i := range d.groups {
 		clone.groups[i].term, clone.groups[i].leaderSlot = d.groups[i].term, d.groups[i].leaderSlot
 	}
@@ -104,14 +96,10 @@ func (d *Directory) SendToLeader(group int, part *peerpb.Frame) bool {
 	return slot != platform.NoSlot
 }
 
-// ProbeGroup asks every node of another group for its leader, and tells it the leader of this group. It also tests
-// the route to the presumed leader.
+// ProbeGroup asks every node of another group for its leader, and tells it the leader of this group.
 func (d *Directory) ProbeGroup(group int) {
 	if group == d.self.Group {
 		return
-	}
-	if slot := d.groups[group].leaderSlot; slot != platform.NoSlot {
-		d.stage.PostTo(platform.StageState, func() { d.router.requestTest(platform.NodeID{Group: group, Slot: slot}) })
 	}
 	// Any answer is accepted, because a term may have been learned from a node that later lost it.
 	d.groups[group].term = 0
@@ -158,8 +146,6 @@ func (d *Directory) Flush() {
 		channel, payload := frame.channel, wire.Append(frame.encoded, header)
 		if frame.to == d.self {
 			d.stage.PostTo(channel.GetStage(), func() { d.receive(d.self, channel, payload) })
-		} else if relay := d.router.getRelay(frame.to); relay != nil {
-			d.sendPacket(*relay, frame.to, &peerpb.Packet{Frame: payload})
 		} else {
 			d.stage.Send(frame.to, channel, payload)
 		}

@@ -55,18 +55,9 @@ type Frame struct {
 	AcknowledgedSequence uint64 `protobuf:"varint,7,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// The sender's backup epoch. The receiver logs its own cut for it before the chunks and the acknowledgment.
 	BackupEpoch uint64 `protobuf:"varint,10,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	// Counts, from 1, how often the sender has started its stream in its term. An earlier release omits it, and reports
-	// no gap.
-	Transmission uint64 `protobuf:"varint,50,opt,name=transmission,proto3" json:"transmission,omitempty"`
-	// Asks whether the receiver has all chunks up to this one, which the sender has sent before this frame.
-	SentSequence uint64 `protobuf:"varint,51,opt,name=sent_sequence,json=sentSequence,proto3" json:"sent_sequence,omitempty"`
-	// The answer if it has not: the transmission of that frame.
-	IncompleteTransmission uint64 `protobuf:"varint,52,opt,name=incomplete_transmission,json=incompleteTransmission,proto3" json:"incomplete_transmission,omitempty"`
 	// Between the coordinator of a read and leaders.
-	ReadRequests []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
-	ReadReplies  []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
-	// A frame with a packet has no other field than shard_map_digest. An earlier release ignores it.
-	Packet        *Packet `protobuf:"bytes,53,opt,name=packet,proto3" json:"packet,omitempty"`
+	ReadRequests  []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
+	ReadReplies   []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,27 +197,6 @@ func (x *Frame) GetBackupEpoch() uint64 {
 	return 0
 }
 
-func (x *Frame) GetTransmission() uint64 {
-	if x != nil {
-		return x.Transmission
-	}
-	return 0
-}
-
-func (x *Frame) GetSentSequence() uint64 {
-	if x != nil {
-		return x.SentSequence
-	}
-	return 0
-}
-
-func (x *Frame) GetIncompleteTransmission() uint64 {
-	if x != nil {
-		return x.IncompleteTransmission
-	}
-	return 0
-}
-
 func (x *Frame) GetReadRequests() []*ReadRequest {
 	if x != nil {
 		return x.ReadRequests
@@ -237,93 +207,6 @@ func (x *Frame) GetReadRequests() []*ReadRequest {
 func (x *Frame) GetReadReplies() []*ReadReply {
 	if x != nil {
 		return x.ReadReplies
-	}
-	return nil
-}
-
-func (x *Frame) GetPacket() *Packet {
-	if x != nil {
-		return x.Packet
-	}
-	return nil
-}
-
-// Packet travels between nodes of different groups, directly or through one relay.
-type Packet struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each is 5 times the node's group, plus its slot.
-	Source      uint32 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
-	Destination uint32 `protobuf:"varint,2,opt,name=destination,proto3" json:"destination,omitempty"`
-	// One of the remaining fields is set. The destination echoes a ping on the route on which it has arrived.
-	PingRound   uint64 `protobuf:"varint,3,opt,name=ping_round,json=pingRound,proto3" json:"ping_round,omitempty"`
-	EchoedRound uint64 `protobuf:"varint,4,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
-	// An encoded Frame of the source.
-	Frame         []byte `protobuf:"bytes,5,opt,name=frame,proto3" json:"frame,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Packet) Reset() {
-	*x = Packet{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Packet) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Packet) ProtoMessage() {}
-
-func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Packet.ProtoReflect.Descriptor instead.
-func (*Packet) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Packet) GetSource() uint32 {
-	if x != nil {
-		return x.Source
-	}
-	return 0
-}
-
-func (x *Packet) GetDestination() uint32 {
-	if x != nil {
-		return x.Destination
-	}
-	return 0
-}
-
-func (x *Packet) GetPingRound() uint64 {
-	if x != nil {
-		return x.PingRound
-	}
-	return 0
-}
-
-func (x *Packet) GetEchoedRound() uint64 {
-	if x != nil {
-		return x.EchoedRound
-	}
-	return 0
-}
-
-func (x *Packet) GetFrame() []byte {
-	if x != nil {
-		return x.Frame
 	}
 	return nil
 }
@@ -381,7 +264,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +276,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +289,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Status) GetWallTime() int64 {
@@ -595,7 +478,7 @@ type EndpointSecrets struct {
 
 func (x *EndpointSecrets) Reset() {
 	*x = EndpointSecrets{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +490,7 @@ func (x *EndpointSecrets) String() string {
 func (*EndpointSecrets) ProtoMessage() {}
 
 func (x *EndpointSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +503,7 @@ func (x *EndpointSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointSecrets.ProtoReflect.Descriptor instead.
 func (*EndpointSecrets) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EndpointSecrets) GetName() string {
@@ -647,7 +530,7 @@ type StateHash struct {
 
 func (x *StateHash) Reset() {
 	*x = StateHash{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +542,7 @@ func (x *StateHash) String() string {
 func (*StateHash) ProtoMessage() {}
 
 func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +555,7 @@ func (x *StateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
 func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StateHash) GetIndex() uint64 {
@@ -705,7 +588,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +600,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +613,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attestation) GetIndex() uint64 {
@@ -778,7 +661,7 @@ type FetchReference struct {
 
 func (x *FetchReference) Reset() {
 	*x = FetchReference{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +673,7 @@ func (x *FetchReference) String() string {
 func (*FetchReference) ProtoMessage() {}
 
 func (x *FetchReference) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +686,7 @@ func (x *FetchReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReference.ProtoReflect.Descriptor instead.
 func (*FetchReference) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchReference) GetTransaction() uint64 {
@@ -835,7 +718,7 @@ type FetchAttestation struct {
 
 func (x *FetchAttestation) Reset() {
 	*x = FetchAttestation{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +730,7 @@ func (x *FetchAttestation) String() string {
 func (*FetchAttestation) ProtoMessage() {}
 
 func (x *FetchAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +743,7 @@ func (x *FetchAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchAttestation.ProtoReflect.Descriptor instead.
 func (*FetchAttestation) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchAttestation) GetIndex() uint64 {
@@ -904,7 +787,7 @@ type TaskCheck struct {
 
 func (x *TaskCheck) Reset() {
 	*x = TaskCheck{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +799,7 @@ func (x *TaskCheck) String() string {
 func (*TaskCheck) ProtoMessage() {}
 
 func (x *TaskCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +812,7 @@ func (x *TaskCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCheck.ProtoReflect.Descriptor instead.
 func (*TaskCheck) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TaskCheck) GetId() uint64 {
@@ -967,7 +850,7 @@ type TaskCheckResult struct {
 
 func (x *TaskCheckResult) Reset() {
 	*x = TaskCheckResult{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +862,7 @@ func (x *TaskCheckResult) String() string {
 func (*TaskCheckResult) ProtoMessage() {}
 
 func (x *TaskCheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +875,7 @@ func (x *TaskCheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCheckResult.ProtoReflect.Descriptor instead.
 func (*TaskCheckResult) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TaskCheckResult) GetId() uint64 {
@@ -1034,7 +917,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +929,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +942,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mismatch) GetPosition() uint32 {
@@ -1090,7 +973,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +985,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +998,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetId() uint64 {
@@ -1162,7 +1045,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1057,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1070,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadReply) GetId() uint64 {
@@ -1229,7 +1112,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\x99\t\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xe6\a\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1248,23 +1131,12 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
 	"\fbackup_epoch\x18\n" +
-	" \x01(\x04R\vbackupEpoch\x12\"\n" +
-	"\ftransmission\x182 \x01(\x04R\ftransmission\x12#\n" +
-	"\rsent_sequence\x183 \x01(\x04R\fsentSequence\x127\n" +
-	"\x17incomplete_transmission\x184 \x01(\x04R\x16incompleteTransmission\x12A\n" +
+	" \x01(\x04R\vbackupEpoch\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
-	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadReplies\x12/\n" +
-	"\x06packet\x185 \x01(\v2\x17.reprise.peer.v1.PacketR\x06packetB\x0e\n" +
+	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
-	"\x11_shard_map_digest\"\x9a\x01\n" +
-	"\x06Packet\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
-	"\vdestination\x18\x02 \x01(\rR\vdestination\x12\x1d\n" +
-	"\n" +
-	"ping_round\x18\x03 \x01(\x04R\tpingRound\x12!\n" +
-	"\fechoed_round\x18\x04 \x01(\x04R\vechoedRound\x12\x14\n" +
-	"\x05frame\x18\x05 \x01(\fR\x05frame\"\xb2\t\n" +
+	"\x11_shard_map_digest\"\xb2\t\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1357,46 +1229,44 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_peer_proto_rawDescData
 }
 
-var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
-	(*Packet)(nil),                 // 1: reprise.peer.v1.Packet
-	(*Status)(nil),                 // 2: reprise.peer.v1.Status
-	(*EndpointSecrets)(nil),        // 3: reprise.peer.v1.EndpointSecrets
-	(*StateHash)(nil),              // 4: reprise.peer.v1.StateHash
-	(*Attestation)(nil),            // 5: reprise.peer.v1.Attestation
-	(*FetchReference)(nil),         // 6: reprise.peer.v1.FetchReference
-	(*FetchAttestation)(nil),       // 7: reprise.peer.v1.FetchAttestation
-	(*TaskCheck)(nil),              // 8: reprise.peer.v1.TaskCheck
-	(*TaskCheckResult)(nil),        // 9: reprise.peer.v1.TaskCheckResult
-	(*Mismatch)(nil),               // 10: reprise.peer.v1.Mismatch
-	(*ReadRequest)(nil),            // 11: reprise.peer.v1.ReadRequest
-	(*ReadReply)(nil),              // 12: reprise.peer.v1.ReadReply
-	(*enginepb.Chunk)(nil),         // 13: reprise.engine.v1.Chunk
-	(*enginepb.Configuration)(nil), // 14: reprise.engine.v1.Configuration
+	(*Status)(nil),                 // 1: reprise.peer.v1.Status
+	(*EndpointSecrets)(nil),        // 2: reprise.peer.v1.EndpointSecrets
+	(*StateHash)(nil),              // 3: reprise.peer.v1.StateHash
+	(*Attestation)(nil),            // 4: reprise.peer.v1.Attestation
+	(*FetchReference)(nil),         // 5: reprise.peer.v1.FetchReference
+	(*FetchAttestation)(nil),       // 6: reprise.peer.v1.FetchAttestation
+	(*TaskCheck)(nil),              // 7: reprise.peer.v1.TaskCheck
+	(*TaskCheckResult)(nil),        // 8: reprise.peer.v1.TaskCheckResult
+	(*Mismatch)(nil),               // 9: reprise.peer.v1.Mismatch
+	(*ReadRequest)(nil),            // 10: reprise.peer.v1.ReadRequest
+	(*ReadReply)(nil),              // 11: reprise.peer.v1.ReadReply
+	(*enginepb.Chunk)(nil),         // 12: reprise.engine.v1.Chunk
+	(*enginepb.Configuration)(nil), // 13: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
-	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
-	5,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
-	4,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
-	6,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
-	7,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
-	8,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
-	9,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
-	13, // 7: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	11, // 8: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	12, // 9: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	1,  // 10: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	4,  // 11: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	4,  // 12: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
-	14, // 13: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	3,  // 14: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
-	10, // 15: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	1,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
+	4,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
+	3,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
+	5,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
+	6,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
+	7,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
+	8,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
+	12, // 7: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	10, // 8: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 9: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	3,  // 10: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	3,  // 11: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
+	13, // 12: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	2,  // 13: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
+	9,  // 14: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1405,14 +1275,14 @@ func file_reprise_peer_v1_peer_proto_init() {
 		return
 	}
 	file_reprise_peer_v1_peer_proto_msgTypes[0].OneofWrappers = []any{}
-	file_reprise_peer_v1_peer_proto_msgTypes[2].OneofWrappers = []any{}
+	file_reprise_peer_v1_peer_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_peer_proto_rawDesc), len(file_reprise_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
