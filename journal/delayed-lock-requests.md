@@ -21,3 +21,8 @@ count towards the state's size, whose limit refuses starts, so they need no cap 
 Three promises conflict. The owner cannot tell whether an unreachable group has a request, so it must grant the later one or spread the outage.
 It cannot revoke that grant. The delayed request can then only time out or wait without bound. The timeout is the answer that one group gives
 if the transaction's step is delayed instead of its request, whereas one group never lets a wait of 2 s last for days.
+
+**Failed attempt.** An overtaken request was made to wait without a timeout. The known issue's transaction then committed. But it kept its other
+locks and its position in the queue for as long as the later holder lasted, so a writer of its other key and a reader of the contested key both got `lock_timeout`.
+On one group all of them commit. One wrong timeout thus became any number, and the change was dropped; `TestOvertakenRequestCausesNoLaterTimeout` fails with it.
+Once the later request has the lock, no answer to the delayed one reproduces the outcomes of one group. The guarantees had described the restart as a rule, and now list it as a known issue.

@@ -23,6 +23,15 @@ Each compaction copies the record once, and voids the step that the leader has p
 
 **Test.** `TestRejectedPayloadsDoNotFillTheRecord`, which failed before as a known issue.
 
-**Still open.** A rejection takes an operation and a marker, so some thousands of them still abort the receiver (`TestKnownIssueRejectionsExhaustTheOperations`).
-The worker enforces the limit on operations, so a deployment that is already running cannot be changed.
-A record without room for a payload also aborts before the program can reject it (`TestKnownIssueInvalidMessageOverflowsNearlyFullRecord`). No fix was attempted.
+**Operations.** Each rejection also used one of the 10,000 operations. The SDK no longer counts those (`TestRejectionsDoNotCountAsOperations`).
+The worker enforces that limit, so a deployment gains this only when it is rebuilt. Operation IDs can now exceed the limit, which the audit's replay had used as infinity.
+
+**A nearly full record.** A payload that did not fit aborted the receiver before it could reject it. The limit is now checked at the next step, after all of its
+markers and before any of its operations or effects. Until then a record may have 2 MiB. That includes other choices behind the message, because one of another branch would
+otherwise cause the same abort. It also moves the compaction from the choice to the step.
+`TestInvalidMessageDoesNotOverflowANearlyFullRecord` failed before, and `TestValidMessageOverflowsANearlyFullRecord` keeps the limit.
+The cost is one more step before an abort for size, and up to 2 MiB in the history of an aborted transaction.
+
+**Still open.** Every replay needs the choice and the marker of a rejection, and the owner a hold, so thousands of them fill the record
+(`TestKnownIssueRejectionMarkersFillTheRecord`). Dropping IDs and reasons too would only move the abort, and was not built. Branches that together get
+more than the spare 1 MiB before one step also abort.

@@ -18,5 +18,9 @@ whose interval is gone can get a free lock instead of its timeout.
 **Tests.** `TestExpiredMessagesLevelOffDuringAnOutage`, `TestSurplusMessagesLevelOffDuringALongTransaction`,
 `TestEvictionSparesUnexpiredAndRecentlyExpiredMessages` and `TestEvictionPrecedesTheMemoryAlarm`.
 
+**Later.** The guarantees did not mention the eviction, and no test evicted a lock interval. The first such test showed that an older message went before
+an interval, although losing the interval causes no wrong timeout. Intervals now go first (`TestLockIntervalsAreEvictedBeforeMessages`).
+Moving expired messages to the disk would keep them longer, and was not attempted.
+
 **Still open.** `TestKnownIssueDelayedWaitMissesAnEvictedMessage`, `TestKnownIssueEvictionEndsTheDefaultTTLOfOtherKeys` and
 `TestKnownIssueDefaultTTLWaitsForAnUnreachableGroup`.

@@ -43,8 +43,8 @@ func TestRejectedPayloadsDoNotFillTheRecord(t *testing.T) {
 	}
 }
 
-// A rejection still takes an operation and a marker. The receiver has used most of its operations, to keep the test short.
-func TestKnownIssueRejectionsExhaustTheOperations(t *testing.T) {
+// The receiver has used most of its operations, to keep the test short.
+func TestRejectionsDoNotCountAsOperations(t *testing.T) {
 	const remainingCount = 10
 	c := reprisetest.New(t, reprise.NewProgram("send", func(tx *reprise.Tx, _ struct{}) (int, error) {
 		for range remainingCount {
@@ -62,35 +62,71 @@ func TestKnownIssueRejectionsExhaustTheOperations(t *testing.T) {
 	}))
 	c.SetReplayCount(1)
 	c.Start("sender", "send", nil).RequireCommit(0)
-	x := c.Start("receiver", "receive", nil)
+	c.Start("receiver", "receive", nil).RequireOpen()
+}
+
+// startFullReceiver fills a record up to about 24,000 bytes below its limit, and then runs receive behind messageCount
+// text messages of byteCount bytes.
+func startFullReceiver(t *testing.T, messageCount, byteCount int, receive func(*reprise.Tx) (int, error)) (*reprisetest.Cluster, *reprisetest.Transaction) {
+	const fillerBytes = 64000
+	const fillerCount = limits.MaxRecordBytes / fillerBytes
+	c := reprisetest.New(t, reprise.NewProgram("send-text", func(tx *reprise.Tx, byteCount int) (int, error) {
+		textDocuments.Key("a").Send(tx, strings.Repeat("x", byteCount))
+		return 0, nil
+	}), reprise.NewProgram("send-number", func(tx *reprise.Tx, number int) (int, error) {
+		numberedDocuments.Key("a").Send(tx, number)
+		return 0, nil
+	}), reprise.NewProgram("receive", func(tx *reprise.Tx, _ struct{}) (int, error) {
+		for range fillerCount {
+			textDocuments.Key("a").Receive(tx)
+		}
+		return receive(tx)
+	}))
+	c.SetReplayCount(1)
+	for index := range fillerCount {
+		c.Start(fmt.Sprint("filler-", index), "send-text", fillerBytes).RequireCommit(0)
+	}
+	for index := range messageCount {
+		c.Start(fmt.Sprint("text-", index), "send-text", byteCount).RequireCommit(0)
+	}
+	return c, c.Start("receiver", "receive", nil)
+}
+
+func receiveNumber(tx *reprise.Tx) (int, error) {
+	return numberedDocuments.Key("a").Receive(tx).Value, nil
+}
+
+func TestInvalidMessageDoesNotOverflowANearlyFullRecord(t *testing.T) {
+	for _, receive := range []func(*reprise.Tx) (int, error){receiveNumber, func(tx *reprise.Tx) (int, error) {
+		tx.Go(func() error { // Its choices are recorded next to the invalid messages.
+			for range 5 {
+				tx.Select(numberedDocuments.Key("a"), reprise.After(0))
+			}
+			return nil
+		})
+		return receiveNumber(tx)
+	}} {
+		c, x := startFullReceiver(t, 3, 64000, receive)
+		c.SkipTime(time.Second)
+		x.RequireOpen()
+		c.Start("number", "send-number", 7).RequireCommit(0)
+		x.RequireCommit(7)
+	}
+}
+
+func TestValidMessageOverflowsANearlyFullRecord(t *testing.T) {
+	_, x := startFullReceiver(t, 1, 64000, func(tx *reprise.Tx) (int, error) {
+		return len(textDocuments.Key("a").Receive(tx).Value), nil
+	})
+	x.RequireAbort("limit_exceeded")
+}
+
+// Every replay needs the choice and the marker of each rejection.
+func TestKnownIssueRejectionMarkersFillTheRecord(t *testing.T) {
+	_, x := startFullReceiver(t, 500, 1, receiveNumber)
 	var violation error
 	if !x.IsOpen() {
 		violation = errors.New(x.RequireAbort("limit_exceeded").String())
-	}
-	testkit.ExpectFailure(t, violation)
-}
-
-// A payload enters the record before the program can reject it.
-func TestKnownIssueInvalidMessageOverflowsNearlyFullRecord(t *testing.T) {
-	const byteCount = 64000
-	const validCount = limits.MaxRecordBytes / byteCount
-	c := reprisetest.New(t, reprise.NewProgram("send", func(tx *reprise.Tx, _ struct{}) (int, error) {
-		textDocuments.Key("a").Send(tx, strings.Repeat("x", byteCount))
-		return 0, nil
-	}), reprise.NewProgram("receive", func(tx *reprise.Tx, _ struct{}) (int, error) {
-		for range validCount {
-			textDocuments.Key("a").Receive(tx)
-		}
-		return tx.Select(numberedDocuments.Key("a"), reprise.After(time.Hour)), nil
-	}))
-	x := c.Start("receiver", "receive", nil)
-	for index := range validCount + 1 {
-		x.RequireOpen()
-		c.Start(fmt.Sprint("sender-", index), "send", nil).RequireCommit(0)
-	}
-	var violation error
-	if !x.IsOpen() {
-		violation = errors.New("a message that the receiver would reject has aborted it")
 	}
 	testkit.ExpectFailure(t, violation)
 }

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
@@ -43,7 +43,7 @@ func (v *verification) checkReplay(execute Executor) error {
 	task := &programpb.Task{TransactionId: v.file.TransactionID, Name: v.file.Program, Input: v.file.Input}
 	task.LoggedFetches = listLoggedFetches(v.record)
 	if v.completion.GetErrorCode() != abortcode.InvalidArgument {
-		task.IssuedOperationCount = limits.MaxOperations // The SDK has refused no request, and cancelled ones have no choice.
+		task.IssuedOperationCount = math.MaxInt32 // The SDK has refused no request, and cancelled ones have no choice.
 	}
 	var record []byte
 	prefixLengths := []int{0}

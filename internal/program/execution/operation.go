@@ -56,7 +56,7 @@ func (e *Execution) GetRandom() *rand.Rand {
 // issueOperation assigns the next ID to request, and adds it to the step unless the engine knows it.
 func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch) {
 	id := len(e.operations)
-	e.RequireNoError(CheckLimit("number of operations", id+1, "MaxOperations", limits.MaxOperations))
+	e.RequireNoError(CheckLimit("number of operations", id+1-e.rejections.skippedCount, "MaxOperations", limits.MaxOperations))
 	w := e.workspace
 	w.scratch = appendRequest(w.scratch[:0], request)
 	digest := xxh3.Hash(w.scratch)

@@ -21,6 +21,8 @@ type rejectionSet struct {
 	// program must skip them even if a migration has made them valid.
 	isMarked map[uint32]bool
 	added    []*programpb.Rejection
+	// skippedCount is the number of delivered choices that were rejected. MaxOperations does not count their operations.
+	skippedCount int
 }
 
 // readMarkers precedes the delivery of record, because a marker follows the choice that it concerns.

@@ -133,14 +133,14 @@ func (e *Execution) Select(cases []Case) int {
 		}
 		e.advanceTopicSequence(cases[index].Address, choice.Number)
 		continuedOperation = choice.Operation + 1
-		if e.rejections.isMarked[choice.Operation] {
-			continue
+		if !e.rejections.isMarked[choice.Operation] {
+			err := cases[index].Accept(e, choice)
+			if err == nil {
+				return index
+			}
+			e.rejections.addRejection(choice.Operation, err)
 		}
-		err := cases[index].Accept(e, choice)
-		if err == nil {
-			return index
-		}
-		e.rejections.addRejection(choice.Operation, err)
+		e.rejections.skippedCount++
 	}
 }
 

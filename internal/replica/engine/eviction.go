@@ -33,11 +33,16 @@ func (s *State) evictRetained(byteCount int) {
 	}
 }
 
+// findEvictableItem prefers a lock interval, whose loss at most lets a delayed request get the lock instead of a timeout.
 func (s *State) findEvictableItem() (oldest memory.Item, exists bool) {
+	interval, hasInterval := s.retained.SeekKey(retainedLock, 0)
+	if hasInterval && int64(interval.Rank) <= s.root.Time-minEvictionAge.Microseconds() {
+		return interval, true
+	}
 	if surplus, hasSurplus := s.retained.SeekKey(retainedSurplus, 0); hasSurplus {
 		return surplus, true
 	}
-	for kind := uint64(retainedMessage); kind <= retainedLock; kind++ {
+	for kind := uint64(retainedMessage); kind <= retainedOriginal; kind++ {
 		minAge := minEvictionAge
 		if kind == retainedMessage {
 			minAge = retentionInterval // visitRetained renews the item at that age.

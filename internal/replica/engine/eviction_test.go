@@ -75,6 +75,33 @@ func TestEvictionSparesUnexpiredAndRecentlyExpiredMessages(t *testing.T) {
 	c.requireCommitCount(2)
 }
 
+// A request that reaches the owner after its timeout may get a free lock, but a wait must not miss its message.
+func TestLockIntervalsAreEvictedBeforeMessages(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key, freedKey, heldKey := c.findKey("key", 1), c.findKey("freed", 1), c.findKey("held", 1)
+	c.runBody(1, newLockerBody(time.Minute, 5*time.Second, freedKey))
+	c.runBody(1, newLockerBody(time.Minute, time.Hour, heldKey))
+	c.isCutOff[0] = true
+	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Minute, "sender"))
+	freedWaiter := c.runBody(0, newLockerBody(2*time.Second, 0, freedKey))
+	heldWaiter := c.runBody(0, newLockerBody(2*time.Second, 0, heldKey))
+	c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "sender", second)
+	for range 10 {
+		c.advanceTime(time.Second)
+	}
+	c.next[1].EvictionBytes = uint64(c.states[1].retainedLocks.GetCount() * retainedOverheadBytes)
+	c.applyNext(1)
+	if count := c.states[1].retainedLocks.GetCount(); count != 0 {
+		t.Fatalf("%d lock intervals remain, expected none", count)
+	}
+	c.isCutOff[0] = false
+	c.advanceTime(time.Second)
+	c.requireOutcome(receiver, "committed")
+	c.requireOutcome(freedWaiter, "committed")
+	c.requireOutcome(heldWaiter, "lock_timeout")
+	c.requireNoLeak()
+}
+
 func TestKnownIssueDelayedWaitMissesAnEvictedMessage(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)

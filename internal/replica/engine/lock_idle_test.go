@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -68,6 +69,23 @@ func TestKnownIssueDelayedRequestTimesOutBehindALaterHolder(t *testing.T) {
 	waiter := c.runOvertakenRequest(5 * time.Second)
 	c.advanceTime(10 * time.Second)
 	testkit.ExpectFailure(t, c.checkCommit(waiter))
+}
+
+// On one group, the overtaken transaction would have ended before either of the later requests.
+func TestOvertakenRequestCausesNoLaterTimeout(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	localKey, remoteKey := c.findKey("local", 0), c.findKey("remote", 1)
+	c.isCutOff[0] = true
+	c.runBody(0, newLockerBody(2*time.Second, 0, localKey, remoteKey))
+	c.advanceTime(10 * time.Second)
+	c.runBody(1, newLockerBody(time.Minute, time.Hour, "shared:"+remoteKey))
+	c.isCutOff[0] = false
+	c.runUntilIdle()
+	c.advanceTime(5 * time.Second)
+	writer := c.runBody(0, newLockerBody(time.Minute, 0, localKey))
+	reader := c.runBody(1, newLockerBody(time.Minute, 0, "shared:"+remoteKey))
+	c.advanceTime(2 * time.Minute)
+	testkit.RequireNoError(t, errors.Join(c.checkCommit(writer), c.checkCommit(reader)))
 }
 
 func TestDelayedRequestTimesOutAtOnceBehindEarlierRequests(t *testing.T) {

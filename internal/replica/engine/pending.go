@@ -210,8 +210,12 @@ func (s *State) extendRecord(t *Transaction, encoded []byte) {
 			fmt.Sprintf("the choice record has %d bytes; the limit MaxRecordBytes is %d", size, limits.MaxRecordBytes))
 		return
 	}
+	s.appendToRecord(t, encoded)
+}
+
+func (s *State) appendToRecord(t *Transaction, encoded []byte) {
 	// The capacity grows geometrically, so that many choices take linear time.
-	if size > cap(t.recordBuffer) {
+	if size := len(t.Record) + len(encoded); size > cap(t.recordBuffer) {
 		t.recordBuffer = append(s.recordBytes.New(size+len(t.Record)/4), t.Record...)
 	}
 	t.recordBuffer = append(t.recordBuffer, encoded...)
@@ -221,7 +225,11 @@ func (s *State) extendRecord(t *Transaction, encoded []byte) {
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
 	s.observeRestoredChoice(t, pending, choice.Status)
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
-	s.extendRecord(t, s.encodeBuffer)
+	if s.mayDeferRecordLimit(t, choice, len(s.encodeBuffer)) {
+		s.appendToRecord(t, s.encodeBuffer)
+	} else {
+		s.extendRecord(t, s.encodeBuffer)
+	}
 	if t.Phase == phaseAborting {
 		return
 	}

@@ -12,8 +12,20 @@ import (
 // A program rejects a message that is not valid for its deployment. The owner then makes the message available
 // again, but keeps the hold as a marker, so that the transaction is not granted it in a loop.
 
-// rejectMessages records the rejections of a step, and reports them to the participants.
+// maxUncheckedRecordBytes limits a record until the next step has told which of its messages are rejected.
+const maxUncheckedRecordBytes = 2 * limits.MaxRecordBytes
+
+// mayDeferRecordLimit reports whether choice, of byteCount bytes, may take the record of t beyond MaxRecordBytes until
+// the next step. That step may reject it, or a message that was recorded since the last one.
+func (s *State) mayDeferRecordLimit(t *Transaction, choice *programpb.Choice, byteCount int) bool {
+	isMessage := choice.Kind == operationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK
+	return s.HasVersion4() && (isMessage || t.Runnable) && len(t.Record)+byteCount <= maxUncheckedRecordBytes
+}
+
+// rejectMessages records the rejections of a step, and reports them to the participants. It aborts t if the record
+// exceeds MaxRecordBytes without the rejected payloads.
 func (s *State) rejectMessages(t *Transaction, encodedRejections [][]byte) {
+	var markers []byte
 	for _, encoded := range encodedRejections {
 		if t.Phase != phaseRunning {
 			return
@@ -32,7 +44,14 @@ func (s *State) rejectMessages(t *Transaction, encodedRejections [][]byte) {
 				s.sendOperationMessage(int(group), kindReject, t.Number, rejection.Operation)
 			}
 		}
-		s.extendRecord(t, wire.AppendField(nil, recordChoicesField, &programpb.Choice{Rejection: rejection}))
+		markers = wire.AppendField(markers, recordChoicesField, &programpb.Choice{Rejection: rejection})
+		if !s.HasVersion4() {
+			s.extendRecord(t, markers)
+			markers = nil
+		}
+	}
+	if s.HasVersion4() && (len(markers) > 0 || len(t.Record) > limits.MaxRecordBytes) {
+		s.extendRecord(t, markers)
 	}
 }
 
