@@ -16,10 +16,12 @@ The gate still waits for a later request that is already in flight, which may be
 **Tests.** `TestCancellationStopsSeriesOfIdempotentPayments` and `TestOtherBranchDoesNotLetCancellationOvertakeMessage` failed before as known issues.
 `TestCancellationWaitsForLastPaymentInFlight` was written with the fix.
 
-**Still open.** No fix of these was attempted.
+**A sleep before the fetch.** A sleep of another branch that ended before the fetch was issued still let the cancellation win. The order of the choices cannot
+tell the branches apart: `Now` and a fetch beside a sleep can give the same record as the three in sequence. Sleeps and timeouts therefore no longer end the work of a message.
+The cost is that a cancellation also waits up to 2 s for the first round of idempotent requests after a message and a sleep.
+`TestSleepOfOtherBranchDoesNotLetCancellationOvertakeMessage` failed before.
 
-| Test | Obstacle |
-|---|---|
-| `TestKnownIssueSleepOfOtherBranchLetsCancellationOvertakeMessage` | The record does not name branches, so an answer to another branch before the fetch counts. For an inherited or compacted job, a later one can count too. |
-| `TestKnownIssueNewLeaderSendsRequestsDuringCancellation` | The suspension needs a log command and a field in the stored transaction. Suspending all requests after an election would delay every payment by 5 s. |
-| `TestKnownIssueCancellationAfterRefusedAttemptOvertakesMessage` | The leader cannot distinguish a retry from a new call. With a barrier per attempt, [slow retries](cancellation-never-finishes.md) would need more attempts than `TestCancellationFinishesAtAnyRetryInterval` permits. |
+**Still open.** A reply to another branch has the same effect (`TestKnownIssueReplyToOtherBranchLetsCancellationOvertakeMessage`). Ignoring replies too would let the 16 payments
+leave again, and so would ignoring those that overlap another operation, for two parallel series. A fix needs the branch of each operation in the worker protocol and the record, which was not attempted.
+
+A leader change and a refused earlier attempt needed [a logged request](cancellation-lost-with-its-leader.md).

@@ -12,5 +12,9 @@ Found by an independent tester, a model.
 
 **Test.** `TestCancellationFollowsMessageOfReportedCommit` failed before the fix.
 
-**Still open.** A third group that owns the channel's key answers a barrier without waiting for that decision (`TestKnownIssueCancellationOvertakesCommitAcrossThreeGroups`).
-Reads and retention share the barrier, so delaying its answer would spread the sender's outage to them. A separate message between groups was not attempted.
+**Three groups.** A third group that owned the channel's key answered a barrier without waiting for that decision. Reads and retention share the barrier, so delaying
+its answer would spread the sender's outage to them. One flag per answer would delay every cancellation by 2 s while any message is prepared.
+From format version 4, a group with [cancellation requests](cancellation-lost-with-its-leader.md) instead asks the owner to name the waiters that a prepared message may reach,
+with the age of that message. The gate repeats the barrier for those transactions, unless the message is younger than the request. The same test failed before for a channel in group 2.
+
+One barrier visits at most 2,048 fences and waiters, and about 32 waiters per message. A cancellation can still overtake the message of a waiter beyond those.

@@ -11,3 +11,8 @@ Found by an independent tester, a model. [Answering after 0.5 s](cancellation-bl
 **Cost.** One optional field. Callers that retry by themselves, including the previous Go client, still get `duplicate` for the retry.
 
 **Tests.** `TestRetryOfCancellationThatCausedAbortIsNoDuplicate` and `TestCancellationThatCausedAbortIsNoDuplicate`, written with the fix.
+
+**Other callers.** A retry is identical to a request of another caller, which must get `duplicate` once the transaction has aborted. So the retry itself has to be avoided:
+a cancellation that is alone in its request and has caused the abort now waits up to 3.5 s for the outcome. At most 8 do so per leader, because
+[20 would block the previous Go client](cancellations-block-client.md). `TestSingleCancellationThatCausesAbortNeedsNoRetry` fails without this.
+In a batch, or beyond those 8, the attempt reports `caused_abort` and a caller's own retry gets `duplicate`. The previous client documents that for its retries.

@@ -15,9 +15,8 @@ func (s *State) requestBarrier(group uint32) {
 	if !s.HasVersion4() || int(group) == s.group || int(group) >= s.groupCount {
 		return
 	}
-	if stream := s.root.Streams[group]; stream.PendingBarrierTime == 0 {
-		stream.PendingBarrierTime = s.root.Time
-		s.sendOperationMessage(int(group), kindExpire, barrierTransaction, 0)
+	if s.root.Streams[group].PendingBarrierTime == 0 {
+		s.sendBarrier(int(group))
 	}
 }
 
@@ -53,7 +52,7 @@ func (s *State) FindAwaitedFence(t *Transaction) (fenceSequence, lastSequence ui
 type MessagePhase uint8
 
 const (
-	// NoMessage means that the record has none, or that a later operation was a sleep or a wait that timed out.
+	// NoMessage means that the record has none.
 	NoMessage MessagePhase = iota
 	// AfterFirstReply means that a later fetch has been answered.
 	AfterFirstReply
@@ -61,7 +60,8 @@ const (
 	BeforeFirstReply
 )
 
-// GetMessagePhase returns the MessagePhase at the end of record.
+// GetMessagePhase returns the MessagePhase at the end of record. It ignores sleeps and timeouts, which may belong to
+// another branch than the message.
 func GetMessagePhase(record []byte) (phase MessagePhase) {
 	var choice programpb.Choice
 	var messageOperation uint32
@@ -72,8 +72,6 @@ func GetMessagePhase(record []byte) (phase MessagePhase) {
 		case choice.Kind == operationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK:
 			phase, messageOperation = BeforeFirstReply, choice.Operation
 		case choice.Operation <= messageOperation:
-		case choice.Kind == operationSelect:
-			phase = NoMessage
 		case choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH:
 			phase = min(phase, AfterFirstReply)
 		}

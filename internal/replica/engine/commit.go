@@ -238,6 +238,7 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	s.result.Block.Outcomes = append(s.result.Block.Outcomes, outcome)
 	s.result.Block.Audits = append(s.result.Block.Audits, s.blockBuilder.addOutcome(outcome, audit))
 	s.deleteStepHistory(t.Number)
+	s.deleteCancellationRequest(t.Number)
 	s.indexes.startDays.updateCount(t, -1)
 	s.transactions.deleteRecord(t)
 	s.ended.addTransaction(t)

@@ -48,6 +48,7 @@ const (
 
 	kindConfirmGrant = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT
 	kindCheckCycle   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE
+	kindReportFence  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_FENCE
 )
 
 // groupMessage is a view of an enginepb.GroupMessage. A handler copies the request and the effects if it keeps

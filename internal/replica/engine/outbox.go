@@ -171,6 +171,9 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindPublication:
 		s.handlePublication(source, message.topic)
 	case kindExpire:
+		if message.transaction == barrierTransaction && message.operationID == reportingBarrier {
+			s.reportFences(source)
+		}
 		s.handleExpire(transaction, message)
 	case kindExpired:
 		s.handleExpired(source, message.transaction, message.operationID, message.timestamp)
@@ -180,6 +183,8 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.handleHolderProbe(message.transaction, message.operationID, message.probe)
 	case kindCheckCycle:
 		s.checkCycle(message.probe)
+	case kindReportFence:
+		s.handleFenceReport(source, message)
 	case kindConfirmGrant:
 		s.confirmGrant(s.findParticipation(transaction), message.operationID)
 	case kindDeadlock:

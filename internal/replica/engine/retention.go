@@ -134,7 +134,11 @@ func (s *State) sendBarriers(itemTime int64) {
 
 func (s *State) sendBarrier(group int) {
 	s.root.Streams[group].PendingBarrierTime = s.root.Time
-	s.sendOperationMessage(group, kindExpire, barrierTransaction, 0)
+	var operationID uint32
+	if s.cancellationRequests.GetCount() > 0 {
+		operationID = reportingBarrier
+	}
+	s.sendOperationMessage(group, kindExpire, barrierTransaction, operationID)
 }
 
 func (s *State) handleBarrier(source int) {

@@ -60,6 +60,7 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 func (s *State) cancelTransaction(id string) {
 	status := CancelNotOpen
 	if number, isOpen := s.FindTransactionNumber(id); isOpen {
+		s.deleteCancellationRequest(number)
 		if t := s.expireOrModifyTransaction(number); t != nil && t.CancellationDisabled {
 			status = CancelDisabled
 		} else if t != nil {

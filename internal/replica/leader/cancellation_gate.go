@@ -25,7 +25,8 @@ const (
 	// maxRequestWait bounds the time for which a cancellation waits for endpoints and other groups.
 	maxRequestWait = 2 * time.Second
 	// claimSuspension is the time after an attempt for which its transaction is subject to rule 1 of the gate. It
-	// exceeds the backoff of the routers, and bounds the delay by a refused cancellation that is never retried.
+	// exceeds the backoff of the routers. Afterwards the gate completes a logged request itself. Before format version 4,
+	// the transaction continues.
 	claimSuspension = 5 * time.Second
 	// suspendedClaimInterval is the time between the checks of a suspended request.
 	suspendedClaimInterval = 50 * time.Millisecond
@@ -46,6 +47,8 @@ type cancellationGateConfig struct {
 	term      *term
 	// getTime returns the group's time.
 	getTime func() int64
+	// completeRequest proposes a cancellation for which no client waits.
+	completeRequest func(id string)
 }
 
 // cancellationGate decides when a cancellation enters the log. Its rules, in order of precedence:
@@ -63,8 +66,9 @@ type cancellationGate struct {
 	// progress is keyed by transaction ID. Each element has one in expiries, and outlives its transaction.
 	progress map[string]*targetProgress
 	expiries fifo.Queue[progressExpiry]
-	// barrierGroups lists the groups whose barriers are proposed and not yet applied.
+	// barrierGroups lists the groups whose barriers are queued or proposed, and not yet applied.
 	barrierGroups []uint32
+	requests      cancellationRequests
 }
 
 // progressExpiry is the time at which the targetProgress of id is deleted, unless its transaction is open.
@@ -98,7 +102,10 @@ type targetProgress struct {
 type gatedCancellation struct {
 	id        string
 	startTime time.Duration
-	done      func(isAdmitted bool)
+	// onRequest is called if this attempt proposes the request of its transaction.
+	onRequest func()
+	// done is nil if the gate itself continues a request.
+	done func(isAdmitted bool)
 }
 
 // cancellationTarget describes a transaction. number is zero if it is unknown, aborted or cannot be cancelled.
@@ -121,6 +128,8 @@ type cancellationTarget struct {
 	fenceSequence, lastSequence uint64
 	// logTime is that of the last applied entry. abortTime is zero unless the transaction waits for its releases.
 	logTime, abortTime int64
+	// fenceReportTime is the result of engine.State.GetFenceReportTime.
+	fenceReportTime int64
 	// owners lists the other groups that own a key on which the transaction waits.
 	owners []barrierStream
 }
@@ -133,9 +142,13 @@ type barrierStream struct {
 
 // addCancellation calls done once the cancellation of id may be proposed, or with false after maxCancellationDelay.
 // It calls done with false at once if the transaction has aborted, and has waited that long for its releases.
-func (g *cancellationGate) addCancellation(id string, done func(isAdmitted bool)) {
-	g.fetches.suspendClaims(id, g.getNow()+claimSuspension)
-	g.unchecked = append(g.unchecked, &gatedCancellation{id: id, startTime: g.getNow(), done: done})
+func (g *cancellationGate) addCancellation(id string, onRequest func(), done func(isAdmitted bool)) {
+	if logged := g.requests.byID[id]; logged != nil {
+		logged.dueTime = g.getNow() + claimSuspension
+	} else {
+		g.fetches.suspendClaims(id, g.getNow()+claimSuspension)
+	}
+	g.unchecked = append(g.unchecked, &gatedCancellation{id: id, startTime: g.getNow(), onRequest: onRequest, done: done})
 }
 
 func (g *cancellationGate) handleTick() {
@@ -143,6 +156,7 @@ func (g *cancellationGate) handleTick() {
 	count := min(len(g.delayed), cancellationChecksPerTick)
 	g.unchecked = append(g.unchecked, g.delayed[:count]...)
 	g.delayed = slices.Delete(g.delayed, 0, count)
+	g.queueDueRequests()
 	g.flushQueries()
 }
 
@@ -195,27 +209,54 @@ func (g *cancellationGate) flushQueries() {
 		}
 		return targets
 	}, func(targets []cancellationTarget) {
+		proposedCount := len(g.barrierGroups)
 		for i, c := range batch {
-			switch abortTime := targets[i].abortTime; {
-			case abortTime != 0 && g.getTime()-abortTime >= maxCancellationDelay.Microseconds():
-				g.fetches.resumeClaims(c.id)
-				c.done(false)
-			case g.checkTarget(&targets[i]):
-				c.done(true)
-				if t := &targets[i]; t.number != 0 && (len(t.fetches) > 0 || t.status == stateview.Runnable) {
-					// An idempotent request could leave before the cancellation is applied, so the suspension
-					// remains. expireProgress deletes it.
-					g.ensureProgress(c.id)
-				} else {
-					g.fetches.resumeClaims(c.id)
-				}
-			case g.getNow()-c.startTime >= maxCancellationDelay:
-				c.done(false)
-			default:
-				g.delayed = append(g.delayed, c)
+			if c.done == nil {
+				g.continueRequest(c.id, &targets[i])
+			} else {
+				g.continueAttempt(c, &targets[i])
 			}
 		}
+		// A barrier asks for fences only if it follows a request.
+		for _, group := range g.barrierGroups[proposedCount:] {
+			g.proposeBarrier(group)
+		}
 	})
+}
+
+func (g *cancellationGate) continueAttempt(c *gatedCancellation, t *cancellationTarget) {
+	if t.abortTime != 0 && g.getTime()-t.abortTime >= maxCancellationDelay.Microseconds() {
+		g.fetches.resumeClaims(c.id)
+		c.done(false)
+		return
+	}
+	if g.checkTarget(t) {
+		c.done(true)
+		g.endWait(c.id, t)
+		return
+	}
+	if g.requests.byID[c.id] == nil && g.term.getFormatVersion() >= formatversion.Version4 {
+		g.proposeRequest(c.id)
+		c.onRequest()
+	}
+	if g.getNow()-c.startTime >= maxCancellationDelay {
+		c.done(false)
+	} else {
+		g.delayed = append(g.delayed, c)
+	}
+}
+
+// endWait is called when the cancellation of id is proposed.
+func (g *cancellationGate) endWait(id string, t *cancellationTarget) {
+	delete(g.requests.byID, id)
+	if t.number != 0 && (len(t.fetches) > 0 || t.status == stateview.Runnable) {
+		// An idempotent request could leave before the cancellation is applied, so the suspension remains. It needs an
+		// end, because an earlier step may disable cancellation. expireProgress deletes it.
+		g.fetches.suspendClaims(id, g.getNow()+claimSuspension)
+		g.ensureProgress(id)
+	} else {
+		g.fetches.resumeClaims(id)
+	}
 }
 
 // checkTarget records the progress of t, and reports whether its cancellation may be proposed.
@@ -237,6 +278,9 @@ func (g *cancellationGate) checkTarget(t *cancellationTarget) (isAdmitted bool) 
 	isEnding := t.status == stateview.Ending
 	if progress.barrierTime == 0 || progress.operationCount != t.operationCount || progress.isEnding != isEnding {
 		progress.barrierTime, progress.awaitsBarrier, progress.isEnding = t.logTime, true, isEnding
+	}
+	if progress.barrierTime < t.fenceReportTime {
+		progress.barrierTime, progress.awaitsBarrier = t.fenceReportTime, true
 	}
 	if hasChunk && g.term.getFormatVersion() < formatversion.Version4 {
 		hasRequest = true // Without barriers, only maxRequestWait can end this wait.
@@ -278,7 +322,7 @@ func copyCancellationTarget(
 	isRemote := func(other uint32) bool { return int(other) != group }
 	target = cancellationTarget{
 		id: id, number: number, deployment: t.Deployment, program: strings.Clone(t.Program), status: view.Status,
-		awaitsWakeUp: state.AwaitsWakeUp(t, wakeUps),
+		awaitsWakeUp: state.AwaitsWakeUp(t, wakeUps), fenceReportTime: state.GetFenceReportTime(t),
 		awaitsAnswer: view.Status == stateview.Ending, operationCount: t.OperationCount, logTime: state.GetTime(),
 	}
 	owners := state.ListMessageOwners(t)
@@ -364,7 +408,7 @@ func (g *cancellationGate) awaitChunks(t *cancellationTarget, barrierTime int64)
 		if g.chunks.hasQueuedChunk(stream.group) && stream.passedBarrierTime <= barrierTime {
 			isWaiting = true
 			if stream.pendingBarrierTime == 0 {
-				g.proposeBarrier(stream.group)
+				g.queueBarrier(stream.group)
 			}
 		}
 	}
@@ -378,7 +422,7 @@ func (g *cancellationGate) awaitBarriers(t *cancellationTarget, barrierTime int6
 		switch {
 		case owner.passedBarrierTime > barrierTime, g.term.getFormatVersion() < formatversion.Version4:
 		case owner.pendingBarrierTime == 0:
-			g.proposeBarrier(owner.group)
+			g.queueBarrier(owner.group)
 			isWaiting = true
 		case g.getTime()-owner.pendingBarrierTime < maxRequestWait.Microseconds():
 			isWaiting = true
@@ -387,11 +431,14 @@ func (g *cancellationGate) awaitBarriers(t *cancellationTarget, barrierTime int6
 	return isWaiting
 }
 
-func (g *cancellationGate) proposeBarrier(group uint32) {
-	if slices.Contains(g.barrierGroups, group) {
-		return
+// queueBarrier has a barrier proposed at the end of the present batch of checks.
+func (g *cancellationGate) queueBarrier(group uint32) {
+	if !slices.Contains(g.barrierGroups, group) {
+		g.barrierGroups = append(g.barrierGroups, group)
 	}
-	g.barrierGroups = append(g.barrierGroups, group)
+}
+
+func (g *cancellationGate) proposeBarrier(group uint32) {
 	entry := g.proposals.reserveEntryWithCallback(0, func(bool) {
 		g.barrierGroups = slices.DeleteFunc(g.barrierGroups, func(other uint32) bool { return other == group })
 	})

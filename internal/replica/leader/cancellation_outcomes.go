@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -14,14 +15,20 @@ const (
 	// cost of a bulk cancellation would be quadratic.
 	maxUnthrottledWaiters  = 256
 	queryIntervalPerWaiter = 10 * time.Microsecond
+	// A cancellation that has caused the abort and is alone in its request waits for extendedAbortWait, which exceeds the
+	// engine's timeout for releases, because its retry would get duplicate. maxExtendedAbortWaiters leaves most of the 20
+	// batches that a Go client of format version 3 has in flight to its other writes.
+	extendedAbortWait       = 3500 * time.Millisecond
+	maxExtendedAbortWaiters = 8
 )
 
 // abortWaiters holds the cancellations whose aborted transactions stay open until their participants have released.
 // An earlier answer would let the client see the transaction as open, or its funds as reserved. After
 // maxCancellationDelay the client is asked to retry, because the other writes of its batch wait for the same response.
 type abortWaiters struct {
-	// waiters is in order of deadline.
-	waiters []abortWaiter
+	// waiters is in order of deadline, except for the extendedCount ones with isExtended.
+	waiters       []abortWaiter
+	extendedCount int
 	// isQuerying is set while a query has taken the earlier waiters.
 	isQuerying bool
 	// count includes the waiters of that query.
@@ -34,15 +41,22 @@ type abortWaiters struct {
 type abortWaiter struct {
 	cancellation *write
 	deadline     time.Duration
+	isExtended   bool
 }
 
 func (a *admission) awaitAbortReport(w *write) {
 	a.aborts.count++
-	a.aborts.waiters = append(a.aborts.waiters, abortWaiter{w, a.loop.Now() + maxCancellationDelay})
+	waiter := abortWaiter{cancellation: w, deadline: a.loop.Now() + maxCancellationDelay}
+	if !w.isDuplicate && w.request != nil && len(w.request.writes) == 1 && a.aborts.extendedCount < maxExtendedAbortWaiters {
+		waiter.deadline, waiter.isExtended = a.loop.Now()+extendedAbortWait, true
+		a.aborts.extendedCount++
+	}
+	a.aborts.waiters = append(a.aborts.waiters, waiter)
 }
 
 func (a *admission) handleTick() {
-	if a.aborts.isQueryDue || len(a.aborts.waiters) > 0 && a.loop.Now() >= a.aborts.waiters[0].deadline {
+	earliest := a.aborts.waiters[:min(len(a.aborts.waiters), a.aborts.extendedCount+1)]
+	if a.aborts.isQueryDue || slices.ContainsFunc(earliest, func(w abortWaiter) bool { return a.loop.Now() >= w.deadline }) {
 		a.queryAborts()
 	}
 }
@@ -103,6 +117,9 @@ func (a *admission) continueAbortWaiter(waiter abortWaiter, isOpen bool) {
 			"the abort of transaction %q is not reported after %v; retry with the same ID",
 			w.cancelledID, maxCancellationDelay)
 		w.refusal.CausedAbort = code == request.OutcomeUnknown
+	}
+	if waiter.isExtended {
+		a.aborts.extendedCount--
 	}
 	a.aborts.count--
 	a.finishWrite(w)

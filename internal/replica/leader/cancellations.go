@@ -18,7 +18,7 @@ func (a *admission) admitCancellation(w *write) {
 		start.successors = append(start.successors, w)
 		return
 	}
-	a.gateCancellation(w.cancelledID, func(isAdmitted bool) {
+	a.gateCancellation(w.cancelledID, func() { w.isProposed = true }, func(isAdmitted bool) {
 		if isAdmitted {
 			a.proposeCancellation(w)
 			return
@@ -26,6 +26,12 @@ func (a *admission) admitCancellation(w *write) {
 		w.refusal = request.NewError(request.Overloaded,
 			"transaction %q in group %d has unfinished work that precedes this cancellation; retry with the same ID",
 			w.cancelledID, a.self.Group)
+		if w.isProposed {
+			w.refusal = request.NewError(request.OutcomeUnknown,
+				"the cancellation of transaction %q in group %d waits for earlier work; retry with the same ID for its result",
+				w.cancelledID, a.self.Group)
+			w.refusal.LeaderSlot = new(uint32(a.self.Slot))
+		}
 		a.finishWrite(w)
 	})
 }
@@ -40,6 +46,9 @@ func (a *admission) proposeCancellation(w *write) {
 }
 
 func (a *admission) handleAppliedCancellation(w *write, result stateview.Cancellation) {
+	if w.request == nil {
+		return // The gate has completed a logged request.
+	}
 	if result.IsOpen && result.Status != engine.CancelDisabled {
 		// w keeps isProposed, so that the end of the term reports an unknown outcome.
 		w.isDuplicate = result.Status == engine.CancelNotOpen

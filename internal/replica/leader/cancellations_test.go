@@ -51,6 +51,25 @@ func TestFirstCancellationWaitsForRequestInFlight(t *testing.T) {
 	}
 }
 
+func TestRestoredRequestIsCompletedOnlyOnceTimersRun(t *testing.T) {
+	loop, completedCount := &manualLoop{}, 0
+	gate := newTestGate(loop)
+	gate.link, gate.fetches = newDirectLink(newContractCopier()), &fetchScheduler{suspendedClaims: map[string]time.Duration{}}
+	gate.proposals, gate.completeRequest = &proposalQueue{}, func(string) { completedCount++ }
+	gate.addRequest("contract")
+	for expectedCount, holdsTimers := range []bool{true, false} {
+		gate.state.Restoration = &enginepb.Restoration{HoldsTimers: holdsTimers}
+		for range 3 {
+			loop.now += claimSuspension
+			gate.handleTick()
+		}
+		isSuspended := gate.fetches.suspendedClaims["contract"] > loop.now
+		if completedCount != expectedCount || isSuspended != holdsTimers {
+			t.Errorf("with holdsTimers %t, completedCount is %d and isSuspended is %t", holdsTimers, completedCount, isSuspended)
+		}
+	}
+}
+
 func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
 	loop, copier, queryCount := &manualLoop{}, newContractCopier(), 0
 	link := newDirectLink(copier)

@@ -112,6 +112,9 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 	s.createEntryComponents(c, initial.history)
 	s.monitors = s.newProgressMonitors()
 
+	for _, id := range initial.work.cancellationRequests {
+		s.cancellations.addRequest(id)
+	}
 	s.resumer.takeOverWork(&initial.work, stage.Now())
 	s.handleTick()
 	return s
@@ -150,6 +153,7 @@ func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 	s.cancellations = &cancellationGate{cancellationGateConfig: cancellationGateConfig{
 		group: c.Self.Group, getNow: s.stage.Now, state: s.state, link: s.link, steps: s.steps, fetches: s.fetches,
 		chunks: s.chunks, proposals: s.proposals, term: s.term, getTime: s.clock.GetTime,
+		completeRequest: func(id string) { s.admission.proposeCancellation(&write{cancelledID: id}) },
 	}}
 }
 

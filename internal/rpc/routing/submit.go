@@ -92,8 +92,8 @@ func (r *Router) submitWithRetries(
 			result := attemptResults[pendingIndex]
 			if result.Error != nil {
 				write.failures.RecordFailure(result.Error)
-				if r.shouldRetry(result.Error.Code, retriesOverload) {
-					remaining, retryErr = append(remaining, write), result.Error
+				if routingErr := getRoutingError(result.Error); r.shouldRetry(routingErr.Code, retriesOverload) {
+					remaining, retryErr = append(remaining, write), routingErr
 					continue
 				}
 				result = r.newFailure(writes[write.index].Kind, batch.group, write.failures, result.Error)
@@ -110,6 +110,15 @@ func (r *Router) submitWithRetries(
 	for _, write := range batch.pending {
 		results[write.index] = r.newFailure(writes[write.index].Kind, batch.group, write.failures, lastErr)
 	}
+}
+
+// getRoutingError returns the error that decides where and whether a write that failed with err is retried. A leader
+// names itself in the unknown outcome of a cancellation that waits. Like an overload, that is no failure of the node.
+func getRoutingError(err *request.Error) *request.Error {
+	if err.GetCode() == request.OutcomeUnknown && err.LeaderSlot != nil {
+		return &request.Error{Code: request.Overloaded, Message: err.Message}
+	}
+	return err
 }
 
 // selectPending returns the pending elements of writes. It copies nothing if all of them are pending.
@@ -145,7 +154,7 @@ func (r *Router) SubmitOnce(ctx context.Context, group int, writes []request.Wri
 		}
 		// runAttempt moves the group's presumed leader only if the attempt as a whole fails.
 		for _, result := range results {
-			if code := result.Error.GetCode(); code.IsRetryable() && code != request.Overloaded {
+			if code := getRoutingError(result.Error).GetCode(); code.IsRetryable() && code != request.Overloaded {
 				return result.Error
 			}
 		}

@@ -63,6 +63,21 @@ func TestForwardingRouterRetriesOnlyASingleCancellation(t *testing.T) {
 	}
 }
 
+func TestWaitingCancellationDoesNotDelayItsBatchAndStaysUnknown(t *testing.T) {
+	waiting := request.WriteResult{Error: &request.Error{Code: request.OutcomeUnknown, LeaderSlot: new(uint32(0))}}
+	node := &scriptedNode{results: [][]request.WriteResult{{waiting}, {{}}, {waiting, {}}}}
+	writes := []request.Write{{Kind: request.Cancellation, ID: "a"}, {Kind: request.Start, ID: "b"}}
+	single, batch := make([]request.WriteResult, 1), make([]request.WriteResult, 2)
+	runWithNode(t, node, func(t *testing.T, router *Router) {
+		router.config.RetryTimeout = time.Minute
+		router.Submit(t.Context(), writes[:1], single)
+		router.Submit(t.Context(), writes, batch)
+	})
+	if single[0].Error != nil || batch[0].Error.GetCode() != request.OutcomeUnknown || len(node.batches) != 3 {
+		t.Errorf("%d attempts give %+v for the single cancellation and %+v for the batch", len(node.batches), single, batch)
+	}
+}
+
 func TestRetryOfCancellationThatCausedAbortIsNoDuplicate(t *testing.T) {
 	for _, causedAbort := range []bool{false, true} {
 		node := &scriptedNode{results: [][]request.WriteResult{

@@ -171,6 +171,9 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT GroupMessageKind = 30
 	// To the home group of the last wait of probe: it checks that the cycle still exists.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE GroupMessageKind = 31
+	// Precedes the answer to a barrier that asks for it: a wait of the transaction may match a prepared channel message,
+	// whose age is timestamp.
+	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_FENCE GroupMessageKind = 35
 )
 
 // Enum value maps for GroupMessageKind.
@@ -198,6 +201,7 @@ var (
 		19: "GROUP_MESSAGE_KIND_REJECT",
 		30: "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
 		31: "GROUP_MESSAGE_KIND_CHECK_CYCLE",
+		35: "GROUP_MESSAGE_KIND_REPORT_FENCE",
 	}
 	GroupMessageKind_value = map[string]int32{
 		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
@@ -222,6 +226,7 @@ var (
 		"GROUP_MESSAGE_KIND_REJECT":           19,
 		"GROUP_MESSAGE_KIND_CONFIRM_GRANT":    30,
 		"GROUP_MESSAGE_KIND_CHECK_CYCLE":      31,
+		"GROUP_MESSAGE_KIND_REPORT_FENCE":     35,
 	}
 )
 
@@ -306,6 +311,8 @@ type Entry struct {
 	FetchAttesters uint32 `protobuf:"varint,35,opt,name=fetch_attesters,json=fetchAttesters,proto3" json:"fetch_attesters,omitempty"`
 	// The groups that are sent a barrier, unless one is unanswered. From format version 4.
 	BarrierGroups []uint32 `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
+	// The IDs of transactions whose cancellation waits for earlier work. From format version 4.
+	CancellationRequests []string `protobuf:"bytes,75,rep,name=cancellation_requests,json=cancellationRequests,proto3" json:"cancellation_requests,omitempty"`
 	// From format version 4.
 	MessageRepair *MessageRepair `protobuf:"bytes,71,opt,name=message_repair,json=messageRepair,proto3" json:"message_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -583,6 +590,13 @@ func (x *Entry) GetFetchAttesters() uint32 {
 func (x *Entry) GetBarrierGroups() []uint32 {
 	if x != nil {
 		return x.BarrierGroups
+	}
+	return nil
+}
+
+func (x *Entry) GetCancellationRequests() []string {
+	if x != nil {
+		return x.CancellationRequests
 	}
 	return nil
 }
@@ -2461,7 +2475,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\x84\x0e\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xb9\x0e\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2508,7 +2522,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\vaudited_ids\x18\x1c \x03(\tR\n" +
 	"auditedIds\x12'\n" +
 	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\x12%\n" +
-	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x12G\n" +
+	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x123\n" +
+	"\x15cancellation_requests\x18K \x03(\tR\x14cancellationRequests\x12G\n" +
 	"\x0emessage_repair\x18G \x01(\v2 .reprise.engine.v1.MessageRepairR\rmessageRepair\"q\n" +
 	"\rMessageRepair\x12\x1c\n" +
 	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12!\n" +
@@ -2684,7 +2699,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xff\x05\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xa4\x06\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2708,7 +2723,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"#GROUP_MESSAGE_KIND_REPORT_RECIPIENT\x10\x12\x12\x1d\n" +
 	"\x19GROUP_MESSAGE_KIND_REJECT\x10\x13\x12$\n" +
 	" GROUP_MESSAGE_KIND_CONFIRM_GRANT\x10\x1e\x12\"\n" +
-	"\x1eGROUP_MESSAGE_KIND_CHECK_CYCLE\x10\x1fB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x1eGROUP_MESSAGE_KIND_CHECK_CYCLE\x10\x1f\x12#\n" +
+	"\x1fGROUP_MESSAGE_KIND_REPORT_FENCE\x10#B?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once

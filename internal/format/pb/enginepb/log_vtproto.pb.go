@@ -60,6 +60,17 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if len(m.CancellationRequests) > 0 {
+		for iNdEx := len(m.CancellationRequests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CancellationRequests[iNdEx])
+			copy(dAtA[i:], m.CancellationRequests[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CancellationRequests[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xda
+		}
+	}
 	if m.MessageRepair != nil {
 		size, err := m.MessageRepair.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2220,6 +2231,7 @@ func (m *Entry) ResetVT() {
 		}
 		f16 := m.Migrations[:0]
 		f17 := m.BarrierGroups[:0]
+		f18 := m.CancellationRequests[:0]
 		m.Reset()
 		m.DeploymentChanges = f0
 		m.Acknowledgments = f1
@@ -2239,6 +2251,7 @@ func (m *Entry) ResetVT() {
 		m.AuditedIds = f15
 		m.Migrations = f16
 		m.BarrierGroups = f17
+		m.CancellationRequests = f18
 	}
 }
 func (m *Entry) ReturnToVTPool() {
@@ -2421,6 +2434,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.MessageRepair != nil {
 		l = m.MessageRepair.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.CancellationRequests) > 0 {
+		for _, s := range m.CancellationRequests {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.EvictionBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictionBytes))
@@ -4379,6 +4398,38 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if err := m.MessageRepair.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 75:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancellationRequests", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CancellationRequests = append(m.CancellationRequests, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 90:
 			if wireType != 0 {
@@ -9791,6 +9842,42 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.MessageRepair.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 75:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancellationRequests", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.CancellationRequests = append(m.CancellationRequests, stringValue)
 			iNdEx = postIndex
 		case 90:
 			if wireType != 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -197,14 +198,13 @@ func TestOtherBranchDoesNotLetCancellationOvertakeMessage(t *testing.T) {
 	})
 }
 
+// From format version 4 on, such an attempt is logged; see TestGroupCompletesCancellationWithoutRetry.
 func TestRefusedCancellationWithoutRetryOnlyDelaysRequest(t *testing.T) {
-	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
-		key := s.newName("key", 1)
-		id := s.startSuspended(0, newReceive(key), script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
-		s.dropChunks(1, 0)
-		s.require(s.attemptCancellation(id) != nil, "the attempt succeeds, expected a refusal")
-		s.World.SetMessageFilter(nil)
-		s.Send(newMessage(script.JobsChannel, key, "proof"))
+	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = time.Second
+		id, _ := s.startPaymentSeries(script.OneShotEndpoint)
+		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OVERLOADED)
+		s.FetchFaults.ReplyDelay = 0
 		s.requireOutcome(id, committed)
 	})
 }
@@ -253,7 +253,7 @@ func TestCancellationFollowsMessageOfReportedCommit(t *testing.T) {
 	for _, c := range []struct {
 		owner   int
 		isTopic bool
-	}{{0, false}, {0, true}, {2, true}} {
+	}{{0, false}, {0, true}, {2, false}, {2, true}} {
 		runSchedule(t, fmt.Sprintf("%+v", c), simulator.Options{GroupCount: 3}, func(s *scenario) {
 			code := s.cancelBehindReportedCommit(c.owner, c.isTopic)
 			s.require(code == committed, "the receiver ends with %q although the sender's commit was reported first", code)
@@ -261,13 +261,10 @@ func TestCancellationFollowsMessageOfReportedCommit(t *testing.T) {
 	}
 }
 
-// The owner of a channel answers a barrier without waiting for the decisions of its prepared messages.
-func TestKnownIssueCancellationOvertakesCommitAcrossThreeGroups(t *testing.T) {
-	runSchedule(t, "", simulator.Options{GroupCount: 3}, func(s *scenario) {
-		var violation error
-		if code := s.cancelBehindReportedCommit(2, false); code != committed {
-			violation = fmt.Errorf("the receiver ends with %q although the sender's commit was reported first", code)
-		}
-		testkit.ExpectFailure(s.t, violation)
+func TestSleepOfOtherBranchDoesNotLetCancellationOvertakeMessage(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = time.Second
+		code := s.cancelBesideOtherBranch(newSelect(50 * time.Millisecond))
+		s.require(code == committed, "the transaction ends with %q although its message was acknowledged first", code)
 	})
 }
