@@ -21,7 +21,7 @@ the upgrade from version 2 were not examined.
 - The second `resume` was refused for uncertain keys, as documented. The scenario now passes `--uncertain-keys=send`.
 - Of 4,782 outcomes that had been reported as expired, 3,156 violated the new claim right after all nodes were killed and restarted. In the five
   printed examples the outcome was no longer expired. Queries apply an expiry at once, and the manifest records it up to a minute later.
-  This is open, as `TestKnownIssueExpiredResultReturnsAfterACrash`, and `retention.outcomes-remain` accepts it until then.
+  This is [fixed](expired-result-returns.md).
 - `operations.no-abort`, which needs an idle machine, had 34 violations. The five printed examples were lock timeouts.
 
 Three further runs of these scenarios and `restart-leaders`, concurrent on seven cores at 50 operations per second, violated no claim.

@@ -19,9 +19,9 @@ func (s *Store) ReadBlocksBackward(
 		runStep: func(blocks blockView) (bool, error) {
 			sequence, byteCount := lastSequence, 0
 			for ; sequence > 0 && len(result) < maxBackwardBlocks && byteCount < maxBackwardBytes; sequence-- {
-				block, err := blocks.copyBlock(sequence, false)
+				block, err := blocks.copyRetainedBlock(sequence, false)
 				if err == nil && needsAudits(block) {
-					block, err = blocks.copyBlock(sequence, true)
+					block, err = blocks.copyRetainedBlock(sequence, true)
 				}
 				if err != nil {
 					return true, err

@@ -1,38 +1,34 @@
 package history
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// Queries omit a result as soon as it expires, but the manifest records that up to maintenanceCommitDelay later.
-func TestKnownIssueExpiredResultReturnsAfterACrash(t *testing.T) {
+// The manifest records an expiry up to maintenanceCommitDelay after queries have reported it.
+func TestExpiredResultStaysExpiredAfterACrash(t *testing.T) {
 	g := newGroup(t, 1)
 	g.retention = time.Hour
 	id := string(g.addBlock(1).Outcomes[0].Id)
 	r := g.startSyncedReplica(0)
-	hasAudit := func() bool {
+	hasDetails := func() bool {
 		entries, err := r.findOutcomes([]string{id}, true)
 		g.checkError(err)
-		return entries[0].Audit != nil
+		return entries[0].Audit != nil || len(entries[0].Outcome.Result)+len(entries[0].Outcome.ErrorMessage) > 0
 	}
-	if !hasAudit() {
+	r.store.SetRetention(g.retention, g.time+hour-1)
+	if !hasDetails() {
 		t.Fatalf("%s has no audit within the retention", id)
 	}
 	r.store.SetRetention(g.retention, g.time+2*hour)
 	g.world.RunFor(3 * tickInterval)
-	if hasAudit() {
-		t.Fatalf("%s has its audit after the retention", id)
+	if hasDetails() {
+		t.Fatalf("%s has its result or audit after the retention", id)
 	}
 
 	r.restartAt(g.getLastSequence())
 	r.store.SetRetention(g.retention, g.time+2*hour)
-	var violation error
-	if hasAudit() {
-		violation = errors.New("the expired audit is returned again after a restart")
+	if hasDetails() {
+		t.Errorf("%s has its result or audit again after a restart", id)
 	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -121,7 +121,7 @@ func (s *Store) ReadBlocks(
 		runStep: func(blocks blockView) (bool, error) {
 			outcomeCount := 0
 			for sequence := afterSequence + 1; isFound && sequence <= available.Last; sequence++ {
-				block, err := blocks.copyBlock(sequence, includeAudit)
+				block, err := blocks.copyRetainedBlock(sequence, includeAudit)
 				if err != nil {
 					return true, err
 				}

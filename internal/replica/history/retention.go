@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/history/pagelog"
 )
@@ -53,7 +54,7 @@ func getReceiptCutoff(now int64) int64 { return now - limits.DeduplicationMargin
 // has later blocks than that, and the retention may have grown since. Only what had expired at logTime is deleted.
 // The caller repeats the call as logTime advances.
 func (s *Store) SetRetention(retention time.Duration, logTime int64) {
-	s.logTime = logTime
+	s.logTime, s.logRetention = logTime, retention
 	lead := max(0, s.stored.latestTime-logTime)
 	retention = time.Duration(min(retention.Microseconds()+lead, UnlimitedRetention.Microseconds())) * time.Microsecond
 	if retention < s.config.Retention {
@@ -69,6 +70,20 @@ func (s *Store) SetRetention(retention time.Duration, logTime int64) {
 func (s *Store) LimitExpiryTime(logTime int64) { s.maxExpiryTime = logTime }
 
 func (s *Store) getExpiryTime() int64 { return min(s.stored.latestTime, s.maxExpiryTime) }
+
+// getResultCutoff returns the block time up to which queries omit results and audits. It depends only on the replicated
+// state, so unlike expiry it is not set back by a crash or by a change of leader.
+func (s *Store) getResultCutoff() int64 {
+	if s.stored.firstLegacySequence != 0 {
+		return 0 // Retention waits for the conversion.
+	}
+	return min(s.logTime, s.maxExpiryTime) - s.logRetention.Microseconds()
+}
+
+// removeDetails leaves the fields of a tombstone.
+func removeDetails(outcome *historypb.Outcome) {
+	outcome.Result, outcome.ErrorMessage, outcome.ReleasePending = nil, "", false
+}
 
 // startRetention stays below the first gap and the legacy blocks, so the pages for those are ahead of its cursor.
 func (s *Store) startRetention() {

@@ -133,6 +133,10 @@ func (r *searcher) findOutcomes(
 			return nil
 		}
 		return block.readEntries(slices.Compact(outcomeIndexes), includeAudit, func(outcomeIndex int, entry Entry) {
+			if entry.Time <= blocks.resultCutoff {
+				entry.Audit = nil
+				removeDetails(entry.Outcome)
+			}
 			for ; len(remaining) > 0 && remaining[0].outcomeIndex == outcomeIndex; remaining = remaining[1:] {
 				results[remaining[0].queryIndex] = entry
 				*remainingBytes -= entry.Outcome.SizeVT() + entry.Audit.SizeVT()

@@ -80,6 +80,8 @@ type Store struct {
 	durablePrefixLength uint64
 	// maxExpiryTime is set by LimitExpiryTime, and logTime by SetRetention.
 	maxExpiryTime, logTime int64
+	// logRetention is the retention that is in effect at logTime.
+	logRetention time.Duration
 
 	readers     [platform.QueueCount]queueReader
 	tail        tail

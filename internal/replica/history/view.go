@@ -37,6 +37,8 @@ type blockView struct {
 	writtenCount int
 	// lastSequence is the highest known sequence. The index may already contain later blocks.
 	lastSequence uint64
+	// resultCutoff is the result of Store.getResultCutoff.
+	resultCutoff int64
 }
 
 // submitRead runs job on queue with a view of the present blocks.
@@ -47,6 +49,7 @@ func (s *Store) submitRead(queue platform.Queue, job func(blockView) (completion
 	blocks := blockView{
 		queueReader: s.readers[queue], storage: s.storage, expiry: s.maintenance.cursors.expiry,
 		tailBlocks: s.tail.blocks, writtenCount: s.tail.writtenCount, lastSequence: s.known.getLastSequence(),
+		resultCutoff: s.getResultCutoff(),
 	}
 	s.config.Loop.Submit(queue, func() func() {
 		defer blocks.pages.forgetPages()
@@ -76,6 +79,18 @@ func (v blockView) copyBlock(sequence uint64, includeAudit bool) (*historypb.Blo
 		return nil, err
 	}
 	return block.copyBlock(includeAudit)
+}
+
+// copyRetainedBlock is copyBlock for a query. It applies resultCutoff.
+func (v blockView) copyRetainedBlock(sequence uint64, includeAudit bool) (*historypb.Block, error) {
+	block, err := v.copyBlock(sequence, includeAudit)
+	if err == nil && block.Time <= v.resultCutoff {
+		block.Audits = nil
+		for _, outcome := range block.Outcomes {
+			removeDetails(outcome)
+		}
+	}
+	return block, err
 }
 
 // encodeBlock returns a block with its audits, in the encoding of Append.

@@ -167,6 +167,7 @@ var operationDefects = []defect{
 	}},
 	{"restore.holds-timers", "proof ignored", func(f *fixture) { f.restored.addProof(holdMillis+50, record.Accepted, "overdue-proof", "expired") }},
 	{"retention.outcomes-remain", "early expiry", func(f *fixture) { f.restored.Expiries[0].FirstReported = toTime(5000) }},
+	{"retention.outcomes-remain", "expiry undone", func(f *fixture) { f.restored.Expiries[0].IsExpired = false }},
 	{"retention.outcomes-remain", "forgotten", func(f *fixture) { f.restored.Expiries[0].Status = record.NotFound }},
 	{"retention.outcomes-remain", "other timestamp", func(f *fixture) { f.restored.Expiries[0].Timestamp++ }},
 	{"retention.outcomes-remain", "result still decodes", func(f *fixture) { f.restored.Expiries[0].HasResult = true }},

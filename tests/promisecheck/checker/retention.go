@@ -6,8 +6,7 @@ import (
 )
 
 // checkExpiredOutcomes requires that no outcome expires before the retention has passed, and that an expired one has no
-// result and keeps its status, code and timestamp. It accepts an expiry that the restart has undone; see
-// TestKnownIssueExpiredResultReturnsAfterACrash.
+// result and keeps its status, code and timestamp, also after a restart.
 func checkExpiredOutcomes(x *index, e *Evaluation) {
 	for _, expiry := range x.Expiries {
 		t := x.byID[expiry.RepeatedStart.ID]
@@ -18,7 +17,7 @@ func checkExpiredOutcomes(x *index, e *Evaluation) {
 			e.addViolation("%s was started after %v, and had already expired at %v", t.id, t.start.Sent, expiry.FirstReported)
 		}
 		isUnchanged := expiry.Status == t.outcome.Status && expiry.Code == t.outcome.Code && expiry.Timestamp == t.outcome.Timestamp
-		e.require(isUnchanged && !(expiry.IsExpired && expiry.HasResult), "%s ended as %+v, and is %+v after the retention", t.id, t.outcome, expiry)
+		e.require(isUnchanged && expiry.IsExpired && !expiry.HasResult, "%s ended as %+v, and is %+v after the retention", t.id, t.outcome, expiry)
 	}
 }
 
