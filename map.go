@@ -1,6 +1,7 @@
 package reprise
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"strconv"
@@ -59,52 +60,56 @@ func (m Map[Key, Value]) GetForUpdate(tx *Tx, key Key) (value Value, found bool,
 // GetUnlocked returns the committed value at key, without this transaction's own writes. It takes no
 // lock, so the value may change before the commit. It returns [ErrUndecodableValue].
 func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, err error) {
-	choice := tx.execution.AwaitChoice(&programpb.Operation{
-		Kind: programpb.OperationKind_OPERATION_KIND_READ, Address: m.buildAddress(tx, key),
-	})
-	return m.decodeValue(tx, key, choice.Value)
+	address := m.buildAddress(tx, key)
+	choice := tx.execution.AwaitChoice(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_READ, Address: address})
+	return m.decodeValue(tx, key, address, choice.Value)
 }
 
 // Set takes an exclusive lock and stores value at key at commit. Fields of the stored value that Value does not
 // declare are kept, because another deployment may have written them; call [Map.Delete] first to remove them.
 //
 // It returns [ErrLockTimeout]. It returns [ErrUndecodableValue] and stores nothing if value changes an element of a
-// slice that has such fields, because they might belong to no element of value, or if the stored value has fields and
-// does not decode as Value.
+// slice that has such fields, because they might belong to no element of value, if a pointer that was read elsewhere would
+// get those of the object that it replaces, or if the stored value has fields and does not decode as Value.
 func (m Map[Key, Value]) Set(tx *Tx, key Key, value Value) error {
-	data := m.codec.EncodeDecodablePayload(tx.execution, "map value", &value)
-	stored, err := m.lockEntry(tx, key, true)
+	updated := m.codec.EncodeDecodablePayload(tx.execution, "map value", &value)
+	address := m.buildAddress(tx, key)
+	stored, err := m.lockEntry(tx, key, address, true)
 	if err != nil {
 		return err
 	}
-	data, err = payload.KeepUnknownFields[Value](stored, data)
+	data, err := payload.KeepUnknownFields[Value](stored, updated)
+	if err == nil && !bytes.Equal(data, updated) {
+		err = payload.CheckPointers(tx.execution.GetPointerOrigins(), address, data, value)
+	}
 	if err != nil {
 		return m.newUndecodableError(key, err)
 	}
 	tx.execution.RequireNoError(execution.CheckPayloadSize("map value", data))
-	tx.execution.Write(m.buildAddress(tx, key), data)
+	tx.execution.Write(address, data)
 	return nil
 }
 
 // Delete takes an exclusive lock and removes key at commit. It returns [ErrLockTimeout].
 func (m Map[Key, Value]) Delete(tx *Tx, key Key) error {
-	_, err := m.lockEntry(tx, key, true)
+	address := m.buildAddress(tx, key)
+	_, err := m.lockEntry(tx, key, address, true)
 	if err == nil {
-		tx.execution.Write(m.buildAddress(tx, key), nil)
+		tx.execution.Write(address, nil)
 	}
 	return err
 }
 
 func (m Map[Key, Value]) getLocked(tx *Tx, key Key, exclusive bool) (value Value, found bool, err error) {
-	data, err := m.lockEntry(tx, key, exclusive)
+	address := m.buildAddress(tx, key)
+	data, err := m.lockEntry(tx, key, address, exclusive)
 	if err != nil {
 		return value, false, err
 	}
-	return m.decodeValue(tx, key, data)
+	return m.decodeValue(tx, key, address, data)
 }
 
-func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, exclusive bool) ([]byte, error) {
-	address := m.buildAddress(tx, key)
+func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, address []byte, exclusive bool) ([]byte, error) {
 	data, granted, detail := tx.execution.LockEntry(address, exclusive, tx.convertDuration("lock timeout", m.lockTimeout))
 	if detail != "" {
 		return nil, fmt.Errorf("%s: key %q: %w: %s", m.name, formatMapKey(key), ErrLockTimeout, detail)
@@ -115,7 +120,7 @@ func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, exclusive bool) ([]byte, err
 	return data, nil
 }
 
-func (m Map[Key, Value]) decodeValue(tx *Tx, key Key, data []byte) (value Value, found bool, err error) {
+func (m Map[Key, Value]) decodeValue(tx *Tx, key Key, address, data []byte) (value Value, found bool, err error) {
 	if len(data) == 0 {
 		return value, false, nil
 	}
@@ -124,6 +129,7 @@ func (m Map[Key, Value]) decodeValue(tx *Tx, key Key, data []byte) (value Value,
 	if err != nil {
 		return value, false, m.newUndecodableError(key, err)
 	}
+	payload.RecordPointers(tx.execution.GetPointerOrigins(), address, data, decoded)
 	return decoded, true, nil
 }
 

@@ -20,6 +20,8 @@ type typeTraits struct {
 	isPlain bool
 	// hasReferences means a pointer, slice or map, whose previous content the two libraries reuse differently.
 	hasReferences bool
+	// hasStructPointers means a pointer to a struct.
+	hasStructPointers bool
 	// customizesCBOR means a cbor struct tag or a method UnmarshalCBOR.
 	customizesCBOR bool
 	// hasPointerEncoder means a method MarshalJSON or MarshalText with a pointer receiver.
@@ -72,6 +74,7 @@ func (t *typeTraits) visitType(valueType reflect.Type, isEnclosing map[reflect.T
 	case reflect.Struct:
 		t.visitFields(valueType, isEnclosing)
 	case reflect.Pointer:
+		t.hasStructPointers = t.hasStructPointers || valueType.Elem().Kind() == reflect.Struct
 		t.visitType(valueType.Elem(), isEnclosing)
 	case reflect.Slice, reflect.Array:
 		t.isPlain = t.isPlain && kind == reflect.Slice && valueType.Elem().Kind() != reflect.Uint8
