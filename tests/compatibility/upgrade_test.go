@@ -24,6 +24,7 @@ import (
 const (
 	oldBuild, oldRenamedBuild = "old", "old-renamed"
 	newBuild, newRenamedBuild = "new", "new-renamed"
+	newSwappedBuild           = "new-swapped"
 )
 
 // The client's order, by the rules of worker protocol 1 and by those of encoding/json.
@@ -78,6 +79,7 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 	c.requireMigration(newBuild, 1, 1, `reads the input differently: field "Due"`)
 	c.requireReceipt(newBuild, "exact-input", oldOrder, oldOrder, mixedOrder, oldOrder)
 	c.requireMigration(newRenamedBuild, 0, 1, `"surcharge" was read, and would be ignored`)
+	c.requireMigration(newSwappedBuild, 0, 1, `the Go field Base had the name "base", and would have the name "surcharge"`)
 	address := "--address=" + c.nodes.GetClientAddresses()[0]
 	c.runReprise("deploy", newBuild, "--migrate", address)
 	c.requireMigration(newRenamedBuild, 0, 1, lostSurcharge)
@@ -106,6 +108,9 @@ func startPreviousRelease(t *testing.T) *runningCluster {
 	builds.Go(func() error { return buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise") })
 	builds.Go(func() error { return buildPresent(t.Context(), w.getPath(newBuild), packagePath, "-ldflags=-s") })
 	builds.Go(func() error { return buildPresent(t.Context(), w.getPath(newRenamedBuild), packagePath, renamed) })
+	builds.Go(func() error {
+		return buildPresent(t.Context(), w.getPath(newSwappedBuild), packagePath, "-ldflags=-s", "-tags=swapped")
+	})
 	w.requireNoError(errors.Join(builds.Wait(), os.Symlink("previous", w.getPath(nodeLinkName))))
 
 	endpoint := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

@@ -56,6 +56,33 @@ func (r Recorded) ListPaths() []string {
 	return slices.Sorted(maps.Keys(paths))
 }
 
+// ListMemberSets returns a predicate for each distinct set of member names among the objects in the value. It ignores
+// letter case. A value whose paths cannot be listed has one object with every name.
+func (r Recorded) ListMemberSets() (sets []func(name string) bool) {
+	root, err := r.parseValue()
+	if err != nil && !r.CanListPaths() {
+		return append(sets, func(string) bool { return true })
+	}
+	isListed := map[string]bool{}
+	for pending := []item{root}; len(pending) > 0; pending = append(pending[1:], pending[0].children...) {
+		if pending[0].major != majorMap {
+			continue
+		}
+		var names []string
+		for name := range pending[0].visitMembers {
+			names = append(names, foldName(name))
+		}
+		slices.Sort(names)
+		if key := fmt.Sprintf("%q", names); !isListed[key] {
+			isListed[key], sets = true, append(sets, func(name string) bool {
+				_, exists := slices.BinarySearch(names, foldName(name))
+				return exists
+			})
+		}
+	}
+	return sets
+}
+
 // InvalidatePaths returns the value for a worker of protocol 1, with an undecodable item at each of the sorted paths.
 func (r Recorded) InvalidatePaths(paths []string) []byte {
 	if !r.IsReply {

@@ -2,7 +2,6 @@ package readingcheck
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 	"github.com/gendry-freight/reprise/internal/program/execution/executiontest"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 type priceReply struct{ Price int }
@@ -113,23 +111,6 @@ func TestSourceMayCrashOnUnconsumedChoice(t *testing.T) {
 	checkReason(t, task, newCrashingSource(`{"price":3}`), newRuntime[centsReply](true), runnable, `"price" was read`)
 	checkReason(t, task, newCrashingSource(`{"price":3}`), price, Status{}, abortcode.StackOverflow)
 	checkReason(t, task, newCrashingSource(`{"price":2}`), price, runnable, abortcode.StackOverflow)
-}
-
-func TestKnownIssueSwappedTagsMigrateFromProtocol1(t *testing.T) {
-	type original struct{ Price, Rebate int }
-	type swapped struct {
-		Price  int `json:"rebate"`
-		Rebate int `json:"price"`
-	}
-	source, target := newRuntime[original](true), newRuntime[swapped](true)
-	task := newReplayTask(t, source, `{"price":450,"rebate":5}`)
-	var violation error
-	Run(task, target.Execute(task), adaptRuntime(source, 1), adaptRuntime(target, 2), Status{}, func(reason string) {
-		if reason == "" {
-			violation = errors.New("the migration is accepted, and changes the price from 450 to 5")
-		}
-	})
-	testkit.ExpectFailure(t, violation)
 }
 
 // adaptEarlierSDK reports no ignored paths, as the earlier SDK does for the types that it is used with.

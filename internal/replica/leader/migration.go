@@ -36,6 +36,8 @@ type MigrationRequest struct {
 	// Cursor is empty, or the Cursor of the previous MigrationResult.
 	Cursor   string
 	IsDryRun bool
+	// ReadExecutable is set by the replica.
+	ReadExecutable executableReader
 }
 
 // MigrationResult is the result of one chunk of a migration.
@@ -61,7 +63,10 @@ type migrationChunk struct {
 	// unfinishedCount counts the transactions without a result, plus one during the scan.
 	unfinishedCount   int
 	failedReplayCount int
-	done              func(*MigrationResult, *request.Error)
+	readExecutable    executableReader
+	// tagComparisons is indexed by the source deployment.
+	tagComparisons map[uint32]*tagComparison
+	done           func(*MigrationResult, *request.Error)
 }
 
 type migratorConfig struct {
@@ -70,6 +75,8 @@ type migratorConfig struct {
 	tasks *taskqueue.Queue
 	// proposeMigration calls handleApplied unless the term ends first.
 	proposeMigration func(migration *enginepb.Migration, handleApplied func())
+	// findTagChanges compares source with the target of c in the background, and calls done unless the term ends first.
+	findTagChanges func(c *migrationChunk, source *enginepb.Deployment, done func(readingcheck.TagChanges, error))
 }
 
 // migrator moves open transactions to another deployment.
@@ -89,7 +96,10 @@ func (m *migrator) getChunkCount() int { return len(m.chunks) }
 func (m *migrator) addChunk(
 	target *enginepb.Deployment, migration MigrationRequest, done func(*MigrationResult, *request.Error),
 ) *migrationChunk {
-	c := &migrationChunk{target: target, isDryRun: migration.IsDryRun, unfinishedCount: 1, done: done}
+	c := &migrationChunk{
+		target: target, isDryRun: migration.IsDryRun, unfinishedCount: 1, done: done,
+		readExecutable: migration.ReadExecutable, tagComparisons: map[uint32]*tagComparison{},
+	}
 	if migration.Cursor != "" {
 		c.cursor = &engine.ScanCursor{}
 		encoded, hexErr := hex.DecodeString(migration.Cursor)
@@ -194,14 +204,22 @@ func (m *migrator) checkTransaction(c *migrationChunk, t stateview.Transaction, 
 				m.reportFailure(c, t, reason)
 				return
 			}
+			sourceDeployment, targetDeployment := m.adaptDeployment(m.state.GetDeployment(source)), m.adaptDeployment(c.target)
 			finish := func(reason string) {
 				continueIfUnchanged(func(t stateview.Transaction) {
-					m.completeAttempt(c, t, migration, reason, attemptCount)
+					if reason != "" || min(sourceDeployment.ProtocolVersion, targetDeployment.ProtocolVersion) > 1 {
+						m.completeAttempt(c, t, migration, reason, attemptCount)
+						return
+					}
+					m.awaitTagComparison(c, source, func(comparison *tagComparison) {
+						continueIfUnchanged(func(t stateview.Transaction) {
+							m.completeAttempt(c, t, migration, comparison.checkTransaction(t), attemptCount)
+						})
+					})
 				})
 			}
 			status := readingcheck.Status{IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep}
-			readingcheck.Run(t.NewReplayTask(), result, m.adaptDeployment(m.state.GetDeployment(source)),
-				m.adaptDeployment(c.target), status, finish)
+			readingcheck.Run(t.NewReplayTask(), result, sourceDeployment, targetDeployment, status, finish)
 		})
 	})
 }

@@ -26,11 +26,6 @@ func (o order) String() string {
 	return fmt.Sprintf("%d %v %s %v %T(%[5]v)", o.Serial, o.Digest, o.Due.Format(time.RFC3339), o.Rate, o.Extra)
 }
 
-type quote struct {
-	Base      int64 `json:"base"`
-	Surcharge int64 `json:"surcharge"`
-}
-
 type renamedQuote struct {
 	Base      int64 `json:"base"`
 	Surcharge int64 `json:"fuel_surcharge"`

@@ -1,0 +1,8 @@
+//go:build !swapped
+
+package main
+
+type quote struct {
+	Base      int64 `json:"base"`
+	Surcharge int64 `json:"surcharge"`
+}
