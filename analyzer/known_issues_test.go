@@ -9,7 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func TestKnownIssueVetMissesWritesThroughPointersAndDerivedKeys(t *testing.T) {
+func TestKnownIssueVetMissesIndirectOverwritesAndSends(t *testing.T) {
 	findings, err := CheckPackages(packages.Config{}, "./testdata/undetected")
 	testkit.RequireNoError(t, err)
 	var violation error

@@ -206,18 +206,24 @@ func (m *mapLoop) trackKeyDependence(target, value ast.Expr, ancestors []ast.Nod
 		if containsPosition(ancestor, root.Pos()) {
 			continue // The variable does not outlive that condition.
 		}
-		switch condition := ancestor.(type) {
-		case *ast.IfStmt:
-			sources = append(sources, condition.Cond)
-		case *ast.SwitchStmt:
-			sources = append(sources, condition.Tag)
-		case *ast.CaseClause:
-			sources = append(sources, condition.List...)
-		}
+		sources = append(sources, listConditions(ancestor)...)
 	}
 	if slices.ContainsFunc(sources, m.dependsOnKey) {
 		m.keyDependents = append(m.keyDependents, root)
 	}
+}
+
+// listConditions returns the conditions of an if statement, a switch or a case. An element may be nil.
+func listConditions(syntax ast.Node) []ast.Expr {
+	switch condition := syntax.(type) {
+	case *ast.IfStmt:
+		return []ast.Expr{condition.Cond}
+	case *ast.SwitchStmt:
+		return []ast.Expr{condition.Tag}
+	case *ast.CaseClause:
+		return condition.List
+	}
+	return nil
 }
 
 func (m *mapLoop) checkSyntax(syntax ast.Node, ancestors []ast.Node) {
@@ -286,6 +292,7 @@ func (m *mapLoop) checkAssignment(assignment *ast.AssignStmt, target, value ast.
 	if m.isPrivate(target) {
 		root, _ := m.findRoot(target)
 		m.hasEffects = m.hasEffects || (root != nil && !m.isInner(root))
+		m.checkHiddenAccumulation(assignment)
 		return
 	}
 	text := types.ExprString(target)
@@ -388,6 +395,7 @@ func (m *mapLoop) checkCall(call *ast.CallExpr) {
 		conditional.IfOrdered = getID(function)
 		m.node.Violations = append(m.node.Violations, conditional)
 		m.checkIndirectSends(call, function)
+		m.checkIndirectAccumulations(call, function)
 		m.visitOperands(call, function, func(operand ast.Expr, location string) {
 			if unary, isAddress := operand.(*ast.UnaryExpr); isAddress {
 				operand = unary.X

@@ -25,6 +25,9 @@ func (w *walker) walkSyntax(root ast.Node) {
 		case *ast.CallExpr:
 			w.visitCall(syntax)
 		case *ast.AssignStmt:
+			if w.isOrderedArithmetic(syntax) {
+				w.addAccumulation(syntax.Lhs[0], false, write{IsAppend: true})
+			}
 			w.visitAssignment(syntax.Lhs, syntax.Rhs)
 		case *ast.ValueSpec:
 			for index, name := range syntax.Names[:min(len(syntax.Names), len(syntax.Values))] {
@@ -193,6 +196,7 @@ func (w *walker) visitCall(call *ast.CallExpr) {
 	w.visitSend(call, function)
 	w.visitOperands(call, function, func(operand ast.Expr, location string) {
 		w.addWrite(operand, true, write{IfWritten: location})
+		w.addAccumulation(operand, true, write{IfWritten: getAccumulationLocation(location)})
 		w.checkCallback(call, operand, location)
 	})
 }

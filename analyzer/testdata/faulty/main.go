@@ -427,3 +427,42 @@ func returnOrBreak(tx *reprise.Tx, amounts map[string]int64) (status string, err
 	}
 	return status, nil
 }
+
+func groupByInitial(tx *reprise.Tx, amounts map[string]float64) map[string][]string {
+	groups := map[string][]string{}
+	for name := range amounts { // expect: accumulates in groups.* which several entries can share
+		groups[name[:1]] = append(groups[name[:1]], name)
+	}
+	return groups
+}
+
+type floatSum struct{ value float64 }
+
+func (t *floatSum) addValue(value float64) { t.value += value }
+
+func sumThroughMethod(tx *reprise.Tx, amounts map[string]float64) (sum floatSum) {
+	for _, amount := range amounts { // expect: calls main.floatSum.addValue, which accumulates in sum
+		sum.addValue(amount)
+	}
+	return sum
+}
+
+func sumThroughPointer(tx *reprise.Tx, amounts map[string]float64) (sum floatSum) {
+	for _, amount := range amounts { // expect: accumulates in pointer.value
+		pointer := &sum
+		pointer.value += amount
+	}
+	return sum
+}
+
+func addToSum(sum *floatSum, value float64) { sum.addValue(value) }
+
+func sumByOrigin(tx *reprise.Tx, rates map[struct{ origin, destination string }]float64, sums map[string]float64) (sum floatSum) {
+	for lane, rate := range rates { // expect: accumulates in sums
+		sums[lane.origin] += rate
+	}
+	for _, rate := range rates { // expect: calls main.addToSum, which accumulates in &sum
+		addToSum(&sum, rate)
+	}
+	return sum
+}

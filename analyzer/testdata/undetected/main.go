@@ -2,31 +2,29 @@ package main
 
 import "github.com/gendry-freight/reprise"
 
-func groupByInitial(tx *reprise.Tx, amounts map[string]float64) map[string][]string {
-	groups := map[string][]string{}
+var notices = reprise.NewChannel[string]("notices")
+
+func sendByInitial(tx *reprise.Tx, amounts map[string]float64) {
 	for name := range amounts {
-		groups[name[:1]] = append(groups[name[:1]], name)
+		notices.Key(name[:1]).Send(tx, name)
 	}
-	return groups
 }
 
-type total struct{ value float64 }
+type latest struct{ value float64 }
 
-func (t *total) addValue(value float64) { t.value += value }
+func (l *latest) setValue(value float64) { l.value = value }
 
-func sumThroughMethod(tx *reprise.Tx, amounts map[string]float64) (sum total) {
+func overwriteThroughMethod(tx *reprise.Tx, amounts map[string]float64) (last latest) {
 	for _, amount := range amounts {
-		sum.addValue(amount)
+		last.setValue(amount)
 	}
-	return sum
+	return last
 }
 
-func sumThroughPointer(tx *reprise.Tx, amounts map[string]float64) (sum total) {
-	for _, amount := range amounts {
-		pointer := &sum
-		pointer.value += amount
+func overwriteByInitial(tx *reprise.Tx, amounts map[string]float64, names map[string]string) {
+	for name := range amounts {
+		names[name[:1]] = name
 	}
-	return sum
 }
 
 func main() {}
