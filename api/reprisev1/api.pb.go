@@ -2191,7 +2191,7 @@ type DeploymentStatus struct {
 	// "active": it gets the starts of at least one program. "draining": it only has open transactions.
 	// "inactive": it was active and has neither. "staged": it was never active. "paused": it is paused.
 	// "partial": the groups disagree on its programs' routes or on the pause.
-	// "archived": it is inactive and only some groups store it, so a rollback cannot activate it.
+	// "archived": it is inactive and only some groups store it. A rollback copies it to the others.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// The time of the last activation, or zero.
 	ActivationTimeMicros int64 `protobuf:"varint,4,opt,name=activation_time_micros,json=activationTimeMicros,proto3" json:"activation_time_micros,omitempty"`
@@ -2403,7 +2403,9 @@ type ChangeDeploymentRequest struct {
 	Id     string           `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Action DeploymentAction `protobuf:"varint,2,opt,name=action,proto3,enum=reprise.v1.DeploymentAction" json:"action,omitempty"`
 	// Limits the change to one group. It requires a complete ID.
-	Group         *uint32 `protobuf:"varint,3,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	Group *uint32 `protobuf:"varint,3,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// With group and ROLL_BACK: the group only copies the deployment from this group, and activates nothing.
+	SourceGroup   *uint32 `protobuf:"varint,4,opt,name=source_group,json=sourceGroup,proto3,oneof" json:"source_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2455,6 +2457,13 @@ func (x *ChangeDeploymentRequest) GetAction() DeploymentAction {
 func (x *ChangeDeploymentRequest) GetGroup() uint32 {
 	if x != nil && x.Group != nil {
 		return *x.Group
+	}
+	return 0
+}
+
+func (x *ChangeDeploymentRequest) GetSourceGroup() uint32 {
+	if x != nil && x.SourceGroup != nil {
+		return *x.SourceGroup
 	}
 	return 0
 }
@@ -3027,12 +3036,14 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0frouted_channels\x18\x06 \x03(\tR\x0eroutedChannels\x12+\n" +
 	"\x11missing_endpoints\x18\a \x03(\tR\x10missingEndpoints\x12\x16\n" +
 	"\x06number\x18\b \x01(\rR\x06number\x12)\n" +
-	"\x10first_activation\x18\t \x01(\x04R\x0ffirstActivation\"\x84\x01\n" +
+	"\x10first_activation\x18\t \x01(\x04R\x0ffirstActivation\"\xbd\x01\n" +
 	"\x17ChangeDeploymentRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1c.reprise.v1.DeploymentActionR\x06action\x12\x19\n" +
-	"\x05group\x18\x03 \x01(\rH\x00R\x05group\x88\x01\x01B\b\n" +
-	"\x06_group\"s\n" +
+	"\x05group\x18\x03 \x01(\rH\x00R\x05group\x88\x01\x01\x12&\n" +
+	"\fsource_group\x18\x04 \x01(\rH\x01R\vsourceGroup\x88\x01\x01B\b\n" +
+	"\x06_groupB\x0f\n" +
+	"\r_source_group\"s\n" +
 	"\x1aMigrateTransactionsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +

@@ -2032,6 +2032,11 @@ func (m *ChangeDeploymentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceGroup != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SourceGroup))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Group != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Group))
 		i--
@@ -3185,6 +3190,9 @@ func (m *ChangeDeploymentRequest) SizeVT() (n int) {
 	}
 	if m.Group != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Group))
+	}
+	if m.SourceGroup != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SourceGroup))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8351,6 +8359,26 @@ func (m *ChangeDeploymentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Group = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceGroup", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SourceGroup = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14415,6 +14443,26 @@ func (m *ChangeDeploymentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Group = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceGroup", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SourceGroup = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

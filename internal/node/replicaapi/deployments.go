@@ -26,7 +26,11 @@ func ChangeDeployment(
 	answer := convertAnswer(done, convertDeployment)
 	switch change.Action {
 	case deploy.RollBack:
-		r.Deployments.ActivateDeployment(change.Id, answer)
+		if change.SourceGroup != nil {
+			r.Deployments.CopyDeployment(change.Id, int(*change.SourceGroup), answer)
+		} else {
+			r.Deployments.ActivateDeployment(change.Id, answer)
+		}
 	case deploy.Pause, deploy.Resume:
 		r.Deployments.SetDeploymentPaused(change.Id, change.Action == deploy.Pause, answer)
 	default:

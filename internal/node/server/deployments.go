@@ -47,7 +47,10 @@ func (s *service) ListDeployments(
 func (s *service) ChangeDeployment(
 	ctx context.Context, request *reprisev1.ChangeDeploymentRequest,
 ) (*reprisev1.Deployment, error) {
-	err := s.checkGroup(request.GetGroup())
+	err := cmp.Or(s.checkGroup(request.GetGroup()), s.checkGroup(request.GetSourceGroup()))
+	if request.SourceGroup != nil && (request.Group == nil || request.Action != deploy.RollBack) {
+		err = validation.NewError("source_group", "requires group and the action roll_back")
+	}
 	if request.Action < deploy.RollBack || request.Action > deploy.Remove {
 		err = validation.NewError("action", "expected roll_back, pause, resume or remove, got %v", request.Action)
 	}

@@ -78,10 +78,11 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 			s.observeFirstActivation(existing.Number, activation)
 		}
 		existing.Activation, existing.ActivationTime, existing.StagingTime = activation, s.root.Time, 0
+		s.recordReplacements(existing)
 		s.buildRoutes()
 	case change.Action != enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE:
 		existing.Paused = change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE
-	case change.Revision == existing.Revision && !s.IsUsed(existing):
+	case change.Revision == existing.Revision && !s.IsUsed(existing) && !s.isUsedByStartCheck(existing):
 		s.root.Deployments = slices.DeleteFunc(s.root.Deployments, func(other *enginepb.Deployment) bool {
 			return other == existing
 		})

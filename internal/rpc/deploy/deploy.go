@@ -135,9 +135,10 @@ func IsPausedInAnyGroup(status *reprisev1.DeploymentStatus) bool {
 	return slices.ContainsFunc(status.GetGroups(), func(group *reprisev1.GroupDeploymentStatus) bool { return group.State == StatePaused })
 }
 
-// CheckStored returns an error unless every group stores the deployment.
+// CheckStored returns an error if a group lacks a deployment that a rollback must not copy: one that was never
+// activated, or whose copy would lack its pause.
 func CheckStored(status *reprisev1.DeploymentStatus, groupCount int) *reprisev1.Error {
-	if len(status.Groups) < groupCount {
+	if len(status.Groups) < groupCount && (status.ActivationTimeMicros == 0 || IsPausedInAnyGroup(status)) {
 		return reprisev1.NewError(failedPrecondition, "only %d of %d groups store deployment %.12s; deploy its executable again", len(status.Groups), groupCount, status.Id)
 	}
 	return nil

@@ -47,6 +47,7 @@ func (r *Router) ListDeployments(ctx context.Context, request *reprisev1.ListDep
 }
 
 // selectDeployment returns the complete ID that request refers to, after checking the action against all groups.
+// Every group then stores the target of a rollback.
 // A pause or resumption by complete ID needs no list, so it reaches the available groups while another is down.
 func (r *Router) selectDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (string, error) {
 	if validation.CheckDeploymentID(request.Id) == nil && (request.Action == deploy.Pause || request.Action == deploy.Resume) {
@@ -68,7 +69,28 @@ func (r *Router) selectDeployment(ctx context.Context, request *reprisev1.Change
 	if refusal != nil {
 		return "", refusal
 	}
+	if request.Action == deploy.RollBack {
+		return status.Id, r.copyDeployment(ctx, status)
+	}
 	return status.Id, nil
+}
+
+// copyDeployment stores a deployment in the groups that have removed it.
+func (r *Router) copyDeployment(ctx context.Context, status *reprisev1.DeploymentStatus) error {
+	return cmp.Or(r.CallAllGroups(func(group int) error {
+		if slices.ContainsFunc(status.Groups, func(stored *reprisev1.GroupDeploymentStatus) bool { return int(stored.Group) == group }) {
+			return nil
+		}
+		request := &reprisev1.ChangeDeploymentRequest{
+			Id: status.Id, Action: deploy.RollBack, Group: new(uint32(group)), SourceGroup: new(status.Groups[0].Group),
+		}
+		_, err := r.ChangeDeployment(ctx, request)
+		if err != nil {
+			return reprisev1.NewError(rpc.FailedPrecondition, "nothing was activated, because group %d has not copied deployment %.12s; "+
+				"repeat the call, or deploy its executable again: %v", group, status.Id, err)
+		}
+		return nil
+	})...)
 }
 
 // ChangeDeployment performs request in all groups, or in request.Group if it is set. The error is

@@ -667,8 +667,11 @@ type Deployment struct {
 	FirstActivation uint64 `protobuf:"varint,11,opt,name=first_activation,json=firstActivation,proto3" json:"first_activation,omitempty"`
 	// No transaction has ended on this deployment after this time. From format version 4.
 	LastOutcomeTime int64 `protobuf:"varint,12,opt,name=last_outcome_time,json=lastOutcomeTime,proto3" json:"last_outcome_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For each program of the manifest, the last activation that took its route from this deployment. Empty if there was
+	// none. From format version 4.
+	Replacements  []uint64 `protobuf:"varint,13,rep,packed,name=replacements,proto3" json:"replacements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -783,6 +786,13 @@ func (x *Deployment) GetLastOutcomeTime() int64 {
 		return x.LastOutcomeTime
 	}
 	return 0
+}
+
+func (x *Deployment) GetReplacements() []uint64 {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
 }
 
 // Transaction is an open transaction in its home group.
@@ -2199,7 +2209,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13passed_barrier_time\x18\x06 \x01(\x03R\x11passedBarrierTime\x122\n" +
 	"\x15pending_barrier_clock\x18\x14 \x01(\x03R\x13pendingBarrierClock\x120\n" +
 	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12!\n" +
-	"\fhas_version4\x18\x16 \x01(\bR\vhasVersion4\"\xd9\x03\n" +
+	"\fhas_version4\x18\x16 \x01(\bR\vhasVersion4\"\xfd\x03\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
@@ -2216,7 +2226,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
-	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\"\xd8\t\n" +
+	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x12\"\n" +
+	"\freplacements\x18\r \x03(\x04R\freplacements\"\xd8\t\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +

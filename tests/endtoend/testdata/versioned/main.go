@@ -2,6 +2,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"os"
 
@@ -67,6 +68,16 @@ func main() {
 	if version == "protocol" {
 		// The header of an empty frame of worker protocol version 99.
 		_, _ = os.NewFile(4, "responses").Write([]byte{0, 0, 0, 0, 99, 1})
+		return
+	}
+	// A suffix of the file gives the parent or its child an executable of its own, without another build.
+	content, _ := os.ReadFile("/proc/self/exe")
+	if bytes.HasSuffix(content, []byte("parent")) {
+		reprise.Serve(reprise.NewProgram("parent", startInvoice))
+		return
+	}
+	if bytes.HasSuffix(content, []byte("invoice")) {
+		reprise.Serve(reprise.NewProgram("invoice", getVersion))
 		return
 	}
 	reprise.Serve(append(settlement.Programs, reprise.NewProgram("order", order),

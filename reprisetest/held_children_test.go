@@ -1,0 +1,56 @@
+package reprisetest_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/reprisetest"
+)
+
+// deployChildren deploys one executable for each letter of releases. "a" accepts the parent's input, and "r" rejects it.
+func deployChildren(c *reprisetest.Cluster, releases string) {
+	for _, release := range releases {
+		if release == 'a' {
+			c.Deploy(reprise.NewProgram("child", func(_ *reprise.Tx, input string) (string, error) { return input, nil }))
+		} else {
+			c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, int) (int, error) { return 0, nil }))
+		}
+	}
+}
+
+func startParentBetween(t *testing.T, earlierReleases, laterReleases string) (*reprisetest.Cluster, *reprisetest.Transaction) {
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
+		tx.Sleep(time.Hour)
+		tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
+		return "", nil
+	})
+	deployChildren(c, earlierReleases)
+	parent := c.Start("parent", "p", nil)
+	deployChildren(c, laterReleases)
+	return c, parent
+}
+
+func TestReleaseOfChildExecutableHoldsTheChild(t *testing.T) {
+	for _, releases := range [][2]string{{"a", "r"}, {"ra", "rrrrrr"}, {"", "ar"}} {
+		c, parent := startParentBetween(t, releases[0], releases[1])
+		parent.RequireCommit("")
+		child := c.GetTransaction("child")
+		requireText(t, child.DescribeWait(), "a release has rejected its input")
+		deployChildren(c, "r")
+		if child.TryMigrate() == nil {
+			t.Error("the child migrates to a release that rejects its input")
+		}
+		deployChildren(c, "a")
+		child.Migrate()
+		child.RequireCommit("text")
+	}
+	c, parent := startParentBetween(t, "a", "r")
+	parent.RequireCommit("")
+	requireText(t, c.GetTransaction("child").RequireAbort("deadline"), "held after a release has rejected its input")
+}
+
+func TestInputThatWasNeverValidForAParentAbortsIt(t *testing.T) {
+	_, parent := startParentBetween(t, "ar", "r")
+	parent.RequireAbort("invalid_argument")
+}
