@@ -49,3 +49,33 @@ Two further independent checks, by models, found these.
 |---|---|---|---|
 | A payee that was taken out of a deleted order lost its IBAN. | Pointers and map entries inside a removed struct were not recorded. | They are matched with equal added objects. Treating them like elements would also refuse an unrelated new one. A nested struct that is copied by value is still not followed. | `TestObjectFromARemovedParentKeepsItsFieldsOrIsRefused` |
 | After a rebuild, an element of protocol 1 with a `cbor` tag could not be changed. | Its stored name counted as undeclared. | The merge first gives such members their JSON names. | `TestCBORNamesOfProtocol1AreDeclaredFields` |
+
+## Reassigned pointers
+
+**Cause.** The merge sees only encodings, although the Go value shows more: `v.Primary = v.Backup` moves a pointer, and an update in place does not.
+
+**Fix.** `Get` records the path of each pointer to a struct in its result. `Set` returns `ErrUndecodableValue` if such a pointer has another path or key, and would get
+an undeclared field that it did not have. That covers a copy, a changed copy, a refilled source and an exchange of numbers. It compares no declared values, so it
+refuses no update in place. Only the last `Get` of each key is remembered, because a loop of them would otherwise retain every copy. Types with their own JSON
+methods and embedded pointers are not followed.
+
+**Cost.** One walk of the value in each `Get` of a type with such pointers; not measured.
+
+**Test.** `TestReassignedPointerDoesNotGetTheFieldsOfAnotherObject`, whose six assignments were accepted before.
+
+## Why structs that are assigned by value cannot be fixed
+
+Let the stored value be `{"k":{"N":"a","x":1},"l":{"N":"b","x":2}}`, and the type `map[string]struct{ N string }`.
+
+| Assignment, after which `k` must have `x` = 2 or `Set` must fail | Update in place, after which `k` must have `x` = 1 | Argument of `Set` in both |
+|---|---|---|
+| `v["k"] = v["l"]` | `N` of `k` gets the `N` of `l` | `k: b, l: b` |
+| The same, and `N` of `k` becomes `"c"` | `N` of `k` becomes `"c"` | `k: c, l: b` |
+| The same, and `l` becomes a new struct with `"c"` | `N` of `k` gets the `N` of `l`, and that becomes `"c"` | `k: b, l: c` |
+| With the numbers 7 and 8 for `N`, `k` and `l` are exchanged | One unit moves from `l` to `k` | `k: 8, l: 7` |
+
+In each row the two programs have the same type, make the same SDK calls and pass the same value. Go runs no code of the SDK for an assignment, and a struct has no
+identity apart from its fields. `Set` therefore has one result for both, and each result is wrong for one. The second row shows that only refusing every change of such a
+struct would be safe for assignments, which ends all updates by an older program.
+
+The addresses of the strings do not help: they are also equal in every row, and the decoder's string cache could make them differ between replicas.

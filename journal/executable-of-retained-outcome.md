@@ -14,3 +14,10 @@ An independent check of the fix, by a model, found that a deployment with outcom
 refused. It is now listed as `archived` (`TestDeploymentThatAGroupHasRemovedIsListedAsArchived`).
 
 **Tests:** `deployment_retention_test.go` in `engine`. Of the two tests of automatic removal, one now sets a short `retention`, and one migrates its transaction.
+
+## The rollback to an archived deployment
+
+The new name did not fix the refusal, although `rollback` promises the most recent predecessor. The groups that lack it now copy it from one that has it, before any
+activates it. A deployment that is paused is still not copied, because the copy would run. Those groups count the rollback as the deployment's first activation, as after a second `deploy`.
+
+**Test:** `TestRejectedChildIsHeldUntilARollbackToAnArchivedRelease`.

@@ -20,9 +20,29 @@ Above 256 paths, `MarshalJSON` could still hide a field, and probing them all ta
 target must then keep every Go field with its value. Such a type cannot rename a Go field in a migration. Reporting the value as not analyzable was
 simpler, but would refuse an unchanged rebuild from protocol 1.
 
-**What remains.** A worker of protocol 1 reports only its requests. Take one source that reads `price` into `Price`, and one that reads it into
+**Protocol 1.** A worker of protocol 1 reports only its requests. Take one source that reads `price` into `Price`, and one that reads it into
 `Rebate`, and let both use the field only after the present wait. Every replay of the record gives the same step on both, with any values. The target
 with swapped tags is the unchanged rebuild of the second, which must migrate, so no replay can refuse it for the first. Answering later operations
-would not help, because a target may change everything after the wait. See `TestKnownIssueSwappedTagsMigrateFromProtocol1`.
+would not help, because a target may change everything after the wait.
 
 **Tests:** `TestFieldsOfRepliesAreCompared`, `TestMarshalJSONHidesNoFieldOfALargeValue`.
+
+## Swapped tags under protocol 1
+
+**Found by** a model's review of the manual. A target that swapped two tags read a price of 5 instead of 450, and its migration was accepted.
+
+**Fix.** What no replay shows is in the executable: even a stripped one has the field names and tags of its structs, for package reflect. The leader reads them from both
+files. It refuses a transaction if a struct that could decode one of its recorded objects gives a Go field another member. Refusing every transaction with two fields
+was rejected, because an unchanged rebuild must migrate.
+
+A first rule paired an unchanged struct with any new one that differed in two tags. Review showed that a struct of the SDK with an `ID` and a `Name` could then refuse a
+rebuild, so such a pair must now swap tags. A test program of the first release has 1,934 struct types. Against its present build, even the first rule paired none of the SDK's.
+
+**Cost.** Each chunk of such a migration reads and hashes both files in the background. The comparison took 15 ms for two of about 12 MB, and 53 ms with a
+position-independent source. An ELF file without readable descriptors, such as a compressed one, no longer migrates from or to protocol 1.
+
+**What remains.** The descriptors do not say which type decodes a value, or what its `UnmarshalJSON` does. A target that changes that method, or switches between two types that
+both executables have, is accepted (`TestKnownIssueSwitchToExistingTypeMigratesFromProtocol1`): its descriptors and replays equal those of a rebuild. A script has no descriptors, and is only probed.
+
+**Tests:** `TestChangedTagsDoNotMigrateFromProtocol1`, `TestStructTypesAreReadFromAnExecutable`, and the build with swapped tags in
+`TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade`.

@@ -14,4 +14,8 @@ prints the command with the ID.
 (`TestDryRunDoesNotOrderTheReleasesOfVersion3`). A leader that has loaded a later snapshot still orders by upload
 (`TestKnownIssueSnapshotOfVersion3LosesTheOrderOfReleases`). Accepting every such rollback was rejected, because a repetition would reactivate the faulty release.
 
+No rule on such a snapshot is right. Take two dry runs of B, then `deploy A` and `deploy B`, after which `rollback` must activate A. Take also `deploy B`, `deploy A` and twice
+`rollback B`, after which it must not. Both leave B with the number 1 and the revision 6, A with 2 and 4, and no staging time. Their activations can be equal too, because
+transactions take numbers from the same sequence. A rule on the gap between the revisions would therefore reactivate a faulty release after a retried rollback, so the refusal stays.
+
 **Tests:** `TestRollbackOrdersDeploymentsByFirstActivation`, `TestFirstActivationIsStoredFromVersion4`.

@@ -13,5 +13,10 @@ results or assigned constants in one loop, and an effect at each new maximum. It
 
 **Test.** `dependOnFirstOrLastEntry` in analyzer/testdata/faulty, whose five findings were missing before, and `ignoreOrderOfEntries` in analyzer/testdata/clean.
 
-**Still open.** Writes through a method or a local pointer, and indexes or channel keys that are derived from a part of the key
-(`TestKnownIssueVetMissesWritesThroughPointersAndDerivedKeys`). Reporting all of them would refuse integer sums and distinct derived keys. A finer analysis was not attempted.
+**Hidden accumulations.** Reporting every write through a method, a local pointer or a derived index would refuse integer sums and distinct derived keys. The analyzer now
+reports only those that accumulate a float, a string or a slice (accumulations.go). An index counts as shared if it uses only a prefix, a byte, the length, a quotient, a
+remainder or some fields of the key. It reports nothing if a condition on the key, a reset or a later sort could make the order irrelevant.
+`accumulateInAnyOrder` in analyzer/testdata/clean has such loops.
+
+**Still open.** Overwrites by those three routes, and sends to a key that is derived from a part of the map's key (`TestKnownIssueVetMissesIndirectOverwritesAndSends`).
+They are correct if that part is unique or the variable is temporary, which the source does not show. Conditional accumulations are missed too.

@@ -67,8 +67,9 @@ func (v *verification) checkReplay(execute Executor) error {
 			v.addCheck("replay", v.allowsFailure(r.result.FailureCode, choices[max(0, choiceCount-1):]),
 				"after %d choices the program fails with %s: %s", choiceCount, r.result.FailureCode, r.result.FailureMessage)
 		case r.result.Rejection != "":
-			// A start by another transaction has no client to refuse, so it aborts.
-			v.addCheck("replay", isLast && v.completion == nil && v.file.Outcome.ErrorCode == abortcode.InvalidArgument,
+			// A start by another transaction has no client to refuse, so it aborts or is held without a choice.
+			isHeld := len(choices) == 0 && v.allowsFailure(abortcode.InvalidArgument, nil)
+			v.addCheck("replay", isHeld || isLast && v.completion == nil && v.file.Outcome.ErrorCode == abortcode.InvalidArgument,
 				"the program rejects the start: %s", r.result.Rejection)
 		case isMismatch:
 			v.addMismatch(choiceCount-1, r.completion)
