@@ -339,7 +339,8 @@ type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=reprise.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// With NOT_LEADER: the slot of the presumed leader.
+	// With NOT_LEADER: the slot of the presumed leader. With OUTCOME_UNKNOWN: that of the leader at which this
+	// cancellation has begun to wait.
 	LeaderSlot *uint32 `protobuf:"varint,3,opt,name=leader_slot,json=leaderSlot,proto3,oneof" json:"leader_slot,omitempty"`
 	// With OUTCOME_UNKNOWN: this cancellation has aborted the transaction, whose outcome is not yet reported. The
 	// duplicate flag of a retry refers to this attempt.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -89,6 +90,27 @@ func TestAbandonedCancellationLeavesNoBarrierForALaterOne(t *testing.T) {
 		s.World.RunFor(10 * time.Second)
 		s.require(s.findOpen(0, id) == nil, "the transaction is open 10 s after the attempts")
 		s.requireOutcome(id, abortcode.Cancelled)
+	})
+}
+
+func TestNewLeaderCompletesBulkCancellationInBoundedEntries(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		ids, batch := s.startBurst(300, newReceive(s.newName("key", 1))), &reprisev1.SubmitRequest{}
+		for _, id := range ids {
+			batch.Cancellations = append(batch.Cancellations, &reprisev1.CancelRequest{Id: id})
+		}
+		s.dropChunks(1, 0)
+		for _, result := range s.waitForResults(s.submitOnce(s.FindLeader(0), batch)) {
+			s.require(result.Error.GetCode() == reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the result is {%v}, expected outcome_unknown", result)
+		}
+		s.Hooks.OnProposal = func(_ *simulator.Node, entry *enginepb.Entry) {
+			s.require(len(entry.Cancellations) <= 64, "an entry has %d cancellations, expected at most 64", len(entry.Cancellations))
+		}
+		restartNodes(s.failGroup(0, true)...)
+		for _, id := range ids {
+			s.requireOutcome(id, abortcode.Cancelled)
+		}
+		s.World.SetMessageFilter(nil)
 	})
 }
 
