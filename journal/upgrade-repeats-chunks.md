@@ -51,3 +51,8 @@ Three cases remain, in which the log equals one of intact data:
 - Only the misread record exceeded its limit, and no node has stored the abort's history block. The transaction then continues.
 
 The first two need chunks in flight or no later commit between the groups. Comparing the groups' states before the first chunk was not attempted.
+
+The stops of this fix, except that for an acknowledgment, were [later replaced](chunk-guards-stopped-correct-groups.md), which also fixed the first case.
+
+The third has no repair. That abort happens inside `Apply`, when the answer is recorded, so no command has the record's hash. The log is byte for byte that of an intact group whose leader has not yet logged the next step.
+The cache that decided is gone, and the history block is the only other trace.

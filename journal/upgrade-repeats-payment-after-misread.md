@@ -17,3 +17,5 @@ A first form stopped at any operation ID beyond the transaction's count. Reading
 
 **Limits.** A value from before the replica's snapshot or beyond those bounds is still not derived, and stops the node. A request to an idempotent endpoint leaves no trace
 in the log before its reply, so one that is in flight at the upgrade can be repeated with another body.
+
+That last case has no repair. The value that was read is on no disk, and the step has only its 64-bit hash, so no replica could replay the logged request. A stop would not help either: its remedy, a restore, also runs the step on the right value.

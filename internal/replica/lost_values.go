@@ -136,8 +136,12 @@ func (h *lostValueHandler) acceptRepair() error {
 // It postpones the reload of an outvoted replica, which would reach the same hash, since the remedy needs all five.
 func (r *Replica) checkRepairedHashes() {
 	d := r.divergence
-	if r.machine.state == nil || !r.machine.state.HasLostMapValues() || d.isDiverged {
+	if r.machine.state == nil || !r.machine.state.HasLostMapValues() && !r.replayCheck.isUpgradeUnconfirmed || d.isDiverged {
 		return
+	}
+	remedy := "run 'reprise cluster upgrade --to 4', and " + engine.LostMapValuesRemedy
+	if r.machine.state.HasVersion4() {
+		remedy = `give all nodes the same snapshot, as in "Replicas without a majority" in docs/upgrade.md`
 	}
 	for _, own := range slices.Backward(d.hashes[r.config.Self.Slot]) {
 		if _, exists := d.findCommonHash(own.Index, platform.Majority); exists {
@@ -152,7 +156,7 @@ func (r *Replica) checkRepairedHashes() {
 		if reportCount == platform.GroupSize {
 			d.reloadTime = r.config.Loop.Now() + reloadTimeout
 			r.alarms.raiseAlarm(alarmDiverged, statusTimeout, "the replicas have different state hashes after the repair "+
-				"of lost map values; run 'reprise cluster upgrade --to 4', and "+engine.LostMapValuesRemedy)
+				"of lost map values; "+remedy)
 			return
 		}
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -91,7 +89,9 @@ func (c *lossyCluster) deliverFrame(source, target, maxChunkCount int) {
 	}}
 	for sequence := incoming.LastReceived + 1; sequence <= outgoing.LastSent && len(entry.Chunks) < maxChunkCount; sequence++ {
 		content := bytes.Clone(sender.GetChunk(target, sequence))
-		entry.Chunks = append(entry.Chunks, &enginepb.Chunk{Group: uint32(source), Sequence: sequence, Content: content})
+		entry.Chunks = append(entry.Chunks, &enginepb.Chunk{
+			Group: uint32(source), Sequence: sequence, Content: content, MayRepeat: sender.MayRepeatMessages(target),
+		})
 	}
 	c.groups[target].applyEntry(entry)
 }
@@ -117,9 +117,6 @@ func (c *lossyCluster) upgradeGroups(version uint32) (failure any) {
 		if failure := g.replayEntries(machine, 0, len(g.log)); failure != nil {
 			return failure
 		}
-		if err := machine.state.CheckOutbox(); err != nil {
-			return err
-		}
 		g.state, g.version = machine.state, version
 		g.term++
 		g.state.SetLogTerm(g.term)
@@ -140,10 +137,18 @@ func (c *lossyCluster) compareBalances() error {
 
 func (c *lossyCluster) requireUpgrade() {
 	c.Helper()
-	if failure := c.upgradeGroups(formatversion.Version4); failure != nil {
+	c.requireUpgradeTo(formatversion.Version4)
+}
+
+func (c *lossyCluster) requireUpgradeTo(version uint32) {
+	c.Helper()
+	if failure := c.upgradeGroups(version); failure != nil {
 		c.Fatal(failure)
 	}
 	testkit.RequireNoError(c, c.compareBalances())
+	for _, g := range c.groups {
+		testkit.RequireNoError(c, g.state.CheckInvariants())
+	}
 }
 
 func (c *lossyCluster) requireRemedy(failure any, expectedCause string) {
@@ -202,28 +207,27 @@ func TestRepeatedAnswersDoNotStopUpgrade(t *testing.T) {
 	c.requireUpgrade()
 }
 
-func TestSenderStopsIfItsChunkNumbersAreUnknown(t *testing.T) {
+func TestUnknownChunkNumbersDoNotStopUpgrade(t *testing.T) {
 	t.Run("reply in a later term", func(t *testing.T) {
 		c := newClusterAfterReads(t, 11, 200, largeValueBytes)
 		c.startDeposit(0, 1)
 		c.groups[0].term++
 		c.drainStreams()
-		c.requireRemedy(c.upgradeGroups(formatversion.Version4), "a reply to the unacknowledged chunk")
+		c.requireUpgrade()
 	})
 	t.Run("no reply", func(t *testing.T) {
 		c := newClusterAfterReads(t, 11, 200, largeValueBytes)
 		c.groups[0].readValue(c.findKey(keyspace.Map, "tariff-", 0))
 		c.startDeposit(0, 1)
 		c.deliverFrame(0, 1, 1)
-		if err, _ := c.upgradeGroups(formatversion.Version4).(error); !errors.Is(err, platform.ErrIrreproducibleState) {
-			t.Errorf("the upgrade returns %v, expected ErrIrreproducibleState", err)
-		}
+		c.requireUpgrade()
 	})
-	t.Run("longer older value", func(t *testing.T) {
-		c := newClusterWithLongerMisreads(t)
-		c.drainStreams()
-		c.requireRemedy(c.upgradeGroups(formatversion.Version4), "the log acknowledges chunk")
-	})
+}
+
+func TestAcknowledgmentOfUnsealedChunkStopsSender(t *testing.T) {
+	c := newClusterWithLongerMisreads(t)
+	c.drainStreams()
+	c.requireRemedy(c.upgradeGroups(formatversion.Version4), "the log acknowledges chunk")
 }
 
 // newClusterWithLongerMisreads returns a cluster whose group 0 has sealed two chunks where a replay seals one.
@@ -237,7 +241,7 @@ func newClusterWithLongerMisreads(t *testing.T) *lossyCluster {
 }
 
 // The sender's log has neither a misread nor a reply.
-func TestReceiverStopsAtRepeatedMessage(t *testing.T) {
+func TestReceiverSkipsRepeatedMessage(t *testing.T) {
 	for _, version := range []uint32{formatversion.MinActive, formatversion.Version4} {
 		for _, readerCount := range []int{6, 11, 21} {
 			for _, isDeposit := range []bool{false, true} {
@@ -250,7 +254,7 @@ func TestReceiverStopsAtRepeatedMessage(t *testing.T) {
 					}
 				}
 				c.deliverFrame(0, 1, 2)
-				c.requireRemedy(c.upgradeGroups(version), "repeats a message")
+				c.requireUpgradeTo(version)
 			}
 		}
 	}
@@ -272,8 +276,6 @@ func (c *lossyCluster) runRandomLoad(random *rand.Rand, keys []string) {
 	}
 }
 
-// Intact data must not stop a group, nor must an idle cluster whose last answers were followed by a commit in the same
-// term. Other idle clusters can stop; see TestKnownIssueAnswersWithLostValueStopIdleGroup.
 func TestRandomUpgradesApplyEachDepositOnce(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -286,18 +288,7 @@ func TestRandomUpgradesApplyEachDepositOnce(t *testing.T) {
 				c.startDeposit(0, owner)
 				c.drainStreams()
 			}
-			failure := c.upgradeGroups([]uint32{formatversion.MinActive, formatversion.Version4}[random.IntN(2)])
-			if failure != nil && (isIntact || isIdle) {
-				t.Fatal(failure)
-			} else if failure != nil {
-				t.Log("stopped:", failure)
-				c.requireRemedy(failure, "cannot derive the chunks")
-				return
-			}
-			testkit.RequireNoError(t, c.compareBalances())
-			for _, g := range c.groups {
-				testkit.RequireNoError(t, g.state.CheckInvariants())
-			}
+			c.requireUpgradeTo([]uint32{formatversion.MinActive, formatversion.Version4}[random.IntN(2)])
 		})
 	}
 }

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -21,22 +19,21 @@ func TestKnownIssueUnacknowledgedAnswersWithLongerOlderValueLoseChunk(t *testing
 	testkit.ExpectFailure(t, violation)
 }
 
-// The sender's log equals that of intact data, and the receiver's snapshot has only the number of its last chunk.
-func TestKnownIssueReceiverAcceptsRepeatedChunkAfterSnapshot(t *testing.T) {
+// The receiver has counted the repeated chunk of an upgraded leader, and takes the next one of an old leader for that.
+func TestKnownIssueOldLeaderAfterUpgradedOneLosesChunk(t *testing.T) {
 	c := newClusterAfterReads(t, 6, 200, largeValueBytes)
-	sender, receiver := c.groups[0], c.groups[1]
-	sender.lockEntry(c.findKey(keyspace.Map, "remote-", 1))
+	sender := c.groups[0]
+	oldState := sender.state
+	sender.state = sender.requireReplay().state
+	c.deliverFrame(0, 1, 1)
+	sender.state, sender.term = oldState, sender.term+2
+	c.startDeposit(0, 1)
+	c.startDeposit(0, 1)
 	c.drainStreams()
-	machine, lastSent := sender.loadReplica(""), receiver.state.GetStream(0).LastSent
-	var violation error
-	if sender.replayEntries(machine, 0, len(sender.log)) == nil && machine.state.CheckOutbox() == nil {
-		sender.state, receiver.state = machine.state, receiver.loadReplica(receiver.writeDamagedSnapshot()).state
-		c.drainStreams()
-		if receiver.state.GetStream(0).LastSent > lastSent {
-			violation = errors.New("the receiver has granted the request again")
-		}
+	if failure := c.upgradeGroups(formatversion.Version4); failure != nil {
+		t.Fatal(failure)
 	}
-	testkit.ExpectFailure(t, violation)
+	testkit.ExpectFailure(t, c.compareBalances())
 }
 
 // No command follows such an abort. Only a node whose history has stored its block stops.

@@ -218,24 +218,6 @@ func TestFailureAfterManyMisreadsIsKept(t *testing.T) {
 	g.requireEqualReplay(g.loadReplica(""), 0, len(g.log))
 }
 
-// A step with a Failure aborts without a Decision, which would be the evidence that a void step was once accepted.
-func TestFailureAfterUnderivableMisreadGetsNoOtherOutcome(t *testing.T) {
-	for _, isCancelled := range []bool{false, true} {
-		g := newLossyGroup(t)
-		number := g.startReader(g.regrowValues(30, 0, 7, 15, 22, 29))
-		reader := g.state.FindTransaction(number)
-		next := &enginepb.Entry{Steps: []*enginepb.Step{{Transaction: number, RecordHash: reader.HashRecord(newLockRecord(30))}}}
-		if isCancelled {
-			next = &enginepb.Entry{Cancellations: []string{strings.Clone(reader.Id)}}
-		}
-		g.logFailure(number, reader.Record)
-		g.blocks[len(g.blocks)-1] = nil // The replica cannot derive the abort.
-		g.term++
-		g.applyEntry(next)
-		g.requireStop("may have aborted")
-	}
-}
-
 func TestMispredictedFailureDoesNotStopIntactLog(t *testing.T) {
 	for keyCount, termIncrement := range map[int]uint64{3: 1, 30: 0} {
 		g := newLossyGroup(t)

@@ -56,10 +56,6 @@ func (r *Replica) updateLeadership() {
 	}
 	isStateUsable := r.history.IsComplete() && !r.divergence.isDiverged && !r.alarms.isActive(alarmLostState)
 	if status.Serving && isClockReady && isStateUsable {
-		if err := r.machine.state.CheckOutbox(); err != nil {
-			r.stopForReplacement(err)
-			return
-		}
 		r.startLeading(status.Term)
 	}
 }

@@ -40,14 +40,16 @@ func (s *UpgradeService) selectFormatVersion(initialVersion uint32) uint32 {
 func (s *UpgradeService) GetFormatVersion() uint32 { return s.machine.getFormatVersion() }
 
 // RaiseFormatVersion makes version the group's active one, provided that all five nodes are running and support
-// it. done gets the active version, which is never lowered.
+// it. done gets the active version, which is never lowered, once the state is confirmed. After the raise to version 4
+// that needs a majority.
 func (s *UpgradeService) RaiseFormatVersion(version uint32, done func(uint32, *request.Error)) {
 	if err := s.leadership.checkServing(); err != nil {
 		done(0, err)
 		return
 	}
+	answer := holdAnswer(s.leadership, request.OutcomeUnknown, done)
 	if activeVersion := s.machine.state.GetFormatVersion(); version <= activeVersion {
-		done(activeVersion, nil)
+		answer(activeVersion, nil)
 		return
 	}
 	for slot := range platform.GroupSize {
@@ -62,7 +64,7 @@ func (s *UpgradeService) RaiseFormatVersion(version uint32, done func(uint32, *r
 			return
 		}
 		s.logger.Info("raised the format version", "version", version)
-		done(s.machine.state.GetFormatVersion(), nil)
+		answer(s.machine.state.GetFormatVersion(), nil)
 	})
 }
 

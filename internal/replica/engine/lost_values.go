@@ -73,17 +73,18 @@ type lostValueTracker struct {
 	// stepHistories is indexed by transaction number. term is the Raft term of the present entry.
 	stepHistories map[uint64]*stepHistory
 	term          uint64
-	// outboxes and inboxes are indexed by group.
+	// unverifiedFailures is the result of GetUnverifiedFailures. Under format version 3, stepHistories has its keys.
+	unverifiedFailures map[uint64]*enginepb.Failure
+	// outboxes is indexed by group.
 	outboxes []outboxReplay
-	inboxes  []receivedChunks
 }
 
 // TrackLostValues must precede Load and Apply for data that the release of format version 3 may have written.
 func (s *State) TrackLostValues(handler LostValueHandler) {
 	s.accounts.lostValues = &lostValueTracker{
 		state: s, handler: handler, suspectCounters: map[string]bool{},
-		stepHistories: map[uint64]*stepHistory{},
-		outboxes:      make([]outboxReplay, s.groupCount), inboxes: make([]receivedChunks, s.groupCount),
+		stepHistories: map[uint64]*stepHistory{}, unverifiedFailures: map[uint64]*enginepb.Failure{},
+		outboxes: make([]outboxReplay, s.groupCount),
 	}
 }
 
@@ -117,9 +118,14 @@ func (s *State) resetHashesAtVersion4(entry *enginepb.Entry) {
 		return
 	}
 	s.root.OutputHash = 0
+	for _, stream := range s.root.Streams {
+		if stream.LastAcknowledged < stream.LastSent {
+			stream.LastVersion3Sequence = stream.LastSent
+		}
+	}
 	if tracker := s.accounts.lostValues; tracker != nil {
 		tracker.handler.ResetDataHash()
-		*tracker = lostValueTracker{state: s, handler: tracker.handler, inboxes: tracker.inboxes}
+		*tracker = lostValueTracker{state: s, handler: tracker.handler, unverifiedFailures: tracker.unverifiedFailures}
 	}
 }
 

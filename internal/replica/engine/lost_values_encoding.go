@@ -12,7 +12,7 @@ import (
 
 // The step histories are stored beside a dump, whose format the previous release fixes. The encoding has the
 // outboxReplay of each group, and then a sequence of transaction numbers, each followed by the fields in the order of
-// stepHistory.visitFields. Integers are varints.
+// lostValueTracker.visitTransaction. Integers are varints.
 
 // historyCodec appends the fields that it visits to data, or consumes them from it if isDecoding is set.
 type historyCodec struct {
@@ -66,10 +66,14 @@ func (c *historyCodec) visitStep(step *acceptedStep) {
 	visitInteger(c, &step.end)
 	visitInteger(c, &step.operationCount)
 	visitInteger(c, &step.cancellationCount)
-	if length := c.visitLength(len(step.originalChoices)); !c.isDecoding {
-		c.data = append(c.data, step.originalChoices...)
+	c.visitBytes(&step.originalChoices)
+}
+
+func (c *historyCodec) visitBytes(field *[]byte) {
+	if length := c.visitLength(len(*field)); !c.isDecoding {
+		c.data = append(c.data, *field...)
 	} else if length > 0 {
-		step.originalChoices, c.data = bytes.Clone(c.data[:length]), c.data[length:]
+		*field, c.data = bytes.Clone(c.data[:length]), c.data[length:]
 	}
 }
 
@@ -79,11 +83,21 @@ func (h *stepHistory) visitFields(c *historyCodec) {
 	visitInteger(c, &h.coveredLength)
 	visitInteger(c, &h.term)
 	visitInteger(c, &h.supersededTerm)
-	visitInteger(c, &h.unverifiedFailureTerm)
 	visitInteger(c, &h.abortedOperationCount)
 	c.visitFlag(&h.isContradicted)
 	c.visitFlag(&h.hasUnexplainedStep)
 	c.visitFlag(&h.hasUnverifiableGrant)
+}
+
+func (l *lostValueTracker) visitTransaction(c *historyCodec, number uint64) {
+	l.findOrCreateHistory(number).visitFields(c)
+	failure := l.unverifiedFailures[number]
+	code, message := []byte(failure.GetCode()), []byte(failure.GetMessage())
+	c.visitBytes(&code)
+	c.visitBytes(&message)
+	if c.isDecoding && len(code) > 0 {
+		l.addUnverifiedFailure(number, string(code), string(message))
+	}
 }
 
 func (l *lostValueTracker) visitOutboxes(c *historyCodec) {
@@ -110,7 +124,7 @@ func (s *State) EncodeStepHistories() []byte {
 	tracker.visitOutboxes(c)
 	for _, number := range slices.Sorted(maps.Keys(tracker.stepHistories)) {
 		visitInteger(c, &number)
-		tracker.stepHistories[number].visitFields(c)
+		tracker.visitTransaction(c, number)
 	}
 	return c.data
 }
@@ -126,7 +140,7 @@ func (s *State) LoadStepHistories(encoded []byte) error {
 	for len(c.data) > 0 && !c.isMalformed {
 		var number uint64
 		visitInteger(c, &number)
-		tracker.findOrCreateHistory(number).visitFields(c)
+		tracker.visitTransaction(c, number)
 	}
 	if c.isMalformed {
 		return fmt.Errorf("%w: the step histories of %d bytes do not decode", platform.ErrCorrupt, len(encoded))

@@ -1,13 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 // A log has the numbers of outgoing chunks only in acknowledgments. An ANSWER with a lost value was shorter than its
@@ -16,6 +16,8 @@ import (
 //
 // A reply proves that its request has arrived, and a leader logs the acknowledgment of a frame no later than its chunks.
 // A reply to a message in the outbox therefore occurs only with such numbers, and gives a lower bound of their offset.
+// The sender then erases the messages up to that request, and lowers the numbers unless it may have used them. It sends
+// the remaining messages as they are, and the receiver skips those that it has; see isRepeatedMessage.
 
 // outboxReplay is the state of that repair for one receiving group.
 type outboxReplay struct {
@@ -47,7 +49,9 @@ type messageKey struct {
 }
 
 type outboxPosition struct {
-	sequence      uint64
+	sequence uint64
+	// messageCount includes the request and the messages before it in its chunk.
+	messageCount  int
 	isLastInChunk bool
 }
 
@@ -150,7 +154,7 @@ func describeUnknownChunks(group int) string {
 		group, LostMapValuesRemedy)
 }
 
-// reconcileOutbox removes the chunks whose arrival is proven by a reply in content, which comes from group.
+// reconcileOutbox removes the messages whose arrival is proven by a reply in content, which comes from group.
 func (s *State) reconcileOutbox(group int, content []byte) {
 	tracker := s.getLostValueTracker()
 	if tracker == nil || tracker.outboxes[group].maxOffset == 0 {
@@ -158,35 +162,48 @@ func (s *State) reconcileOutbox(group int, content []byte) {
 	}
 	o, stream := &tracker.outboxes[group], s.root.Streams[group]
 	o.updateIndex(s, group)
-	lastReceived, hasRequestOfTerm := stream.LastAcknowledged, false
+	var last outboxPosition
 	for key := range visitMessageKeys(content) {
-		position, exists := o.positions[key]
-		if !exists {
-			continue
+		if position := o.positions[key]; cmp.Or(cmp.Compare(position.sequence, last.sequence), position.messageCount-last.messageCount) > 0 {
+			last = position
 		}
-		tracker.isDamaged, tracker.isSuspect = true, true
-		if o.lastSealTerm == tracker.term && stream.LastSent-position.sequence < o.termChunkCount {
-			hasRequestOfTerm = true
-		}
-		// The chunk of the other release may have ended before the remaining messages.
-		if !position.isLastInChunk && position.sequence <= o.lastSplitSequence {
-			position.sequence--
-		}
-		lastReceived = max(lastReceived, position.sequence)
 	}
-	offset := lastReceived - stream.LastAcknowledged
-	if offset == 0 {
+	if last.sequence == 0 {
 		return
+	}
+	tracker.isDamaged, tracker.isSuspect = true, true
+	s.eraseMessages(group, last)
+	o.clearIndex()
+	offset := last.sequence - stream.LastAcknowledged
+	// The chunk of the other release may have ended before the remaining messages.
+	if !last.isLastInChunk && last.sequence <= o.lastSplitSequence {
+		offset--
 	}
 	// A later leader may run this release, and may have sent the chunks with their present numbers. That is
 	// excluded if a request is from its own term: no other leader has sent it, so this one gave it a lower number.
-	if o.term != tracker.term && !hasRequestOfTerm || offset > o.maxOffset {
-		s.failAssertion("the log has a reply to the unacknowledged chunk %d, so %s", lastReceived, describeUnknownChunks(group))
+	hasRequestOfTerm := o.lastSealTerm == tracker.term && stream.LastSent-last.sequence < o.termChunkCount
+	if o.term != tracker.term && !hasRequestOfTerm || offset == 0 || offset > o.maxOffset {
 		return
 	}
 	s.renumberOutbox(group, offset)
 	o.maxOffset, o.lastSplitSequence = o.maxOffset-offset, o.lastSplitSequence-offset
-	o.clearIndex()
+}
+
+// eraseMessages removes the messages up to last from the outbox for group. The chunks keep their numbers and clocks.
+func (s *State) eraseMessages(group int, last outboxPosition) {
+	var key chunkKey
+	stream := s.root.Streams[group]
+	for sequence := stream.LastAcknowledged + 1; sequence <= last.sequence; sequence++ {
+		content, erasedBytes := s.GetChunk(group, sequence), 0
+		reader := wire.NewReader(content)
+		for count := 0; (sequence < last.sequence || count < last.messageCount) && reader.Next() && reader.Tag == chunkMessagesTag; count++ {
+			erasedBytes = reader.End
+		}
+		stream.UnacknowledgedBytes -= uint64(erasedBytes)
+		s.encodeBuffer = append(s.encodeBuffer[:0], content[erasedBytes:]...)
+		s.outbox.Delete(key.encodeKey(group, sequence))
+		s.outbox.Put(key.encodeKey(group, sequence), s.encodeBuffer)
+	}
 }
 
 // renumberOutbox deletes the first offset chunks for group, and lowers the numbers of the others by offset.
@@ -223,15 +240,18 @@ func (o *outboxReplay) updateIndex(s *State, group int) {
 	for sequence := max(o.lastIndexedSequence, stream.LastAcknowledged) + 1; sequence <= stream.LastSent; sequence++ {
 		var reply messageKey
 		var hasReply bool
+		position := outboxPosition{sequence: sequence}
 		for key := range visitMessageKeys(s.GetChunk(group, sequence)) {
+			position.messageCount++
 			reply.transaction = key.transaction
 			reply.kind, hasReply = replyKinds[key.kind]
 			if hasReply {
-				o.positions[reply], o.expectedReplies = outboxPosition{sequence: sequence}, append(o.expectedReplies, reply)
+				o.positions[reply], o.expectedReplies = position, append(o.expectedReplies, reply)
 			}
 		}
 		if hasReply {
-			o.positions[reply] = outboxPosition{sequence: sequence, isLastInChunk: true}
+			position.isLastInChunk = true
+			o.positions[reply] = position
 		}
 	}
 	o.lastIndexedSequence = stream.LastSent
@@ -244,24 +264,12 @@ func (s *State) HasUncertainChunkNumbers() bool {
 	return tracker != nil && slices.ContainsFunc(tracker.outboxes, func(o outboxReplay) bool { return o.maxOffset > 0 })
 }
 
-// CheckOutbox must succeed before a replica that has applied its whole log sends a chunk. It fails if the data has lost
-// map values and the outbox may repeat a message under a new number. A receiver ignores a repeated ANSWER.
-func (s *State) CheckOutbox() error {
-	if !s.HasLostMapValues() {
-		return nil
+// MayRepeatMessages reports whether the other release may have sent a message of the outbox for group under a lower
+// number.
+func (s *State) MayRepeatMessages(group int) bool {
+	if tracker := s.getLostValueTracker(); tracker != nil {
+		return tracker.outboxes[group].maxOffset > 0
 	}
-	for group, stream := range s.root.Streams {
-		if s.accounts.lostValues.outboxes[group].maxOffset == 0 {
-			continue
-		}
-		for sequence := stream.LastAcknowledged + 1; sequence <= stream.LastSent; sequence++ {
-			for key := range visitMessageKeys(s.GetChunk(group, sequence)) {
-				if key.kind != kindAnswer {
-					return fmt.Errorf("%w: chunk %d may have had a lower number, so %s", platform.ErrIrreproducibleState,
-						sequence, describeUnknownChunks(group))
-				}
-			}
-		}
-	}
-	return nil
+	stream := s.root.Streams[group]
+	return stream.LastAcknowledged < stream.LastVersion3Sequence
 }

@@ -34,9 +34,6 @@ type stepHistory struct {
 	hasUnexplainedStep bool
 	// supersededTerm is the latest term whose leader was outvoted, or zero. All its further steps are void.
 	supersededTerm uint64
-	// unverifiedFailureTerm is the term of a void step with a Failure whose variants exceeded the search, or zero. Such a
-	// step needs no Decision, so only a further step of the same leader proves that it was void there too.
-	unverifiedFailureTerm uint64
 	// abortedOperationCount is the number of operations of a transaction whose record has exceeded its limit, or zero.
 	abortedOperationCount uint32
 }
@@ -81,18 +78,11 @@ func (l *lostValueTracker) findOrCreateHistory(number uint64) *stepHistory {
 // deleteStepHistory is called for a transaction with an outcome. It keeps what checkDecision and
 // checkAbortedTransactions need.
 func (s *State) deleteStepHistory(number uint64) {
+	s.checkUnverifiedFailure(number)
 	history := s.findStepHistory(number)
-	if history != nil && history.unverifiedFailureTerm != 0 {
-		s.failForUnverifiedFailure(number)
-	}
 	if history != nil && !history.isContradicted && history.abortedOperationCount == 0 {
 		delete(s.accounts.lostValues.stepHistories, number)
 	}
-}
-
-func (s *State) failForUnverifiedFailure(number uint64) {
-	s.failAssertion("the log may have aborted transaction number %d, but this replica cannot derive the values that it "+
-		"has read; restore a backup, and %s", number, LostMapValuesRemedy)
 }
 
 // observeReservation is called when the RESERVE h of p is granted.
@@ -124,11 +114,10 @@ func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted
 		if history.supersededTerm != 0 && history.supersededTerm == tracker.term {
 			return false
 		}
-		if history.unverifiedFailureTerm != 0 && history.unverifiedFailureTerm != tracker.term {
-			s.failForUnverifiedFailure(t.Number)
-		}
-		history.unverifiedFailureTerm = 0
 		accepted.start, reservationIDs = history.coveredLength, history.reservationIDs
+	}
+	if isMatch || step.Failure == nil {
+		delete(tracker.unverifiedFailures, t.Number)
 	}
 	isSuspect := tracker.hasSuspectChoice(t.Record[accepted.start:], reservationIDs)
 	// Most void steps ran before the latest answers.
@@ -136,7 +125,7 @@ func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted
 		findRecordPrefix(t.Record, accepted.start, accepted.removeCounts(step.RecordHash)) > 0) {
 		return false
 	}
-	if !isMatch && (!isSuspect || !tracker.adoptMisreadRecord(t, &accepted, reservationIDs, step.Failure != nil)) {
+	if !isMatch && (!isSuspect || !tracker.adoptMisreadRecord(t, &accepted, reservationIDs, step.Failure)) {
 		tracker.findOrCreateHistory(t.Number).hasUnexplainedStep = true
 		return false
 	}
@@ -172,7 +161,9 @@ func (s *State) observeCancellation(t *Transaction) {
 }
 
 // adoptMisreadRecord reports whether it has replaced the record of t by a variant with the hash of step.
-func (l *lostValueTracker) adoptMisreadRecord(t *Transaction, step *acceptedStep, reservationIDs []uint32, hasFailure bool) bool {
+func (l *lostValueTracker) adoptMisreadRecord(
+	t *Transaction, step *acceptedStep, reservationIDs []uint32, failure *enginepb.Failure,
+) bool {
 	choices := l.listSuspectChoices(t.Record, step.start, reservationIDs)
 	variant, hasRefusal, isTruncated := findVariant(t.Record, choices, 1, func(variant []byte) bool {
 		return t.HashRecord(variant) == step.id.RecordHash
@@ -180,12 +171,13 @@ func (l *lostValueTracker) adoptMisreadRecord(t *Transaction, step *acceptedStep
 	if hasRefusal {
 		l.failForOverwrittenCounter(t)
 	}
-	if isTruncated && hasFailure && l.isSuspect {
-		l.findOrCreateHistory(t.Number).unverifiedFailureTerm = l.term
+	if isTruncated && failure != nil && l.isSuspect {
+		l.addUnverifiedFailure(t.Number, failure.Code, failure.Message)
 	}
 	if variant == nil || hasRefusal {
 		return false
 	}
+	delete(l.unverifiedFailures, t.Number)
 	step.originalChoices = bytes.Clone(t.Record[step.start:])
 	t.Record, t.recordBuffer = slices.Clip(variant), nil
 	l.isDamaged, l.isSuspect = true, true

@@ -100,10 +100,9 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 	}
 	requireWellFormed(!reader.IsMalformed)
 	s.root.Clock = max(s.root.Clock, clock)
-	s.checkRepeatedChunk(int(chunk.Group), chunk.Content, clock)
 	s.reconcileOutbox(int(chunk.Group), chunk.Content)
 	s.decodeMessageBatches(chunk.Content, nil, func(batch []*groupMessage) {
-		s.handleGroupMessages(int(chunk.Group), batch)
+		s.handleGroupMessages(int(chunk.Group), batch, chunk.MayRepeat)
 	})
 }
 
@@ -124,11 +123,11 @@ func (s *State) decodeMessageBatches(content []byte, accepts func([]byte) bool, 
 	}
 }
 
-func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
+func (s *State) handleGroupMessages(source int, messages []*groupMessage, mayRepeat bool) {
 	s.prefetchGroupMessages(source, messages)
 	for _, message := range messages {
 		isForeign := s.recordViolation(s.checkGroupMessage(source, message))
-		if isForeign {
+		if isForeign || mayRepeat && s.isRepeatedMessage(source, message) {
 			continue
 		}
 		s.handleGroupMessage(source, message)

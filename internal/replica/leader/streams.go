@@ -164,9 +164,14 @@ func (m *streamManager) flushStreams() {
 func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	s, lastReceived := &m.streams[group], m.streams[group].confirmed.LastReceived
 	s.lastReported, s.reportTime = lastReceived, m.loop.Now()
-	return m.peers.SendToLeader(group, &peerpb.Frame{
-		Chunks: chunks, AcknowledgedSequence: lastReceived, BackupEpoch: m.state.BackupEpoch,
-	})
+	frame := &peerpb.Frame{
+		Chunks: chunks, ChunksMayRepeat: m.state.Streams[group].MayRepeat, AcknowledgedSequence: lastReceived,
+		BackupEpoch: m.state.BackupEpoch,
+	}
+	if frame.ChunksMayRepeat && m.state.HasLostMapValues {
+		frame.Chunks, frame.RepairedChunks = nil, chunks
+	}
+	return m.peers.SendToLeader(group, frame)
 }
 
 func (m *streamManager) rewindIfDue(s *stream) {
@@ -225,12 +230,12 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 	} else if frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot {
 		m.rewindIfDue(s)
 	}
-	for _, chunk := range frame.Chunks {
+	for _, chunk := range append(frame.Chunks, frame.RepairedChunks...) {
 		if chunk.Sequence <= position.LastReceived {
 			s.lastReported = 0
 		} else if chunk.Sequence == s.lastProposed+1 {
 			s.lastProposed++
-			chunk.Group = uint32(from.Group)
+			chunk.Group, chunk.MayRepeat = uint32(from.Group), frame.ChunksMayRepeat
 			m.chunks.addChunk(chunk)
 		}
 	}

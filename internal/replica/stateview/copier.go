@@ -60,6 +60,7 @@ type Copier struct {
 // NewCopier returns a Copier, whose CopyEntry must be called for each later entry.
 func NewCopier(state *engine.State, groupCount int) *Copier {
 	c := &Copier{state: state, reader: NewReader(state)}
+	c.summary.InheritedFailures = state.GetUnverifiedFailures()
 	c.summary.copyDeployments(state)
 	c.updateSummary(groupCount)
 	return c
@@ -76,7 +77,7 @@ func (c *Copier) GetSummary() Summary { return c.summary }
 
 func (c *Copier) updateSummary(groupCount int) {
 	s, state := &c.summary, c.state
-	s.HasVersion4 = state.HasVersion4()
+	s.HasVersion4, s.HasLostMapValues = state.HasVersion4(), state.HasLostMapValues()
 	s.Time, s.Usage, s.HasWakeUps = state.GetTime(), state.GetUsage(), state.HasWakeUps()
 	s.NeedsMessageRepair = state.NeedsMessageRepair()
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
@@ -88,6 +89,7 @@ func (c *Copier) updateSummary(groupCount int) {
 		stream := state.GetStream(group)
 		s.Streams[group] = StreamPosition{
 			stream.LastSent, stream.LastAcknowledged, stream.LastReceived, int(stream.UnacknowledgedBytes),
+			state.MayRepeatMessages(group),
 		}
 	}
 }

@@ -1410,7 +1410,9 @@ type Chunk struct {
 	// Counts from 1 for each pair of groups.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// An encoded ChunkContent.
-	Content       []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	// Frame.chunks_may_repeat, copied by the receiving leader.
+	MayRepeat     bool `protobuf:"varint,4,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1466,13 @@ func (x *Chunk) GetContent() []byte {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *Chunk) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
+	}
+	return false
 }
 
 type ChunkContent struct {
@@ -2589,11 +2598,13 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12=\n" +
 	"\n" +
 	"attributes\x18\x05 \x03(\v2\x1d.reprise.program.v1.AttributeR\n" +
-	"attributes\"S\n" +
+	"attributes\"r\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent\"a\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18\x04 \x01(\bR\tmayRepeat\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x8a\x05\n" +

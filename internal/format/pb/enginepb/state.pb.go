@@ -550,9 +550,11 @@ type Stream struct {
 	PendingBarrierClock int64 `protobuf:"varint,20,opt,name=pending_barrier_clock,json=pendingBarrierClock,proto3" json:"pending_barrier_clock,omitempty"`
 	PassedBarrierClock  int64 `protobuf:"varint,21,opt,name=passed_barrier_clock,json=passedBarrierClock,proto3" json:"passed_barrier_clock,omitempty"`
 	// The group has sent a message with a start_time.
-	HasVersion4   bool `protobuf:"varint,22,opt,name=has_version4,json=hasVersion4,proto3" json:"has_version4,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasVersion4 bool `protobuf:"varint,22,opt,name=has_version4,json=hasVersion4,proto3" json:"has_version4,omitempty"`
+	// last_sent at the raise to format version 4, or zero if the outbox was empty.
+	LastVersion3Sequence uint64 `protobuf:"varint,60,opt,name=last_version3_sequence,json=lastVersion3Sequence,proto3" json:"last_version3_sequence,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -646,6 +648,13 @@ func (x *Stream) GetHasVersion4() bool {
 		return x.HasVersion4
 	}
 	return false
+}
+
+func (x *Stream) GetLastVersion3Sequence() uint64 {
+	if x != nil {
+		return x.LastVersion3Sequence
+	}
+	return 0
 }
 
 type Deployment struct {
@@ -2199,7 +2208,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x1achildren_predate_fetch_ids\x18\x0f \x01(\bR\x17childrenPredateFetchIds\x12N\n" +
 	"\x11endpoint_policies\x18\x10 \x03(\v2!.reprise.engine.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
 	"\x12has_uncertain_keys\x18\x11 \x01(\bR\x10hasUncertainKeys\x12#\n" +
-	"\rdecision_time\x18\x12 \x01(\x03R\fdecisionTime\"\x95\x03\n" +
+	"\rdecision_time\x18\x12 \x01(\x03R\fdecisionTime\"\xcb\x03\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -2209,7 +2218,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13passed_barrier_time\x18\x06 \x01(\x03R\x11passedBarrierTime\x122\n" +
 	"\x15pending_barrier_clock\x18\x14 \x01(\x03R\x13pendingBarrierClock\x120\n" +
 	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12!\n" +
-	"\fhas_version4\x18\x16 \x01(\bR\vhasVersion4\"\xfd\x03\n" +
+	"\fhas_version4\x18\x16 \x01(\bR\vhasVersion4\x124\n" +
+	"\x16last_version3_sequence\x18< \x01(\x04R\x14lastVersion3Sequence\"\xfd\x03\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +

@@ -463,6 +463,13 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastVersion3Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVersion3Sequence))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.HasVersion4 {
 		i--
 		if m.HasVersion4 {
@@ -2213,6 +2220,9 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.HasVersion4 {
 		n += 3
+	}
+	if m.LastVersion3Sequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastVersion3Sequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4052,6 +4062,25 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasVersion4 = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion3Sequence", wireType)
+			}
+			m.LastVersion3Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastVersion3Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9025,6 +9054,25 @@ func (m *Stream) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasVersion4 = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion3Sequence", wireType)
+			}
+			m.LastVersion3Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastVersion3Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

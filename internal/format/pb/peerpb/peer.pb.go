@@ -51,6 +51,11 @@ type Frame struct {
 	TaskCheckResults []*TaskCheckResult `protobuf:"bytes,31,rep,name=task_check_results,json=taskCheckResults,proto3" json:"task_check_results,omitempty"`
 	// Between the leaders of two groups.
 	Chunks []*enginepb.Chunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// The release of format version 3 may have sent some messages of the chunks before, under lower numbers.
+	ChunksMayRepeat bool `protobuf:"varint,60,opt,name=chunks_may_repeat,json=chunksMayRepeat,proto3" json:"chunks_may_repeat,omitempty"`
+	// Replaces chunks if chunks_may_repeat is set and the sender has lost map values. That release ignores this field. It
+	// would apply a repeated message twice.
+	RepairedChunks []*enginepb.Chunk `protobuf:"bytes,61,rep,name=repaired_chunks,json=repairedChunks,proto3" json:"repaired_chunks,omitempty"`
 	// The last chunk from the receiver's group that the sender has applied.
 	AcknowledgedSequence uint64 `protobuf:"varint,7,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// The sender's backup epoch. The receiver logs its own cut for it before the chunks and the acknowledgment.
@@ -179,6 +184,20 @@ func (x *Frame) GetTaskCheckResults() []*TaskCheckResult {
 func (x *Frame) GetChunks() []*enginepb.Chunk {
 	if x != nil {
 		return x.Chunks
+	}
+	return nil
+}
+
+func (x *Frame) GetChunksMayRepeat() bool {
+	if x != nil {
+		return x.ChunksMayRepeat
+	}
+	return false
+}
+
+func (x *Frame) GetRepairedChunks() []*enginepb.Chunk {
+	if x != nil {
+		return x.RepairedChunks
 	}
 	return nil
 }
@@ -1112,7 +1131,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xe6\a\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xd5\b\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1128,7 +1147,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\vtask_checks\x18\x1e \x03(\v2\x1a.reprise.peer.v1.TaskCheckR\n" +
 	"taskChecks\x12N\n" +
 	"\x12task_check_results\x18\x1f \x03(\v2 .reprise.peer.v1.TaskCheckResultR\x10taskCheckResults\x120\n" +
-	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
+	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x12*\n" +
+	"\x11chunks_may_repeat\x18< \x01(\bR\x0fchunksMayRepeat\x12A\n" +
+	"\x0frepaired_chunks\x18= \x03(\v2\x18.reprise.engine.v1.ChunkR\x0erepairedChunks\x123\n" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
 	"\fbackup_epoch\x18\n" +
 	" \x01(\x04R\vbackupEpoch\x12A\n" +
@@ -1255,18 +1276,19 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	7,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
 	8,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
 	12, // 7: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	10, // 8: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	11, // 9: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	3,  // 10: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	3,  // 11: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
-	13, // 12: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	2,  // 13: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
-	9,  // 14: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 8: reprise.peer.v1.Frame.repaired_chunks:type_name -> reprise.engine.v1.Chunk
+	10, // 9: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 10: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	3,  // 11: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	3,  // 12: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
+	13, // 13: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	2,  // 14: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
+	9,  // 15: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }

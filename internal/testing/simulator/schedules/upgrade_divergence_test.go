@@ -31,6 +31,29 @@ func TestTwoEquallyAlteredReplicasAreRebuiltAtVersion4(t *testing.T) {
 	})
 }
 
+func TestRaiseWithoutMajorityStateDoesNotSucceed(t *testing.T) {
+	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
+		s.createAccount(0, 100)
+		s.World.RunFor(time.Second)
+		leader, successCount := s.WaitForLeader(0), 0
+		countSuccess := func(_ uint32, err *request.Error) {
+			if err == nil {
+				successCount++
+			}
+		}
+		leader.GetReplica().Upgrades.RaiseFormatVersion(formatversion.Version4, countSuccess)
+		for index, node := range append(s.listPeers(leader)[:3], leader) {
+			node.AlterStateBy(int64(1 + index/2))
+		}
+		s.World.RunFor(500 * time.Millisecond)
+		leader.GetReplica().Upgrades.RaiseFormatVersion(formatversion.Version4, countSuccess)
+		s.World.RunFor(500 * time.Millisecond)
+		s.require(successCount == 0, "%d raises have succeeded, expected none", successCount)
+		stopNodes(s.ListNodes()...)
+		restartNodes(s.ListNodes()...)
+	})
+}
+
 func TestKnownIssueUpgradeWithoutMajorityStateStalls(t *testing.T) {
 	runKnownIssue(t, simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario, hasThreeStates bool) error {
 		account := s.createAccount(0, 100)
