@@ -14,5 +14,12 @@ random schedules failed, against none before. Nodes that had missed the first el
 
 **Test.** `TestReinitializedMajorityElectsNoLeader`.
 
-**No fix is possible** for five initialized disks on new machines, unless [another group is a witness](lost-group-state.md): every file and message equals that of a new group,
-which must serve. `TestKnownIssueReinitializedGroupServesWithoutItsCommits` shows it.
+**Five disks.** [Another group is a witness](lost-group-state.md) only if it has received a chunk, so a group with only local commits still served without them.
+From format version 4 on, a leader sends a barrier to each group that it has never written to. The barrier of a reinitialized group would restore that count, so a
+new group first waits until each other group's leader, with its whole log applied, reports zero. A majority would not do: after a restart, followers report the count of their snapshot.
+The cost is that a new cluster needs a leader in every group. A group can commit before its first barrier has arrived, normally for less than a second.
+`TestReinitializedGroupDoesNotServeAfterOnlyLocalCommits` failed before this change.
+
+**No fix is possible** if all disks of the cluster are initialized on new machines. Take the commands and files of the first installation, and apply them to
+new machines again: every input of every node equals that of the first time, when it had to serve. A separate command for the first formation, or a token in the topology or the
+credentials, is one of those inputs; see [the alternatives](bring-up-and-reload.md). `TestKnownIssueReinitializedGroupServesWithoutItsCommits` shows it.

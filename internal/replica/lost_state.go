@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
@@ -20,6 +21,9 @@ const receiptProbeInterval = time.Second
 // once it is committed, so a leader that is current has at least that many. Two nodes must report the same higher
 // count, because each may be damaged, and a report outlasts the damage. An acknowledgment suffices alone, since a peer
 // of its sender has confirmed it.
+//
+// From format version 4 on, a leader sends a barrier to each group that it has never written to, so that every other
+// group has such a count. A new group writes no entry before their leaders have reported zero; see shardMapGuard.
 type lostStateDetector struct {
 	environment
 	machine    *stateMachine
@@ -46,14 +50,25 @@ func newLostStateDetector(
 
 // newProbeReply tells a node of group who leads this group, and what this group has received from it.
 func (d *lostStateDetector) newProbeReply(group int, isStateTrusted bool) *peerpb.Frame {
-	if d.machine.state == nil || d.machine.version2 != nil || !isStateTrusted {
+	// The count of a leader is taken as current, so it must have applied the whole log.
+	status := d.leadership.consensus.GetStatus()
+	mayLag := status.Role == consensus.RoleLeader && !status.Serving
+	if d.machine.state == nil || d.machine.version2 != nil || !isStateTrusted || mayLag {
 		return &peerpb.Frame{}
 	}
 	return &peerpb.Frame{ReceivedSequence: new(d.machine.state.GetStream(group).LastReceived)}
 }
 
-// handleTick repeats a new leader's probes of the groups that it has never written to, until they have answered.
+// handleTick repeats a new leader's probes of the groups that it has never written to, until they have answered. It then
+// sends them a first chunk.
 func (d *lostStateDetector) handleTick() {
+	if leader := d.leadership.leader; leader != nil && d.machine.state.HasVersion4() {
+		for group, hasReported := range d.hasReported {
+			if hasReported && d.machine.state.GetStream(group).LastSent == 0 {
+				leader.SendBarrier(group)
+			}
+		}
+	}
 	if now := d.loop.Now(); d.leadership.leader != nil && now >= d.nextProbeTime {
 		d.nextProbeTime = now + receiptProbeInterval
 		for group, hasReported := range d.hasReported {
@@ -64,9 +79,14 @@ func (d *lostStateDetector) handleTick() {
 	}
 }
 
+// leadsNewGroup reports whether this replica is about to write its group's first entry.
+func (d *lostStateDetector) leadsNewGroup() bool {
+	return d.machine.isNewGroup() && d.machine.version2 == nil && d.leadership.consensus.GetStatus().Serving
+}
+
 func (d *lostStateDetector) observeFrame(from platform.NodeID, frame *peerpb.Frame) {
 	group := from.Group
-	if d.leadership.leader == nil || group == d.self.Group {
+	if group == d.self.Group || d.leadership.leader == nil && !d.leadsNewGroup() {
 		return
 	}
 	if frame.ReceivedSequence != nil {

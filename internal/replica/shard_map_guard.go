@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -29,6 +30,8 @@ type shardMapGuard struct {
 
 	votes      shardMapVotes
 	isVerified bool
+	// hasEmptyStream is set for each group whose leader has reported that it has no chunk from this group.
+	hasEmptyStream []bool
 	// refusal, unless nil, says why the group serves no request.
 	refusal error
 }
@@ -40,6 +43,7 @@ func newShardMapGuard(
 	g := &shardMapGuard{
 		environment: env, shardMap: shardMap, machine: machine, peers: directory,
 		storeShardMap: storeShardMap, listConflicts: listConflicts, votes: newShardMapVotes(env.self.Group, shardMap),
+		hasEmptyStream: make([]bool, shardMap.GetGroupCount()),
 	}
 	if storeShardMap == nil {
 		g.markVerified()
@@ -58,6 +62,11 @@ func (g *shardMapGuard) checkFrame(from platform.NodeID, frame *peerpb.Frame) (m
 			from, frame.GetShardMapDigest(), g.shardMap)
 	}
 	isNewVote := g.votes.recordFrame(from, frame)
+	if frame.ReceivedSequence != nil && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot {
+		isEmpty := *frame.ReceivedSequence == 0
+		isNewVote = isNewVote || isEmpty && !g.hasEmptyStream[from.Group]
+		g.hasEmptyStream[from.Group] = isEmpty
+	}
 	return isNewVote && g.machine.isNewGroup(), nil
 }
 
@@ -114,12 +123,21 @@ func (g *shardMapGuard) markVerified() {
 }
 
 // listAwaitedGroups returns the groups that must confirm the map before this group writes its first entry, or ends
-// a refusal. Until all have, one of them may own this group's shards under another map.
+// a refusal. Until all have, one of them may own this group's shards under another map. A new group also awaits their
+// leaders' reports, because its first chunks would hide from lostStateDetector that it has run before.
 func (g *shardMapGuard) listAwaitedGroups() []int {
 	if !g.machine.isNewGroup() && g.refusal == nil {
 		return nil
 	}
-	return g.votes.listUnconfirmedGroups()
+	groups := g.votes.listUnconfirmedGroups()
+	if g.machine.isNewGroup() && g.machine.version2 == nil {
+		for group, isEmpty := range g.hasEmptyStream {
+			if !isEmpty && group != g.self.Group && !slices.Contains(groups, group) {
+				groups = append(groups, group)
+			}
+		}
+	}
+	return groups
 }
 
 func (g *shardMapGuard) requestVotes() {
@@ -138,7 +156,7 @@ func (g *shardMapGuard) findFault(role consensus.Role) error {
 	}
 	if groups := g.listAwaitedGroups(); len(groups) > 0 && role == consensus.RoleLeader {
 		return fmt.Errorf(
-			"group %d is new, and serves once a majority of each of the groups %v runs with the same topology",
+			"group %d is new, and serves once a majority of each of the groups %v runs with the same topology and has a leader",
 			g.self.Group, groups)
 	}
 	return g.votes.checkConflicts()

@@ -28,6 +28,26 @@ func TestReinitializedGroupDoesNotServe(t *testing.T) {
 		accounts[keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account), 2)] = account
 	}
 	h.requireBalances(accounts[:], 100, 100)
+	h.requireLostStateAfterInit(accounts[1])
+	h.requireBalances(accounts[:1], 100)
+}
+
+func TestReinitializedGroupDoesNotServeAfterOnlyLocalCommits(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{GroupCount: 2})
+	account := "account"
+	for keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account), 2) != 1 {
+		account += "-"
+	}
+	// The home of this ID is the owner of the account.
+	h.startTransaction(account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: 100})
+	h.requireOutcome(account, "")
+	time.Sleep(2 * time.Second) // No status shows the positions of the streams between the groups.
+	h.requireLostStateAfterInit(account)
+}
+
+// requireLostStateAfterInit erases and initializes the disks of group 1, which owns account.
+func (h *harness) requireLostStateAfterInit(account string) {
 	for slot := range platform.GroupSize {
 		h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: slot}))
 	}
@@ -39,7 +59,7 @@ func TestReinitializedGroupDoesNotServe(t *testing.T) {
 		output, err := exec.Command(filepath.Join(binaryDirectory, "reprise"), "node", "init", "--topology", h.cluster.GetTopologyPath(),
 			"--group", "1", "--slot", strconv.Itoa(slot), "--data-dir", paths.DataDirectory).CombinedOutput()
 		if err != nil {
-			t.Fatalf("node init: %v\n%s", err, output)
+			h.Fatalf("node init: %v\n%s", err, output)
 		}
 	}
 	h.requireNoError(h.cluster.Recover())
@@ -49,8 +69,7 @@ func TestReinitializedGroupDoesNotServe(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(h.ctx, 3*time.Second)
 	defer cancel()
-	if snapshot, err := h.client.Read(ctx, client.ReadKey{Counter: settlement.AccountsCounter, Key: accounts[1]}); err == nil {
-		t.Errorf("the group answered a read with %+v", snapshot)
+	if snapshot, err := h.client.Read(ctx, client.ReadKey{Counter: settlement.AccountsCounter, Key: account}); err == nil {
+		h.Errorf("the group answered a read with %+v", snapshot)
 	}
-	h.requireBalances(accounts[:1], 100)
 }

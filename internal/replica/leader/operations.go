@@ -30,6 +30,11 @@ func (l *Leader) raiseClock(timestamp int64) {
 	})
 }
 
+// SendBarrier proposes a chunk for group that changes no data. It requires format version 4.
+func (l *Leader) SendBarrier(group int) {
+	l.postToScheduler(func(s *scheduler) { s.cancellations.proposeBarrier(uint32(group)) })
+}
+
 // GetReadServer returns the server of this term's reads and exports.
 func (l *Leader) GetReadServer() *read.Server { return l.reads }
 
