@@ -18,7 +18,7 @@ Found by an independent check of [the holds](uncertain-idempotency-keys.md), by 
   refuse an unchanged program forever. A retry with another body cannot be distinguished from the next payee's request. The removed hold covered
   that case after a timeout. See `TestKnownIssueRetryInTheSourceIsPaidAgain`.
 - An earlier SDK issues the same operations for a program that always reads a map before it pays, and for one that reads it only when late. Holding
-  both in `running` would stop ordinary contracts whose proofs arrive for the first time. See `TestKnownIssueOperationCountChangesAKeyOfVersion3`.
+  both in `running` would stop ordinary contracts whose proofs arrive for the first time. [A later change](restore-requires-decisions.md) holds both.
 - A transaction's deadline, and the timers of its other branches, still run during a hold.
 
 **Wrong guesses.** The random test showed that `send` is unsafe for a transaction of version 3 that depends on the time, even if all writes are repeated in

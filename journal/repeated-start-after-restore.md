@@ -11,3 +11,5 @@ client's first attempt in each start.
 
 Refusing for both would give every new transaction an unknown outcome, with no time at which that may end. A time in the start would not help
 by default either: the client that repeats it is a new process with the new cluster's credentials, and knows only the ID.
+
+`resume` now [requires the operator's statement](restore-requires-decisions.md) that the clients have repeated their writes.

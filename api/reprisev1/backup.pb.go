@@ -866,9 +866,10 @@ type RestoreStatus struct {
 	// The transactions past a deadline or a timeout that wait for a request, a step or their commit. It is zero unless
 	// the restore may have held requests. Keep the timers held until it is zero, or these transactions can abort although
 	// a service has processed their requests.
-	OverdueActiveCount uint64 `protobuf:"varint,20,opt,name=overdue_active_count,json=overdueActiveCount,proto3" json:"overdue_active_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	OverdueActiveCount  uint64   `protobuf:"varint,20,opt,name=overdue_active_count,json=overdueActiveCount,proto3" json:"overdue_active_count,omitempty"`
+	IdempotentEndpoints []string `protobuf:"bytes,21,rep,name=idempotent_endpoints,json=idempotentEndpoints,proto3" json:"idempotent_endpoints,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -1039,6 +1040,13 @@ func (x *RestoreStatus) GetOverdueActiveCount() uint64 {
 		return x.OverdueActiveCount
 	}
 	return 0
+}
+
+func (x *RestoreStatus) GetIdempotentEndpoints() []string {
+	if x != nil {
+		return x.IdempotentEndpoints
+	}
+	return nil
 }
 
 type ResumeRestoreRequest struct {
@@ -1270,7 +1278,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x18ReleaseCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x1b\n" +
 	"\x19ReleaseCheckpointResponse\"\x19\n" +
-	"\x17GetRestoreStatusRequest\"\xdf\a\n" +
+	"\x17GetRestoreStatusRequest\"\x92\b\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12,\n" +
@@ -1292,7 +1300,8 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x12held_request_count\x18\x11 \x01(\x04R\x10heldRequestCount\x12G\n" +
 	"\x11endpoint_policies\x18\x12 \x03(\v2\x1a.reprise.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
 	"\x12has_uncertain_keys\x18\x13 \x01(\bR\x10hasUncertainKeys\x120\n" +
-	"\x14overdue_active_count\x18\x14 \x01(\x04R\x12overdueActiveCount\"\xa2\x02\n" +
+	"\x14overdue_active_count\x18\x14 \x01(\x04R\x12overdueActiveCount\x121\n" +
+	"\x14idempotent_endpoints\x18\x15 \x03(\tR\x13idempotentEndpoints\"\xa2\x02\n" +
 	"\x14ResumeRestoreRequest\x12\x1f\n" +
 	"\vhold_timers\x18\x01 \x01(\bR\n" +
 	"holdTimers\x12'\n" +

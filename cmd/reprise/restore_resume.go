@@ -30,7 +30,8 @@ const (
 	stateRunning    = "running"
 )
 
-// The values of --uncertain-keys and --endpoint-requests. --non-idempotent-requests takes the first two.
+// The values of --uncertain-keys and --endpoint-requests. --non-idempotent-requests takes the first two, and
+// --idempotent-requests the last two.
 const (
 	requestsUnknown = "unknown"
 	requestsSend    = "send"
@@ -63,6 +64,7 @@ type restoreStatusOutput struct {
 	OverdueActiveCount      uint64          `json:"overdue_active_count"`
 	HeldRequestCount        uint64          `json:"held_request_count"`
 	HasUncertainKeys        bool            `json:"has_uncertain_keys"`
+	IdempotentEndpoints     []string        `json:"idempotent_endpoints"`
 	NonIdempotentEndpoints  []string        `json:"non_idempotent_endpoints"`
 	KeyRetentionEndpoints   []string        `json:"key_retention_endpoints"`
 	Groups                  []restoredGroup `json:"groups"`
@@ -93,6 +95,16 @@ func (g restoredGroup) mayHoldRequests() bool {
 	return g.FormatVersion >= formatversion.Version4 && (g.UncertainKeys == "" || g.UncertainKeys == requestsHold || holdsEndpoint)
 }
 
+// getEndpointPolicy returns an empty string if endpoint has no policy.
+func (g restoredGroup) getEndpointPolicy(endpoint string) string {
+	for _, text := range g.EndpointRequests {
+		if policy, isMatch := strings.CutPrefix(text, endpoint+"="); isMatch {
+			return policy
+		}
+	}
+	return ""
+}
+
 // checkRestored returns an error unless every group was restored.
 func checkRestored(statuses []*reprisev1.RestoreStatus) error {
 	var groups []uint32
@@ -111,7 +123,7 @@ func checkRestored(statuses []*reprisev1.RestoreStatus) error {
 }
 
 func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatusOutput, error) {
-	output := restoreStatusOutput{NonIdempotentEndpoints: []string{}, KeyRetentionEndpoints: []string{}}
+	output := restoreStatusOutput{IdempotentEndpoints: []string{}, NonIdempotentEndpoints: []string{}, KeyRetentionEndpoints: []string{}}
 	statuses, err := cluster.GetRestoreStatus(ctx)
 	if err == nil {
 		err = checkRestored(statuses)
@@ -145,9 +157,12 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 		output.OverdueTransactionCount += status.OverdueTransactionCount
 		output.OverdueTimeoutCount += status.OverdueTimeoutCount
 		output.OverdueMessageCount += status.OverdueMessageCount
+		output.IdempotentEndpoints = append(output.IdempotentEndpoints, status.IdempotentEndpoints...)
 		output.NonIdempotentEndpoints = append(output.NonIdempotentEndpoints, status.NonIdempotentEndpoints...)
 		output.KeyRetentionEndpoints = append(output.KeyRetentionEndpoints, status.KeyRetentionEndpoints...)
 	}
+	slices.Sort(output.IdempotentEndpoints)
+	output.IdempotentEndpoints = slices.Compact(output.IdempotentEndpoints)
 	slices.Sort(output.NonIdempotentEndpoints)
 	output.NonIdempotentEndpoints = slices.Compact(output.NonIdempotentEndpoints)
 	slices.Sort(output.KeyRetentionEndpoints)
@@ -232,11 +247,12 @@ type resumeFlags struct {
 	clusterFlags
 	isSourceStopped, holdsTimers, abortsOverdue bool
 	nonIdempotentRequests, uncertainKeys        string
+	idempotentRequests                          string
 	endpointRequests                            map[string]string
 	repeatsUpgrade                              bool
 }
 
-// newRequest returns a request that lacks only RepeatRequests.
+// newRequest returns a request that lacks only what completeRequest adds.
 func (f *resumeFlags) newRequest() (request *reprisev1.ResumeRestoreRequest, err error) {
 	request = &reprisev1.ResumeRestoreRequest{HoldTimers: f.holdsTimers, RepeatUpgrade: f.repeatsUpgrade}
 	for _, endpoint := range slices.Sorted(maps.Keys(f.endpointRequests)) {
@@ -250,6 +266,48 @@ func (f *resumeFlags) newRequest() (request *reprisev1.ResumeRestoreRequest, err
 		request.UncertainKeyPolicy, err = parseKeyPolicy("--uncertain-keys", f.uncertainKeys)
 	}
 	return request, err
+}
+
+// completeRequest adds the parts of request that depend on status.
+func (f *resumeFlags) completeRequest(request *reprisev1.ResumeRestoreRequest, status restoreStatusOutput) {
+	request.RepeatRequests = f.getRequestDecision(status) == requestsSend
+	if f.idempotentRequests != requestsHold {
+		return
+	}
+	for _, endpoint := range f.listEndpointsWithPolicy(status.IdempotentEndpoints, status.Groups, "") {
+		request.EndpointPolicies = append(request.EndpointPolicies,
+			&reprisev1.EndpointPolicy{Endpoint: endpoint, Policy: reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_HOLD})
+	}
+}
+
+// getRequestDecision returns the value of --non-idempotent-requests that the resumption sets.
+func (f *resumeFlags) getRequestDecision(status restoreStatusOutput) string {
+	return cmp.Or(f.nonIdempotentRequests, status.getRequestDecision())
+}
+
+// listEndpointsWithPolicy returns the endpoints that have one of policies in one of groups once --endpoint-requests is
+// applied. The empty string selects those without a policy.
+func (f *resumeFlags) listEndpointsWithPolicy(endpoints []string, groups []restoredGroup, policies ...string) []string {
+	return slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool {
+		return !slices.ContainsFunc(groups, func(group restoredGroup) bool {
+			return slices.Contains(policies, cmp.Or(strings.ToLower(f.endpointRequests[endpoint]), group.getEndpointPolicy(endpoint)))
+		})
+	})
+}
+
+// listUndecidedEndpoints returns the idempotent endpoints to which a paused group would send without any decision.
+func (f *resumeFlags) listUndecidedEndpoints(status restoreStatusOutput) []string {
+	if f.idempotentRequests != "" {
+		return nil
+	}
+	pausedGroups := slices.DeleteFunc(slices.Clone(status.Groups), func(group restoredGroup) bool { return group.State != statePaused })
+	return f.listEndpointsWithPolicy(status.IdempotentEndpoints, pausedGroups, "")
+}
+
+// hasOnlyVersion3Decision reports whether the flags are a complete decision about requests in the release of format
+// version 3, where --non-idempotent-requests implies that the other requests are sent.
+func (f *resumeFlags) hasOnlyVersion3Decision() bool {
+	return f.nonIdempotentRequests != "" && f.uncertainKeys == "" && len(f.endpointRequests) == 0 && !f.repeatsUpgrade
 }
 
 func newRestoreResumeCommand() *cobra.Command {
@@ -268,6 +326,10 @@ overdue transactions can still commit.`,
 			if !slices.Contains([]string{"", requestsUnknown, requestsSend}, options.nonIdempotentRequests) {
 				return fmt.Errorf("--non-idempotent-requests is %q, expected %s or %s", options.nonIdempotentRequests, requestsUnknown, requestsSend)
 			}
+			options.idempotentRequests = strings.ToLower(options.idempotentRequests)
+			if !slices.Contains([]string{"", requestsHold, requestsSend}, options.idempotentRequests) {
+				return fmt.Errorf("--idempotent-requests is %q, expected %s or %s", options.idempotentRequests, requestsHold, requestsSend)
+			}
 			request, err := options.newRequest()
 			if err != nil {
 				return err
@@ -278,11 +340,14 @@ overdue transactions can still commit.`,
 					return err
 				}
 				warnAboutDeployments(ctx, command, cluster, "")
-				options.nonIdempotentRequests = cmp.Or(options.nonIdempotentRequests, status.getRequestDecision())
 				if err := options.checkDecisions(status); err != nil {
 					return fmt.Errorf("nothing was changed:\n%w", err)
 				}
-				request.RepeatRequests = options.nonIdempotentRequests == requestsSend
+				if endpoints := options.listUndecidedEndpoints(status); len(endpoints) > 0 {
+					fmt.Fprintf(command.ErrOrStderr(), "Warning: --non-idempotent-requests alone implies --idempotent-requests=%s. "+
+						"A request to %q runs twice if the source cluster has sent it under another key.\n", requestsSend, endpoints)
+				}
+				options.completeRequest(request, status)
 				if err := cluster.ResumeRestore(ctx, request); err != nil {
 					return fmt.Errorf("some groups may still be paused; repeating the command is safe: %w", err)
 				}
@@ -295,9 +360,11 @@ overdue transactions can still commit.`,
 	flags.BoolVar(&options.isSourceStopped, "source-stopped", false, "confirm that the cluster from which the backup was taken no longer runs")
 	flags.BoolVar(&options.holdsTimers, "hold-timers", false, "run programs, but let no deadline, timeout or TTL end yet")
 	flags.BoolVar(&options.abortsOverdue, "abort-overdue", false,
-		"confirm that clients have repeated their writes, so that overdue deadlines and timeouts may fire")
+		"confirm that clients have repeated their writes, so that overdue deadlines and timeouts may fire and further starts count as new")
 	flags.StringVar(&options.nonIdempotentRequests, "non-idempotent-requests", "",
 		"`POLICY` for requests that the source cluster may have sent after the backup: unknown (the program gets ErrOutcomeUnknown) or send")
+	flags.StringVar(&options.idempotentRequests, "idempotent-requests", "",
+		"`POLICY` for the idempotent endpoints that have none from --endpoint-requests: hold, or send unless the key is uncertain")
 	flags.StringVar(&options.uncertainKeys, "uncertain-keys", "",
 		"`POLICY` for requests that the source cluster may have sent under another idempotency key: hold, unknown or send")
 	flags.StringToStringVar(&options.endpointRequests, "endpoint-requests", nil,
@@ -322,8 +389,13 @@ func (s restoreStatusOutput) getRequestDecision() (decision string) {
 
 // checkDecisions lists every decision that the resumption needs and the flags do not make.
 func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
+	for _, endpoint := range f.listEndpointsWithPolicy(status.IdempotentEndpoints, status.Groups, requestsHold, requestsUnknown) {
+		if f.idempotentRequests == requestsSend && f.endpointRequests[endpoint] == "" {
+			return fmt.Errorf("- --idempotent-requests=%s does not replace the policy of an endpoint; pass --endpoint-requests=%s=POLICY", requestsSend, endpoint)
+		}
+	}
 	if !slices.ContainsFunc(status.Groups, func(group restoredGroup) bool { return group.State != stateRunning }) {
-		if decision := status.getRequestDecision(); decision != "" && decision != f.nonIdempotentRequests {
+		if decision := status.getRequestDecision(); decision != "" && decision != f.getRequestDecision(status) {
 			return fmt.Errorf("- the timers run, so --non-idempotent-requests cannot become %s; "+
 				"'reprise restore status' shows the decision", f.nonIdempotentRequests)
 		}
@@ -351,9 +423,31 @@ func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 			"pass --uncertain-keys=%s to decide later, =%s or =%s", status.HeldRequestCount, requestsHold, requestsUnknown, requestsSend))
 	}
 	endpoints := slices.Concat(status.NonIdempotentEndpoints, status.KeyRetentionEndpoints)
-	if len(endpoints) > 0 && f.nonIdempotentRequests == "" {
+	if len(endpoints) > 0 && f.getRequestDecision(status) == "" {
 		err = errors.Join(err, fmt.Errorf("- the source cluster may have sent requests to %q after the backup; pass --non-idempotent-requests=%s to send none that could be processed twice, or =%s",
 			endpoints, requestsUnknown, requestsSend))
 	}
-	return err
+	if endpoints := f.listUndecidedEndpoints(status); len(endpoints) > 0 && !f.hasOnlyVersion3Decision() {
+		err = errors.Join(err, fmt.Errorf("- the source cluster may have sent requests to %q under other idempotency keys, as in a retry after a refusal; "+
+			"pass --idempotent-requests=%s to compare with the services' records first, or =%s", endpoints, requestsHold, requestsSend))
+	}
+	return errors.Join(err, f.checkStartsAreRepeated(status))
+}
+
+// checkStartsAreRepeated requires --abort-overdue for the state running if a policy withholds requests, because no policy
+// applies to a start that a client repeats in that state.
+func (f *resumeFlags) checkStartsAreRepeated(status restoreStatusOutput) error {
+	policies := []string{requestsHold, requestsUnknown}
+	if f.idempotentRequests == requestsHold {
+		policies = append(policies, "")
+	}
+	endpoints := f.listEndpointsWithPolicy(status.IdempotentEndpoints, status.Groups, policies...)
+	if f.getRequestDecision(status) != requestsSend {
+		endpoints = append(endpoints, status.NonIdempotentEndpoints...)
+	}
+	if len(endpoints) == 0 || f.holdsTimers || f.abortsOverdue {
+		return nil
+	}
+	return fmt.Errorf("- a start that is repeated once the timers run sends its requests to %q again; "+
+		"pass --hold-timers and let the clients repeat their writes, or --abort-overdue if they have", endpoints)
 }

@@ -1,6 +1,11 @@
 package main
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
 
 func TestResumeStartsNoTimersBeforeOverdueRequestsEnd(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -27,4 +32,65 @@ func TestResumeStartsNoTimersBeforeOverdueRequestsEnd(t *testing.T) {
 			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
 		}
 	}
+}
+
+func TestResumeRequiresADecisionAboutIdempotentEndpoints(t *testing.T) {
+	for name, test := range map[string]struct {
+		flags     resumeFlags
+		inherited []string
+		isRefused bool
+	}{
+		"no decision":          {resumeFlags{}, nil, true},
+		"one of two endpoints": {resumeFlags{endpointRequests: map[string]string{"quotes": requestsSend}}, nil, true},
+		"only other decisions": {resumeFlags{uncertainKeys: requestsHold, nonIdempotentRequests: requestsUnknown}, nil, true},
+		"all endpoints":        {resumeFlags{idempotentRequests: requestsSend}, nil, false},
+		"send despite a hold":  {resumeFlags{idempotentRequests: requestsSend}, []string{"bank=hold"}, true},
+		"inherited hold":       {resumeFlags{endpointRequests: map[string]string{"quotes": requestsSend}}, []string{"bank=hold"}, false},
+	} {
+		test.flags.isSourceStopped, test.flags.holdsTimers = true, true
+		// An interrupted command has resumed one group.
+		err := test.flags.checkDecisions(restoreStatusOutput{
+			IdempotentEndpoints: []string{"bank", "quotes"},
+			Groups: []restoredGroup{
+				{State: stateTimersHeld, NonIdempotentRequests: requestsUnknown, EndpointRequests: []string{"bank=send", "quotes=send"}},
+				{State: statePaused, EndpointRequests: test.inherited},
+			},
+		})
+		if (err != nil) != test.isRefused {
+			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
+		}
+	}
+}
+
+func TestResumeStartsNoTimersBeforeTheStartsAreRepeated(t *testing.T) {
+	for name, test := range map[string]struct {
+		group                  restoredGroup
+		nonIdempotentEndpoints []string
+		needsConfirmation      bool
+	}{
+		"unknown":           {restoredGroup{NonIdempotentRequests: requestsUnknown}, []string{"wire"}, true},
+		"send":              {restoredGroup{NonIdempotentRequests: requestsSend}, []string{"wire"}, false},
+		"held endpoint":     {restoredGroup{EndpointRequests: []string{"bank=hold"}}, nil, true},
+		"released endpoint": {restoredGroup{EndpointRequests: []string{"bank=send"}}, nil, false},
+	} {
+		test.group.State = stateTimersHeld
+		for _, isConfirmed := range []bool{false, true} {
+			flags := resumeFlags{isSourceStopped: true, abortsOverdue: isConfirmed}
+			err := flags.checkDecisions(restoreStatusOutput{
+				IdempotentEndpoints: []string{"bank"}, NonIdempotentEndpoints: test.nonIdempotentEndpoints, Groups: []restoredGroup{test.group},
+			})
+			if expected := test.needsConfirmation && !isConfirmed; (err != nil) != expected {
+				t.Errorf("%s, --abort-overdue=%t: the error is %v, expected a refusal: %t", name, isConfirmed, err, expected)
+			}
+		}
+	}
+}
+
+func TestKnownIssueResumeOfThePreviousReleaseImpliesSend(t *testing.T) {
+	flags := resumeFlags{isSourceStopped: true, holdsTimers: true, nonIdempotentRequests: requestsUnknown}
+	var violation error
+	if flags.checkDecisions(restoreStatusOutput{IdempotentEndpoints: []string{"bank"}, Groups: []restoredGroup{{State: statePaused}}}) == nil {
+		violation = errors.New("the requests to an idempotent endpoint are sent without a decision about it")
+	}
+	testkit.ExpectFailure(t, violation)
 }

@@ -39,6 +39,7 @@ type RestoreStatus struct {
 	IsPaused, HoldsTimers  bool
 	OpenTransactionCount   int
 	FormatVersion          uint32
+	IdempotentEndpoints    []string
 	NonIdempotentEndpoints []string
 	KeyRetentionEndpoints  []string
 	RepeatsRequests        bool
@@ -63,9 +64,6 @@ func (s *RestoreService) GetRestoreStatus(done func(*RestoreStatus, *request.Err
 			EndpointPolicies: proto.CloneOf(restoration).GetEndpointPolicies(),
 			HasUncertainKeys: restoration.GetHasUncertainKeys() && len(s.listIdempotentEndpoints()) > 0,
 		}
-		if leader := s.leadership.leader; leader != nil {
-			status.HeldRequestCount = leader.GetReport().HeldRequestCount
-		}
 		if status.HoldsTimers {
 			status.Overdue = *state.BeginOverdueScan(s.clock.GetTime())
 		}
@@ -73,13 +71,14 @@ func (s *RestoreService) GetRestoreStatus(done func(*RestoreStatus, *request.Err
 	})
 }
 
-// completeStatus counts the overdue timers in several loop events, and then adds the endpoints.
+// completeStatus counts the overdue timers in several loop events, and then adds the endpoints and the held requests.
 func (s *RestoreService) completeStatus(status *RestoreStatus, done func(*RestoreStatus, *request.Error)) {
 	isComplete := !status.HoldsTimers || s.machine.state.ContinueOverdueScan(&status.Overdue, overdueTimersPerEvent)
 	if !isComplete {
 		s.loop.After(0, func() { s.completeStatus(status, done) })
 		return
 	}
+	status.IdempotentEndpoints = s.listIdempotentEndpoints()
 	for _, declaration := range s.configuration.getConfiguration().Endpoints {
 		if !declaration.Idempotent {
 			status.NonIdempotentEndpoints = append(status.NonIdempotentEndpoints, declaration.Name)
@@ -87,7 +86,14 @@ func (s *RestoreService) completeStatus(status *RestoreStatus, done func(*Restor
 			status.KeyRetentionEndpoints = append(status.KeyRetentionEndpoints, declaration.Name)
 		}
 	}
-	done(status, nil)
+	if err := s.leadership.checkServing(); err != nil {
+		done(nil, err)
+		return
+	}
+	s.leadership.leader.CountHeldRequests(func(count int) {
+		status.HeldRequestCount = count
+		done(status, nil)
+	})
 }
 
 func (s *RestoreService) listIdempotentEndpoints() (names []string) {

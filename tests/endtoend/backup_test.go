@@ -128,7 +128,7 @@ func TestBackupUnderLoadRestoresEveryContract(t *testing.T) {
 			h.requireNoError(errors.Join(err, h.cluster.Erase(leader), h.cluster.Restart(leader)))
 			h.requireCommand(true, "paused", "restore", "status")
 			h.requireCommand(false, "--source-stopped", "restore", "resume")
-			h.requireCommand(true, "running", "restore", "resume", "--source-stopped")
+			h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--idempotent-requests=send")
 
 			// The clients repeat every write. Each contract runs once, and gets the quote that it got in the source.
 			c.startAll(contracts...)

@@ -130,7 +130,7 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	h.cluster.Stop()
 
 	h, _ = startRestoredCluster(t, backupDirectory, config)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped")
+	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--idempotent-requests=send", "--uncertain-keys=send")
 	triggerPayments("later", "b", "a")
 	finishTransactions()
 	expected := []string{
@@ -164,7 +164,7 @@ func TestRequestWithAnUncertainKeyWaitsForTheOperator(t *testing.T) {
 
 	// The source cluster may have run these starts on another deployment.
 	h, _ = startRestoredCluster(t, backupDirectory, config)
-	h.requireCommand(true, "timers_held", "restore", "resume", "--source-stopped", "--hold-timers")
+	h.requireCommand(true, "timers_held", "restore", "resume", "--source-stopped", "--hold-timers", "--idempotent-requests=send")
 	h.requireCommand(true, "", "deploy", executable)
 	sendProof := func(key string) {
 		_, err := h.client.Send(h.ctx, client.Message{ID: "proof", Name: "proofs", Key: []string{key}})

@@ -30,13 +30,13 @@ func TestRepeatedRestoresKeepCursorsAndSendNoForgottenRequest(t *testing.T) {
 	h.requireNoError(err)
 
 	h, _ = startRestoredCluster(t, firstBackup, config)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped")
+	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--idempotent-requests=send")
 	h.depositFunds("later", 1)
 	h.requireCommand(true, "Created backup", "backup", "create", secondBackup)
 	h.cluster.Stop()
 
 	h, c = startRestoredCluster(t, secondBackup, config)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped")
+	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--idempotent-requests=send")
 	advisedCursor := manifest.Groups[0].HistorySequence
 	h.requireCursorRefusal(undoneCursor, fmt.Sprint("continue with cursor ", advisedCursor))
 	h.requireStreamedDeposits(advisedCursor, "later")

@@ -44,7 +44,7 @@ func TestChildOfARestoredParentDoesNotRepeatARequest(t *testing.T) {
 	source.cluster.Stop()
 
 	h, _ := startRestoredCluster(t, directory, config)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--non-idempotent-requests=unknown")
+	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--abort-overdue", "--non-idempotent-requests=unknown")
 	for index := range childCount {
 		outcome := finishChild(h, newLoadContract(index), settlement.CodeQuoteFailed)
 		if !strings.Contains(outcome.ErrorMessage, "restored from a backup") {

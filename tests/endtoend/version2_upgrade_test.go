@@ -198,7 +198,7 @@ func TestBackupOfVersion2UnderLoadIsRestored(t *testing.T) {
 	requireCommand(t, true, "", "backup", "verify", directory)
 	restored, programs := startRestoredCluster(t, directory, c.feed.newConfig(2))
 	restored.requireCommits(acknowledged.starts, acknowledged)
-	restored.requireCommand(true, "", "restore", "resume", "--source-stopped")
+	restored.requireCommand(true, "", "restore", "resume", "--source-stopped", "--idempotent-requests=send", "--uncertain-keys=send")
 	programs.startAll(contracts...)
 	programs.settleContracts(contracts)
 }

@@ -76,6 +76,7 @@ func GetRestoreStatus(r *replica.Replica, done Callback[*reprisev1.RestoreStatus
 			OverdueTransactionCount: overdue.PastDeadline.Count, OverdueTransactionIds: overdue.PastDeadline.IDs,
 			OverdueTimeoutCount: overdue.PastTimeout.Count, OverdueTimeoutIds: overdue.PastTimeout.IDs,
 			OverdueActiveCount:     overdue.ActiveCount,
+			IdempotentEndpoints:    status.IdempotentEndpoints,
 			NonIdempotentEndpoints: status.NonIdempotentEndpoints,
 			KeyRetentionEndpoints:  status.KeyRetentionEndpoints, RepeatsRequests: status.RepeatsRequests,
 			UncertainKeyPolicy: reprisev1.UncertainKeyPolicy(status.UncertainKeyPolicy),

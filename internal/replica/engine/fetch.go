@@ -44,13 +44,6 @@ func (s *State) isIdempotent(endpoint string) bool {
 	})
 }
 
-// isNonIdempotent is false for an endpoint that is not configured.
-func (s *State) isNonIdempotent(endpoint string) bool {
-	return slices.ContainsFunc(s.GetConfiguration().GetEndpoints(), func(declared *enginepb.EndpointDeclaration) bool {
-		return declared.Name == endpoint && !declared.Idempotent
-	})
-}
-
 // expireFetch is called when the timeout of a pending fetch has passed.
 func (s *State) expireFetch(t *Transaction, pending *enginepb.PendingOperation) {
 	if s.isTimerHeld(t, pending) {
@@ -63,8 +56,7 @@ func (s *State) expireFetch(t *Transaction, pending *enginepb.PendingOperation) 
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
 		choice.Number = int64(state.UnverifiedReply.HttpStatus)
 		choice.Detail = "the timeout expired before a configured key verified the reply"
-	case state == nil || state.FirstSendTime != 0 || s.mustNotRepeatFetches(t.Number),
-		s.checksKeys(t) && !s.isNonIdempotent(pending.Endpoint):
+	case state == nil || state.FirstSendTime != 0 || s.mustNotRepeatFetches(t.Number) || s.checksKeys(t):
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
 		choice.Detail = "the timeout expired"
 	default:

@@ -263,12 +263,17 @@ func TestKnownIssueRetryInTheSourceIsPaidAgain(t *testing.T) {
 	}
 }
 
-// The operations are those of a program that reads the map at any time, and whose request must be sent.
-func TestKnownIssueOperationCountChangesAKeyOfVersion3(t *testing.T) {
+func TestKeyOfVersion3IsUncertainAfterAnyNewAnswer(t *testing.T) {
 	bank := mockBank{}
 	newBankCluster(t, 3, payAfterReading, bank).runEvents("start a")
-	newBankCluster(t, 3, payAfterReading, bank).runEvents("start restore resume a")
-	testkit.ExpectFailure(t, bank.checkPayments())
+	for _, beforeBackup := range []string{"start", "start raise"} {
+		c := newBankCluster(t, 3, payAfterReading, bank).runEvents(beforeBackup + " restore")
+		if !c.states[0].GetRestoration().HasUncertainKeys {
+			t.Errorf("after %q the restore requires no decision about uncertain keys", beforeBackup)
+		}
+		c.runEvents("resume a").requireOutcome("t", "")
+		testkit.RequireNoError(t, bank.checkPayments())
+	}
 }
 
 func TestTimeoutOfAHeldRequestStartsAtTheDecision(t *testing.T) {

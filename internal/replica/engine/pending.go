@@ -52,7 +52,6 @@ func (s *State) issueOperation(t *Transaction, issued *operation) {
 	pending := t.addPending(issued)
 	if issued.timeout > 0 {
 		s.startOperationTimer(t, pending, issued)
-		s.observeRestoredTimeout(t, issued)
 		s.extendDefaultDeadline(t, pending.TimeoutTime)
 	}
 	switch issued.kind {
@@ -223,7 +222,7 @@ func (s *State) appendToRecord(t *Transaction, encoded []byte) {
 }
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
-	s.observeRestoredChoice(t, pending, choice.Status)
+	s.observeRestoredChoice(t)
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
 	if s.mayDeferRecordLimit(t, choice, len(s.encodeBuffer)) {
 		s.appendToRecord(t, s.encodeBuffer)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
@@ -20,6 +19,10 @@ func (s *State) checksKeys(t *Transaction) bool {
 func (s *State) beginKeyChecks(hadVersion4 bool) {
 	restoration := s.root.Restoration
 	restoration.ChecksKeys, restoration.PredatesFetchIds, restoration.ChildrenPredateFetchIds = true, !hadVersion4, !hadVersion4
+	// The next answer makes the keys of such a transaction uncertain, so the operator must decide before its timers run.
+	s.transactions.scanRecords(func(t *Transaction) {
+		restoration.HasUncertainKeys = restoration.HasUncertainKeys || t.OperationCount > 0 && !t.UsesFetchIds
+	})
 	if !hadVersion4 || len(restoration.Predecessors) == 0 {
 		return
 	}
@@ -27,7 +30,7 @@ func (s *State) beginKeyChecks(hadVersion4 bool) {
 	restoration.PredatesFetchIds = previous.PredatesFetchIds && previous.HoldsTimers
 	restoration.ChildrenPredateFetchIds = previous.ChildrenPredateFetchIds &&
 		(previous.HoldsTimers || s.root.Time < previous.InheritanceEndTime)
-	restoration.HasUncertainKeys = previous.HasUncertainKeys && previous.HoldsTimers
+	restoration.HasUncertainKeys = restoration.HasUncertainKeys || previous.HasUncertainKeys && previous.HoldsTimers
 	for _, decision := range previous.EndpointPolicies {
 		if decision.Policy != policySend {
 			restoration.EndpointPolicies = append(restoration.EndpointPolicies,
@@ -97,8 +100,8 @@ func (s *State) mayLagBehindSource(t *Transaction) bool {
 		}))
 }
 
-// observeRestoredChoice is called before the answer to pending is recorded.
-func (s *State) observeRestoredChoice(t *Transaction, pending *enginepb.PendingOperation, status programpb.ChoiceStatus) {
+// observeRestoredChoice is called before an answer is appended to the record of t.
+func (s *State) observeRestoredChoice(t *Transaction) {
 	if !s.checksKeys(t) {
 		return
 	}
@@ -109,27 +112,7 @@ func (s *State) observeRestoredChoice(t *Transaction, pending *enginepb.PendingO
 		}
 	}
 	// Without fetch IDs a key derives from the operation's number, and the SDK does not state on what that depends.
-	isOverdueWait := pending.Kind == operationSelect && len(pending.Groups) > 0 &&
-		pending.TimeoutTime != 0 && pending.TimeoutTime <= s.root.Time
-	// While the timers are held, t repeats what the source did at another time and on other data.
-	isGrantedReservation := pending.Kind == operationReserve && status == programpb.ChoiceStatus_CHOICE_STATUS_OK
-	isRepeatedReading := s.root.Restoration.HoldsTimers && pending.Kind != operationSelect && !isGrantedReservation
-	if !t.UsesFetchIds && (isOverdueWait || isRepeatedReading || len(t.Pending) > 1 || pending.Kind == operationFetch) {
-		s.markFurtherKeys(t)
-	}
-}
-
-// observeRestoredTimeout is called for an operation with a timeout, which the source cluster of a restore may have
-// issued as early as the backup.
-func (s *State) observeRestoredTimeout(t *Transaction, issued *operation) {
-	if t.UsesFetchIds || len(issued.cases) == 0 || !s.checksKeys(t) {
-		return
-	}
-	first := s.root.Restoration
-	if len(first.Predecessors) > 0 {
-		first = first.Predecessors[0]
-	}
-	if issued.timeout <= s.root.Time-first.BackupTime {
+	if !t.UsesFetchIds {
 		s.markFurtherKeys(t)
 	}
 }

@@ -149,14 +149,14 @@ func TestRestoredRequestHasTheKeyOfTheSourceOrIsUncertain(t *testing.T) {
 		"migration":                         {4, payOnce, "start a", "start restore deploy migrate a", "a"},
 		"one timed request":                 {4, payWithTimeout, "start a", "start restore a", ""},
 		"later migration":                   {4, payOnce, "start a", "start restore resume deploy migrate a", ""},
-		"version 3, one timed request":      {3, payWithTimeout, "start a", "start restore a", ""},
+		"version 3, one timed request":      {3, payWithTimeout, "start a", "start restore a", "a"},
 		"version 3, repeated reading":       {3, payAfterReading, "start a", "start restore a", "a"},
-		"version 3, first reading":          {3, payAfterReading, "start timeout a", "start restore resume a", ""},
+		"version 3, first reading":          {3, payAfterReading, "start timeout a", "start restore resume a", "a"},
 		"version 3, backup after a restore": {3, payOnce, "restore resume start a", "restore resume restore start a", ""},
-		"version 3":                         {3, payOnce, "start raise a", "start restore a", ""},
+		"version 3":                         {3, payOnce, "start raise a", "start restore a", "a"},
 		"version 3, held timeout":           {3, payAfterGracePeriod, "start timeout a", "start restore a", "a"},
 		"version 3, later timeout":          {3, payAfterLaterGracePeriod, "start b timeout a", "start restore b a", "a"},
-		"version 3, distant timeout":        {3, payWithinADay, "start a", "start restore a", ""},
+		"version 3, distant timeout":        {3, payWithinADay, "start a", "start restore a", "a"},
 		"unrepeated raise":                  {3, payOnce, "raise start a", "restore start a", "a"},
 		"unrepeated raise, two restores":    {3, payOnce, "raise start a", "restore restore start a", "a"},
 	} {
@@ -209,6 +209,7 @@ func TestPendingRequestOfABackupHasAnUnknownOutcomeAtItsTimeout(t *testing.T) {
 		"missing, unknown":        {nil, false},
 		"idempotent, send":        {[]*enginepb.EndpointDeclaration{{Name: "bank", Idempotent: true}}, true},
 		"idempotent, unknown":     {[]*enginepb.EndpointDeclaration{{Name: "bank", Idempotent: true}}, false},
+		"not idempotent, send":    {[]*enginepb.EndpointDeclaration{{Name: "bank"}}, true},
 		"not idempotent, unknown": {[]*enginepb.EndpointDeclaration{{Name: "bank"}}, false},
 	} {
 		for _, version := range []uint32{3, 4} {
@@ -231,5 +232,15 @@ func TestPendingRequestOfABackupHasAnUnknownOutcomeAtItsTimeout(t *testing.T) {
 				t.Errorf("%s, version %d: the choices are %v, expected an unknown outcome", name, version, record.Choices)
 			}
 		}
+	}
+}
+
+func TestTransactionWithoutOperationsRequiresNoDecisionAboutKeys(t *testing.T) {
+	c := newPaymentCluster(t, 4, func(*reprise.Tx) {})
+	c.startTransaction("t", "program", 0, 0)
+	c.runRound()
+	c.states[0].MarkRestored("backup")
+	if operationCount := c.findTransaction().OperationCount; operationCount != 0 || c.states[0].GetRestoration().HasUncertainKeys {
+		t.Errorf("the restoration is %v with %d operations, expected no uncertain keys and none", c.states[0].GetRestoration(), operationCount)
 	}
 }

@@ -49,6 +49,9 @@ func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.Fet
 	case httpstatus.IsFinalRefusal(status) && result.IsConnectionShared:
 		job.unconfirmedStatus, job.unconfirmedSendTime = status, attempt.sendTime
 		f.retryFetch(job, result)
+	case httpstatus.IsFinalRefusal(status) && job.firstSendTime == 0 && job.SourceSendTime != 0:
+		result.Detail = fmt.Sprint("the status is ", status, ", but the source cluster of the restore may have sent the request")
+		f.proposeResult(job, statusOutcomeUnknown, result)
 	case httpstatus.IsFinalRefusal(status) && job.firstSendTime == 0:
 		f.proposeResult(job, statusFetchFailed, result)
 	case status == httpstatus.Conflict && !f.hasConflictPeriodEnded(job):

@@ -78,9 +78,7 @@ func (f *fetchScheduler) removeRetry(job *fetchJob) {
 		return
 	}
 	job.setStalled(false)
-	if job.retry.awaitsDecision {
-		job.queue.heldCount--
-	}
+	job.clearAwaitsDecision()
 	if job.hasUnverifiedReply() {
 		job.queue.unverifiedCount--
 	}

@@ -19,10 +19,7 @@ func (f *fetchScheduler) applyRequestPolicy(job *fetchJob) {
 	case policyUnknown:
 		f.proposeUnknownOutcome(job, uncertainKeyDetail)
 	case policySend:
-		if job.retry != nil && job.retry.awaitsDecision {
-			job.retry.awaitsDecision = false
-			job.queue.heldCount--
-		}
+		job.clearAwaitsDecision()
 		f.proposeClaim(job) // The claim ends the hold, and starts the timeout.
 	default:
 		if retry := f.ensureRetry(job); !retry.awaitsDecision {
@@ -35,6 +32,13 @@ func (f *fetchScheduler) applyRequestPolicy(job *fetchJob) {
 	}
 }
 
+func (j *fetchJob) clearAwaitsDecision() {
+	if j.retry != nil && j.retry.awaitsDecision {
+		j.retry.awaitsDecision = false
+		j.queue.heldCount--
+	}
+}
+
 // countHeldRequests counts the jobs that wait for the operator.
 func (f *fetchScheduler) countHeldRequests() (count int) {
 	for _, queue := range f.endpoints {
@@ -43,4 +47,9 @@ func (f *fetchScheduler) countHeldRequests() (count int) {
 		}
 	}
 	return count
+}
+
+// CountHeldRequests is Report.HeldRequestCount after all applied entries.
+func (l *Leader) CountHeldRequests(done func(count int)) {
+	callScheduler(l, func(s *scheduler, answer func(int)) { answer(s.fetches.countHeldRequests()) }, done)
 }

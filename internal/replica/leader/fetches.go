@@ -258,6 +258,7 @@ func (f *fetchScheduler) endOperations(keys []stateview.FetchKey) {
 		}
 		f.recordByteCount -= job.recordByteCount
 		job.isOperationEnded, job.recordByteCount = true, 0
+		job.clearAwaitsDecision()
 		if job.attempt != nil {
 			job.attempt.isRevoked.Store(true)
 		}

@@ -151,7 +151,7 @@ func (w *Workload) recordPause() error {
 
 // resumeCluster runs "restore resume" with flags, without and with --source-stopped, and records both as kind.
 func (w *Workload) resumeCluster(kind record.CommandKind, flags ...string) error {
-	arguments := append([]string{"restore", "resume", "--non-idempotent-requests=unknown"}, flags...)
+	arguments := append([]string{"restore", "resume", "--non-idempotent-requests=unknown", "--idempotent-requests=send"}, flags...)
 	_ = w.writer.RecordCommand(kind, "without --source-stopped", record.Failure, func() error { return w.operator.RunCommand(arguments...) })
 	return w.writer.RecordCommand(kind, "all groups", record.Success, func() error {
 		return w.operator.RunCommand(append(arguments, "--source-stopped")...)
