@@ -79,3 +79,9 @@ identity apart from its fields. `Set` therefore has one result for both, and eac
 struct would be safe for assignments, which ends all updates by an older program.
 
 The addresses of the strings do not help: they are also equal in every row, and the decoder's string cache could make them differ between replicas.
+
+## A source without undeclared fields
+
+An independent check, by a model, promoted a backup carrier without an IBAN over a primary one with an IBAN, and removed the backup. The new primary committed with
+the old one's IBAN. The merge looked for moves only if a removed object had undeclared fields. It now also refuses an object that becomes equal to a removed one and would keep
+its own. The cost is a second pass for each removal from a value with such fields. The cases "without fields over" of `TestUnknownFieldsAreKeptOrTheUpdateIsRefused` failed before.

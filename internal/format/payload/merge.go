@@ -182,7 +182,7 @@ func (m *merger) mergeRoots(stored, known, updated item) (item, error) {
 	if err == nil && !m.mergesCBORPart {
 		err = m.checkExchanges()
 	}
-	if err != nil || !haveUnknownFields(m.moves.removed) {
+	if err != nil || len(m.moves.removed) == 0 {
 		return merged, err
 	}
 	m.moves.beginMatching()
@@ -204,6 +204,10 @@ func (m *merger) mergeItems(at location, stored, known, updated item) (item, err
 		return m.mergeAdded(at, updated)
 	case updated.major == majorMap:
 		merged, err := m.mergeObjects(at, stored, known, updated)
+		if err == nil && !bytes.Equal(known.encoded, updated.encoded) && len(m.moves.listCandidates(at, updated)) > 0 &&
+			m.findUnknownField(at, merged, updated) {
+			return item{}, errAmbiguousElement // A removed object without unknown fields may have replaced this one.
+		}
 		m.moves.addChanged(changedObject{at, stored, known, updated, merged})
 		return merged, err
 	case updated.major == majorArray:

@@ -78,6 +78,15 @@ func TestUnknownFieldsAreKeptOrTheUpdateIsRefused(t *testing.T) {
 			`{"offers":[{"discount":1,"limit":{}},{"discount":1}]}`, `{"offers":[{"discount":1}]}`,
 			`{"offers":[{"discount":1,"limit":{}}]}`,
 		},
+		"element without fields over a struct": {`{"open":[` + a + `],"current":` + b2 + `}`, `{"current":` + a + `}`, ""},
+		"entry without fields over another":    {`{"by":{"k":` + a + `,"l":` + b2 + `}}`, `{"by":{"l":` + a + `}}`, ""},
+		"pointer without fields over an entry": {`{"current":` + a + `,"by":{"l":` + b2 + `}}`, `{"by":{"l":` + a + `}}`, ""},
+		"update beside a deletion": {
+			`{"by":{"k":` + c + `,"l":` + b2 + `}}`, `{"by":{"l":` + a + `}}`, `{"by":{"l":` + a2 + `}}`,
+		},
+		"unchanged beside an equal deletion": {
+			`{"by":{"k":` + a + `,"l":` + a2 + `}}`, `{"by":{"l":` + a + `}}`, `{"by":{"l":` + a2 + `}}`,
+		},
 		"below an omitted member":    {`{"offers":[{"discount":1,"limit":{"x":9}}]}`, `{"offers":[{"discount":2}]}`, ""},
 		"entry equals a deleted one": {`{"by":{"k":` + a1 + `,"l":` + b2 + `}}`, `{"by":{"l":` + a + `}}`, ""},
 		"undecodable object":         {`{"terms":{"discount":4.5},"x":9}`, `{}`, ""},
