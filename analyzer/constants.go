@@ -60,6 +60,13 @@ func (m *mapLoop) checkInvariantAssignment(assignment *ast.AssignStmt, target, v
 				targets = append(targets, syntax.Lhs...)
 			case *ast.ReturnStmt:
 				targets = append(targets, syntax.Results...) // Returning the target does not compare it.
+			case *ast.IfStmt:
+				// Leaving the loop once the target is set does not rank its values.
+				condition, isBinary := syntax.Cond.(*ast.BinaryExpr)
+				if isBinary && condition.Op == token.NEQ && endsWithExit([]ast.Node{syntax.Body}) &&
+					slices.Contains([]string{`""`, "0", "nil"}, m.formatInvariant(condition.Y)) {
+					targets = append(targets, condition.X)
+				}
 			case ast.Expr:
 				if types.ExprString(syntax) == text && !slices.Contains(targets, syntax) {
 					return
@@ -68,6 +75,21 @@ func (m *mapLoop) checkInvariantAssignment(assignment *ast.AssignStmt, target, v
 		}
 	}
 	m.addOrderViolation(assignment, "overwrites "+text)
+}
+
+// checkCompetingBreak reports "if condition { break }" in a loop that another entry can end with a constant result.
+func (m *mapLoop) checkCompetingBreak(body ast.Node) {
+	block, isBlock := body.(*ast.BlockStmt)
+	isReturn := func(use invariantUse) bool { return use.destination == "return" }
+	if !isBlock || !slices.ContainsFunc(m.invariants, isReturn) || m.hasKeyCondition() {
+		return
+	}
+	for _, statement := range block.List {
+		guard, isIf := statement.(*ast.IfStmt)
+		if isIf && len(guard.Body.List) == 1 && guard.Body.List[0] == m.earlyExit && m.isVarying(guard.Cond) {
+			m.addOrderViolation(m.earlyExit, "ends it before an entry that returns")
+		}
+	}
 }
 
 // hasOtherInvariant records use, and reports whether the order of the entries decides between it and an earlier one.

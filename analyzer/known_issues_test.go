@@ -13,8 +13,8 @@ func TestKnownIssueVetMissesIndirectOverwritesAndSends(t *testing.T) {
 	findings, err := CheckPackages(packages.Config{}, "./testdata/undetected")
 	testkit.RequireNoError(t, err)
 	var violation error
-	if len(findings) < 3 {
-		violation = fmt.Errorf("got %d findings, expected one for each of the 3 loops", len(findings))
+	if len(findings) < 4 {
+		violation = fmt.Errorf("got %d findings, expected one for each of the 4 loops", len(findings))
 	}
 	testkit.ExpectFailure(t, violation)
 }

@@ -122,6 +122,7 @@ func (m *mapLoop) setValue(variable types.Object) {
 
 func (m *mapLoop) checkIterations(body ast.Node) {
 	m.checkBody(body)
+	m.checkCompetingBreak(body)
 	if m.earlyExit != nil && (m.hasEffects || len(m.accumulators) > 0) {
 		m.addOrderViolation(m.earlyExit, "ends it after some of the iterations")
 	}
@@ -287,6 +288,9 @@ func (m *mapLoop) checkAssignment(assignment *ast.AssignStmt, target, value ast.
 	describesEntry := m.findCalleeID(value) == sdkPath+".Errorf" && m.isVarying(value)
 	if identifier, isIdentifier := target.(*ast.Ident); isIdentifier && strings.HasPrefix(m.findCalleeID(value), sdkPath+".") && !describesEntry {
 		m.effectErrors = append(m.effectErrors, m.info.ObjectOf(identifier))
+		if m.findCalleeID(value) == sdkPath+".Errorf" {
+			m.checkInvariantAssignment(assignment, target, value, ancestors)
+		}
 		return
 	}
 	if m.isPrivate(target) {

@@ -20,3 +20,7 @@ remainder or some fields of the key. It reports nothing if a condition on the ke
 
 **Still open.** Overwrites by those three routes, and sends to a key that is derived from a part of the map's key (`TestKnownIssueVetMissesIndirectOverwritesAndSends`).
 They are correct if that part is unique or the variable is temporary, which the source does not show. Conditional accumulations are missed too.
+
+**Early exits.** Another independent tester, a model, found four more accepted loops. Three are now reported: two different `Errorf` results for one variable, two constants
+before `if reason != "" { break }`, and a bare `break` beside a constant return. The fourth sets one flag, and breaks on another. It is in the known issue's test, because it is
+correct whenever the second flag takes precedence after the loop.

@@ -237,3 +237,17 @@ func assignBeforeReturn(_ *reprise.Tx, amounts map[string]int64) (status string,
 	}
 	return status, nil
 }
+
+func stopAtHighestStatus(_ *reprise.Tx, amounts map[string]int64) (status string, err error) {
+	for _, amount := range amounts {
+		if amount < 0 {
+			status = "refused"
+		} else if amount > 1000 {
+			status = "review"
+		}
+		if status == "refused" {
+			break
+		}
+	}
+	return status, nil
+}

@@ -466,3 +466,43 @@ func sumByOrigin(tx *reprise.Tx, rates map[struct{ origin, destination string }]
 	}
 	return sum
 }
+
+func assignError(tx *reprise.Tx, legs map[string]string) (string, error) {
+	var err error
+	for _, state := range legs { // expect: overwrites err
+		if state == "late" {
+			err = reprise.Errorf("late", "a leg is late")
+		} else if state == "damaged" {
+			err = reprise.Errorf("damaged", "a leg is damaged")
+		}
+	}
+	return "", err
+}
+
+func keepFirstReason(tx *reprise.Tx, legs map[string]string) (string, error) {
+	reason := ""
+	for _, state := range legs { // expect: overwrites reason
+		switch state {
+		case "late":
+			reason = "delay"
+		case "damaged":
+			reason = "damage"
+		}
+		if reason != "" {
+			break
+		}
+	}
+	return reason, nil
+}
+
+func breakBeforeReturn(tx *reprise.Tx, legs map[string]string) (string, error) {
+	for _, state := range legs { // expect: ends it before an entry that returns
+		if state == "late" {
+			return "refund", nil
+		}
+		if state == "damaged" {
+			break
+		}
+	}
+	return "pay", nil
+}

@@ -27,4 +27,18 @@ func overwriteByInitial(tx *reprise.Tx, amounts map[string]float64, names map[st
 	}
 }
 
+func setTwoFlags(tx *reprise.Tx, legs map[string]string) ([]bool, error) {
+	isLate, isDamaged := false, false
+	for _, state := range legs {
+		if state == "late" {
+			isLate = true
+		}
+		if state == "damaged" {
+			isDamaged = true
+			break
+		}
+	}
+	return []bool{isLate, isDamaged}, nil
+}
+
 func main() {}
