@@ -13,9 +13,20 @@ step. An independent check, by a model, found three regressions, because each su
 - A pause of a deployment prevented the confirming step, and stopped the key for the other deployments.
 - 1,000 receivers with a branch took 36 s instead of 0.9 s, at one round trip per message.
 
-Those occur in plain use, whereas the bug needs a race and resembles a receiver's abort. Delaying only timeouts was not tried: a receiver without
-another message would still miss its timeout throughout an outage or a pause.
+Those occur in plain use, whereas the bug needs a race and resembles a receiver's abort.
 
 **Tests.** `TestBranchOfAnUnreachableGroupDelaysNoOtherReceiver` and `TestDelayedStepOfABranchDelaysNoOtherReceiver`.
 
-**Still open.** `TestKnownIssueCancelledWaitHidesItsMessage` and `TestKnownIssueRecordedAnswerOfACancelledWaitHidesItsMessage`.
+**Fix.** Under format version 4, such a grant is withdrawable instead (`withdrawable.go`). It is no fence, so every other grant proceeds, and both tests above still pass.
+The owner only defers the timeout of a waiter that could receive the message, and a withdrawal returns the message to it even after its TTL. The home group confirms the first
+choice since the last step at once, because the program always receives that. It confirms a later one after the next step.
+
+**Cost.** A matching receiver without another message misses its timeout during an outage of the grantee's group, or while the grantee's step is paused or held.
+The owner retries it at intervals that grow to 1 s. Each such grant costs an index item per filter term, and one message.
+A timeout is also deferred if 128 seeks cannot exclude a match. It is not deferred if the waiter's last search exceeds the budget of an entry.
+
+**Tests of the fix.** `TestCancelledWaitHidesNoMessage`, `TestRecordedAnswerOfACancelledWaitHidesNoMessage`, `TestCancelledSelectAcrossGroupsHidesNoMessage` and
+`TestDeferredTimeoutFiresOnceTheBranchHasReceived` failed before. `TestWithdrawableGrantsDelayNoTimeoutOfAnotherFilter` and `TestGrantToASoleWaitDelaysNoTimeout` limit the cost.
+
+**Still open.** A later message can overtake the withdrawn one (`TestKnownIssueCancelledWaitReordersItsMessage`); preventing that was the reverted fix.
+A rejection hides a message in the same way (`TestKnownIssueRejectingReceiverHidesItsMessage`). Covering it would make every grant withdrawable until the next step, and was not attempted.

@@ -16,6 +16,8 @@ would cost n² moves per interval. Its moves are paid from the work budget. A pr
 `TestLongCycleThroughAGroupWithVersion3IsDetected`.
 
 **Still open.** The moves are sequential. If two laps take longer than the lock timeouts, the timeouts end the cycle:
-`TestKnownIssueLongCycleTimesOutBeforeItsDetection`.
+`TestKnownIssueLongCycleTimesOutBeforeItsDetection`. A parallel detection was not attempted.
+That test first expected one timeout in all, which no detection can achieve. Its 1,000 transactions commit one by one, and with timeouts of 1 s, 704 of them time out
+even in a chain without a cycle; in the cycle, 915 do and 85 commit. It now expects one victim before the first timeout.
 
 **First attempt.** Deferred probes counted as continuations. A barrier passes only while there is none, so a long chain could have blocked it.

@@ -32,7 +32,7 @@ const (
 // appendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
 func (t *Transaction) appendCell(buffer []byte) []byte {
 	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil ||
-		t.HasUncertainKeys || t.FirstRestoredChoice != 0 || len(t.CancelledFetches) > 0
+		t.HasUncertainKeys || t.FirstRestoredChoice != 0 || len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
@@ -60,7 +60,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 		buffer = appendMessage(buffer, &enginepb.Transaction{
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
 			HasUncertainKeys: t.HasUncertainKeys, FirstRestoredChoice: t.FirstRestoredChoice, CancelledFetches: t.CancelledFetches,
-			DeadlineExtensions: t.DeadlineExtensions,
+			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
 		})
 	}
 	return t.local.appendFields(appendNumber(buffer, t.local.home))
@@ -95,7 +95,7 @@ func (t *Transaction) decodeCell(content []byte) {
 		extension := readMessage[enginepb.Transaction](r)
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
 		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions
-		t.CancelledFetches = extension.CancelledFetches
+		t.CancelledFetches, t.UnconfirmedReceipts = extension.CancelledFetches, extension.UnconfirmedReceipts
 		t.HasUncertainKeys, t.FirstRestoredChoice = extension.HasUncertainKeys, extension.FirstRestoredChoice
 	}
 	t.local.home = int(r.readNumber())

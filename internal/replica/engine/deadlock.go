@@ -17,8 +17,8 @@ import (
 // Timeouts alone do not resolve a deadlock: waits that begin together also end together, and all their transactions
 // abort. A transaction that holds a lock and waits for another therefore starts probes, at growing intervals.
 //
-// A probe is one random walk along the wait-for graph: from a transaction to one lock that it waits for, and on to one
-// holder of that lock. Its cost thus does not depend on how many transactions share a lock. A probe
+// A probe is one walk along the wait-for graph: from a transaction to one lock that it waits for, and on to one holder
+// of that lock; see deadlock_depth.go. Its cost thus does not depend on how many transactions share a lock. A probe
 // that returns to a transaction has found a cycle, and the transaction in it with the earliest lock timeout gets
 // the timeout at once. The last transaction in that order is never chosen, so one of every deadlock continues.
 
@@ -31,7 +31,8 @@ const (
 	minProbeInterval = 5 * time.Millisecond
 	// maxProbeLength limits the probes that pass a group with format version 3. deadlock_walk.go continues the others.
 	maxProbeLength = 128
-	// One in randomHolderPeriod probes ignores the other upgrades of a lock, whose home groups may be unreachable.
+	// One in randomHolderPeriod probes ignores the other upgrades of a lock, whose home groups may be unreachable. As many
+	// ignore the depths, which a group with format version 3 does not report.
 	randomHolderPeriod = 4
 
 	deadlockDetail = "the wait was part of a deadlock"
@@ -51,6 +52,7 @@ func (s *State) scheduleDeadlockProbe(t *Transaction, interval time.Duration) {
 	}
 	lastWait := t.findLockWait(len(t.Pending) - 1)
 	if lastWait == nil {
+		s.setDepth(t, 0, 0)
 		return
 	}
 	remaining := time.Duration(lastWait.TimeoutTime-s.root.Time) * time.Microsecond
@@ -91,7 +93,9 @@ func (t *Transaction) findLockWait(index int) *enginepb.PendingOperation {
 func (s *State) startDeadlockProbe(t *Transaction) {
 	probe := &enginepb.DeadlockProbe{}
 	if s.HasVersion4() {
-		probe.Interval = t.DeadlockCheck.Interval
+		hash := hashNumbers(uint64(s.root.Time), t.Number)
+		probe.Interval, probe.FollowsDepth = t.DeadlockCheck.Interval, hash%randomHolderPeriod != 0
+		s.queryWaitDepths(t, hash/randomHolderPeriod)
 	}
 	t.DeadlockCheck.DueTime = 0
 	s.scheduleDeadlockProbe(t, 2*time.Duration(t.DeadlockCheck.Interval)*time.Microsecond)
@@ -127,17 +131,20 @@ func (s *State) handleHolderProbe(number uint64, nextWait uint32, probe *enginep
 		s.advanceWalk(t, nextWait, probe)
 		return
 	}
-	pending := t.chooseLockWait(nextWait, hashNumbers(s.hashProbe(probe), number))
+	pending := t.chooseLockWait(probe, nextWait, hashNumbers(s.hashProbe(probe), number))
 	if pending != nil && len(probe.Waits) < maxProbeLength {
 		probe.Waits = append(probe.Waits, s.newLockWait(t, pending))
 		s.sendLockProbe(t, pending, probe)
 	}
 }
 
-// chooseLockWait returns the lock wait that nextWait names or, if that is zero, that hash selects. It may be nil.
-func (t *Transaction) chooseLockWait(nextWait uint32, hash uint64) *enginepb.PendingOperation {
+// chooseLockWait returns the lock wait that nextWait names or, if that is zero, that its depth or hash selects. It may be nil.
+func (t *Transaction) chooseLockWait(probe *enginepb.DeadlockProbe, nextWait uint32, hash uint64) *enginepb.PendingOperation {
 	if len(t.Pending) == 0 {
 		return nil
+	}
+	if deepest := t.findDeepestWait(); deepest != nil && nextWait == 0 && probe.FollowsDepth {
+		return deepest
 	}
 	pending := t.findLockWait(int(hash % uint64(len(t.Pending))))
 	if nextWait != 0 {
@@ -243,10 +250,7 @@ func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *eng
 		}
 	}
 	if !exists {
-		holder, exists = s.findOtherHolder(h.address, hash, waiter)
-	}
-	if !exists {
-		holder, exists = s.findOtherHolder(h.address, 0, waiter)
+		holder, exists = s.chooseHolder(probe, h.address, hash, waiter)
 	}
 	if exists {
 		home, number := splitReference(holder)
@@ -304,15 +308,30 @@ func (s *State) findBlockingWaiter(lock *enginepb.LockState, h *hold) (*particip
 	return nil, nil
 }
 
-func (s *State) findOtherHolder(address []byte, minimumRank uint64, waiter reference) (holder reference, exists bool) {
+func (s *State) chooseHolder(probe *enginepb.DeadlockProbe, address []byte, hash uint64, waiter reference) (holder reference, exists bool) {
+	var item memory.Item
+	if probe.FollowsDepth {
+		item, exists = s.findDeepestHolder(address, hash, waiter)
+	}
+	if !exists {
+		item, exists = s.findOtherHolder(&s.lockHolders, address, hash, waiter)
+	}
+	if !exists {
+		item, exists = s.findOtherHolder(&s.lockHolders, address, 0, waiter)
+	}
+	return item.Value, exists
+}
+
+// findOtherHolder searches holders, which is State.lockHolders or State.waitingHolders.
+func (s *State) findOtherHolder(holders *memory.Set, address []byte, minimumRank uint64, waiter reference) (memory.Item, bool) {
 	addressHash := s.hashAddress(address)
-	item, exists := s.lockHolders.SeekKey(addressHash, minimumRank)
-	for ; exists; item, exists = s.lockHolders.SeekKey(addressHash, item.Rank+1) {
+	item, exists := holders.SeekKey(addressHash, minimumRank)
+	for ; exists; item, exists = holders.SeekKey(addressHash, item.Rank+1) {
 		if item.Value != waiter && s.isLockHolder(item.Value, address) {
-			return item.Value, true
+			return item, true
 		}
 	}
-	return 0, false
+	return memory.Item{}, false
 }
 
 func (s *State) handleDeadlock(number uint64, operationID uint32) {

@@ -157,37 +157,17 @@ func TestQueuedWaiterIsNoVictimWithoutACycle(t *testing.T) {
 	})
 }
 
+// Even after a timely detection, the transactions commit one by one, and most of their timeouts pass meanwhile.
 func TestKnownIssueLongCycleTimesOutBeforeItsDetection(t *testing.T) {
 	const count = 1000
 	c := newLargeDeadlockCluster(t, 3)
 	for index := range count {
 		c.queueLockPair(index, fmt.Sprint(index), fmt.Sprint((index+1)%count), time.Second)
 	}
-	c.runWithLatency(4 * time.Second)
-	var err error
-	if timeoutCount := c.countOutcomes("lock_timeout"); timeoutCount > 1 {
-		err = fmt.Errorf("%d of %d transactions got lock_timeout, expected 1", timeoutCount, count)
-	}
-	testkit.ExpectFailure(t, err)
-}
-
-// A probe selects a random holder of each lock, and ends at one that waits for no lock.
-func TestKnownIssueSuspendedReadersHideDeadlock(t *testing.T) {
-	const cycleLength, readerCount = 6, 20
-	c := newLargeDeadlockCluster(t, 1)
-	for index := range cycleLength {
-		heldKey := fmt.Sprint("shared:", index)
-		for range readerCount {
-			c.queueBody(0, newLockerBody(time.Minute, time.Hour, heldKey))
-		}
-		c.queueLockPair(index, heldKey, fmt.Sprint((index+1)%cycleLength), time.Minute)
-	}
-	for range 500 {
-		c.advanceTime(firstProbeInterval)
-	}
+	c.runWithLatency(2*time.Second - time.Millisecond)
 	var err error
 	if timeoutCount := c.countOutcomes("lock_timeout"); timeoutCount != 1 {
-		err = fmt.Errorf("%d transactions got lock_timeout within 50 s, expected 1", timeoutCount)
+		err = fmt.Errorf("%d of %d transactions got lock_timeout before the first timeout, expected 1", timeoutCount, count)
 	}
 	testkit.ExpectFailure(t, err)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // From format version 4 on, a probe that has passed maxListedWaits waits continues as a walk, which has a constant size
-// and no limit on its length. Its moves depend only on its seed and on the wait-for graph. A walk that returns to its
+// and no limit on its length. Its moves depend only on its seed, the wait-for graph and its depths. A walk that returns to its
 // start therefore repeats the same lap, and equal hashes of both laps show that all their waits existed together.
 //
 // A walk stops at a transaction whose pseudorandom priority exceeds that of its origin, because that transaction starts
@@ -40,7 +40,7 @@ func (s *State) convertToWalk(t *Transaction, probe *enginepb.DeadlockProbe) boo
 // advanceWalk is handleHolderProbe for a walk.
 func (s *State) advanceWalk(t *Transaction, nextWait uint32, probe *enginepb.DeadlockProbe) {
 	walk, transaction := probe.Walk, newReference(s.group, t.Number)
-	pending := t.chooseLockWait(nextWait, hashNumbers(walk.Seed, transaction))
+	pending := t.chooseLockWait(probe, nextWait, hashNumbers(walk.Seed, transaction))
 	// The next step of an earlier victim may end this cycle too.
 	if pending == nil || t.DeadlockCheck.GetIsVictim() {
 		return
@@ -51,8 +51,7 @@ func (s *State) advanceWalk(t *Transaction, nextWait uint32, probe *enginepb.Dea
 	}
 	if !s.takeWork(len(t.Pending)) {
 		message := &groupMessage{kind: kindProbeHolder, transaction: t.Number, operationID: nextWait, probe: probe}
-		s.deferContinuation(s.newContinuation(timerDeadlockWalk, message.encodeStored()))
-		s.root.DeferredWalkCount++
+		s.deferDeadlockMessage(s.group, message)
 		return
 	}
 	if walk.Length > 0 && !s.checkWalkPosition(walk, transaction) {
@@ -64,9 +63,21 @@ func (s *State) advanceWalk(t *Transaction, nextWait uint32, probe *enginepb.Dea
 	s.sendLockProbe(t, pending, probe)
 }
 
+// deferDeadlockMessage stores a PROBE_HOLDER or a HOLDER_DEPTH from the group source.
+func (s *State) deferDeadlockMessage(source int, message *groupMessage) {
+	c := s.newContinuation(timerDeadlockWalk, message.encodeStored())
+	c.group = uint32(source)
+	s.deferContinuation(c)
+	s.root.DeferredWalkCount++
+}
+
 func (s *State) resumeWalk(c continuation) {
 	s.root.DeferredWalkCount--
-	s.handleGroupMessage(s.group, s.decodeStoredGroupMessage(c.address))
+	if message := s.decodeStoredGroupMessage(c.address); message.kind == kindHolderDepth {
+		s.storeHolderDepth(int(c.group), message)
+	} else {
+		s.handleGroupMessage(s.group, message)
+	}
 }
 
 // checkWalkPosition handles the end of a lap, and reports whether walk continues from transaction.

@@ -177,13 +177,18 @@ func (s *State) confirmGrant(p *participation, operationID uint32) {
 		return
 	}
 	addressHash := s.hashAddress(m.Content.Address)
+	s.holdConfirmedMessage(p, h, m)
+	s.resumeKey(addressHash)
+}
+
+// holdConfirmedMessage repeats holdMessage after a confirmation, which may let h take m over.
+func (s *State) holdConfirmedMessage(p *participation, h *hold, m *storedMessage) {
 	if !m.Waking {
 		m.RemainingCount, m.HeldCount, p.record.modified = m.RemainingCount+1, m.HeldCount-1, true
 		s.holdMessage(h, m)
 		s.updateMessageIndex(m)
 	}
-	s.resumeKey(addressHash)
 }
 
-// tentativeAnswer is the operation ID of an ANSWER whose owner awaits CONFIRM_GRANT.
+// tentativeAnswer is the flag in the operation ID of an ANSWER whose owner awaits CONFIRM_GRANT.
 const tentativeAnswer = 1

@@ -46,6 +46,11 @@ const (
 	kindReportRecipient = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT
 	kindReject          = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REJECT
 
+	kindQueryWaitDepth = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH
+	kindWaitDepth      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_DEPTH
+	kindHolderDepth    = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_HOLDER_DEPTH
+	kindConfirmReceipt = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_RECEIPT
+
 	kindConfirmGrant = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT
 	kindCheckCycle   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE
 	kindReportFence  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_FENCE

@@ -113,7 +113,7 @@ func copyTransactionFields(t, source *enginepb.Transaction) {
 	t.StoppedTimers, t.RejectedOperations = source.StoppedTimers, source.RejectedOperations
 	t.DeadlockCheck, t.UsesFetchIds = source.DeadlockCheck, source.UsesFetchIds
 	t.HasUncertainKeys, t.FirstRestoredChoice = source.HasUncertainKeys, source.FirstRestoredChoice
-	t.CancelledFetches = source.CancelledFetches
+	t.CancelledFetches, t.UnconfirmedReceipts = source.CancelledFetches, source.UnconfirmedReceipts
 	t.HasDefaultDeadline = source.HasDefaultDeadline
 	t.StartDigest, t.DeadlineExtensions = source.StartDigest, source.DeadlineExtensions
 }

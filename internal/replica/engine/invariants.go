@@ -22,6 +22,8 @@ type invariantChecker struct {
 	topicWaiterCounts map[string]uint64
 	prepared          []*participation
 	violations        []error
+	// withdrawableHolders is keyed by message sequence.
+	withdrawableHolders map[uint64][]reference
 }
 
 // CheckInvariants returns an error that describes each broken invariant, or nil. It visits the whole state, and is
@@ -31,6 +33,7 @@ func (s *State) CheckInvariants() error {
 	c := &invariantChecker{
 		actual: s, expected: &State{root: s.root},
 		heldCounts: map[uint64]uint32{}, topicWaiterCounts: map[string]uint64{},
+		withdrawableHolders: map[uint64][]reference{},
 	}
 	c.expected.addressHasher = s.addressHasher
 	c.expected.accounts.attachData(nil)
@@ -147,6 +150,9 @@ func (c *invariantChecker) checkAccounts() {
 }
 
 func (c *invariantChecker) addGrant(p *participation, h *hold) {
+	if h.isWithdrawable() {
+		c.withdrawableHolders[h.message] = append(c.withdrawableHolders[h.message], p.getReference())
+	}
 	switch {
 	case h.isReservation():
 		c.expected.accounts.getAccount(h.address).reserved += h.amount
@@ -227,6 +233,9 @@ func (c *invariantChecker) checkMessages() {
 				runnableCount++
 			}
 		}
+		for _, holder := range c.withdrawableHolders[m.Number] {
+			c.expected.updateWithdrawableGrant(holder, m, (*memory.Set).Insert)
+		}
 		if s.isUndecided(m) {
 			c.expected.fences.Insert(s.newFence(m))
 		}
@@ -295,6 +304,8 @@ func (c *invariantChecker) compareContainers() {
 	compare("locks", &holdCounts, &e.locks)
 	compare("fences", &a.fences, &e.fences)
 	compare("lockHolders", &a.lockHolders, &e.lockHolders)
+	compare("waitingHolders", &a.waitingHolders, &e.waitingHolders)
+	compare("withdrawableGrants", &a.withdrawableGrants, &e.withdrawableGrants)
 	compare("lockWaiters", &a.lockWaiters, &e.lockWaiters)
 	compare("scanningWaiters", &a.scanningWaiters, &e.scanningWaiters)
 	compare("scannedAddresses", &a.scannedAddresses, &e.scannedAddresses)

@@ -16,7 +16,8 @@ type localAnswer struct {
 	transaction *Transaction
 	choice      *programpb.Choice
 	answerTime  int64
-	isTentative bool
+	// flags is the operation ID of an ANSWER.
+	flags uint32
 }
 
 // drainLocalQueue records every queued answer before it handles a message, so EXPIRED never overtakes an answer.
@@ -35,7 +36,7 @@ func (s *State) recordLocalAnswers() {
 	for i := 0; i < len(q.answers); i++ {
 		answer := q.answers[i]
 		s.recordTimedAnswer(s.group, s.expireTransaction(answer.transaction), answer.choice, answer.answerTime,
-			answer.isTentative)
+			answer.flags)
 	}
 	q.answers = q.answers[:0]
 }

@@ -85,6 +85,7 @@ func (s *State) tryLock(p *participation, h *hold) bool {
 
 func (s *State) addLockHold(p *participation, h *hold) {
 	s.lockHolders.Insert(s.newHolderItem(p, h))
+	s.updateWaitingHolder(p, h, (*memory.Set).Insert)
 	var lock enginepb.LockState
 	loadRecord(&s.locks, h.address, &lock)
 	lock.HoldCount++
@@ -184,6 +185,7 @@ func (s *State) releaseLock(p *participation, h *hold, isGranted bool) {
 				describeAddress(h.address), lock.HoldCount, lock.ExclusiveHoldCount, h.exclusive)
 		}
 		s.lockHolders.Delete(s.newHolderItem(p, h))
+		s.updateWaitingHolder(p, h, (*memory.Set).Delete)
 		lock.HoldCount--
 		if h.exclusive {
 			lock.ExclusiveHoldCount--

@@ -309,7 +309,7 @@ func (s *State) retryReceiver(item memory.Item) receiveResult {
 	result := s.tryReceive(p, h, cases)
 	if result == receiveIncomplete {
 		s.startScan(p, h, cases)
-	} else if result == receiveNothing && h.isExpiring() {
+	} else if result == receiveNothing && h.isExpiring() && !s.deferTimeout(p, h) {
 		s.handleRelease(p, h.id)
 	}
 	return result

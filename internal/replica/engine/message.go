@@ -271,28 +271,35 @@ func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, case
 		}
 		p.grantHold(h, m.Number)
 		s.addTentativeGrant(p, h, m)
+		s.addWithdrawableGrant(p, h, m)
+		if m.HasDefaultTtl && s.HasVersion4() {
+			s.setRenewalTime(p, h, m.ExpiryTime)
+		}
 		s.holdMessage(h, m)
 	}
 	s.answerHold(p, h, choice, answerTime)
 }
 
 // holdMessage counts h as a consumer of m. If h is the only one, it takes the message over, and the caller's
-// updateMessageIndex deletes the record. A monotonic timer and a fence need the record.
+// updateMessageIndex deletes the record. A monotonic timer, a fence, a withdrawable grant and ConsumerCount need the record.
 func (s *State) holdMessage(h *hold, m *storedMessage) {
 	m.RemainingCount, m.modified = m.RemainingCount-1, true
-	if m.RemainingCount == 0 && m.HeldCount == 0 && s.getRemainingTTL(m) == 0 && !hasKey(&s.tentativeGrants, m.Number) {
+	if m.RemainingCount == 0 && m.HeldCount == 0 && s.getRemainingTTL(m) == 0 && !hasKey(&s.tentativeGrants, m.Number) &&
+		!h.isWithdrawable() && m.ConsumerCount == 0 {
 		h.owned = ownedMessage{m.Content, m.ExpiryTime, m.AcceptTime, m.HasDefaultTtl}
 	} else {
 		m.HeldCount++
 	}
 }
 
-// releaseMessage ends the grant of h. A tentative grant must not cost the waiters their message, even if it has expired.
+// releaseMessage ends the grant of h. An unconfirmed grant must not cost the waiters their message, even if it has expired.
 func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
+	s.setRenewalTime(p, h, 0)
 	tentative := s.removeTentativeGrant(p, h)
 	if tentative != nil {
 		defer s.resumeKey(s.hashAddress(tentative.Content.Address))
 	}
+	isUnconfirmed := s.removeWithdrawableGrant(p, h) != nil || tentative != nil
 	if owned := h.owned; owned.content != nil {
 		if consumed {
 			return
@@ -308,10 +315,10 @@ func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
 	}
 	m.HeldCount--
 	// An expired message may stay listed for delayed waits, but was not available to them while it was held.
-	if !consumed && (!s.HasVersion4() || !s.hasExpired(m) || tentative != nil) {
+	if !consumed && (!s.HasVersion4() || !s.hasExpired(m) || isUnconfirmed) {
 		m.RemainingCount++
 		s.scans.invalidateRanges(m.Number)
-		if !m.Waking && (!s.hasExpired(m) || tentative != nil) {
+		if !m.Waking && (!s.hasExpired(m) || isUnconfirmed) {
 			s.setListed(m, false)
 			s.startWakeUp(m)
 			return

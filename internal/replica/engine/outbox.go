@@ -158,7 +158,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.handleOutcome(source, message)
 	case kindAnswer:
 		s.recordTimedAnswer(source, s.expireOrModifyTransaction(message.transaction), message.choice, message.timestamp,
-			message.operationID == tentativeAnswer)
+			message.operationID)
 	case kindPrepared:
 		s.handlePrepared(source, message)
 	case kindAborted:
@@ -184,6 +184,14 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.checkCycle(message.probe)
 	case kindReportFence:
 		s.handleFenceReport(source, message)
+	case kindQueryWaitDepth:
+		s.handleWaitDepthQuery(transaction, message.operationID, message.timestamp)
+	case kindWaitDepth:
+		s.handleWaitDepth(message.transaction, message.operationID, message.timestamp)
+	case kindHolderDepth:
+		s.handleHolderDepth(source, message)
+	case kindConfirmReceipt:
+		s.confirmReceipt(s.findParticipation(transaction), message.operationID)
 	case kindConfirmGrant:
 		s.confirmGrant(s.findParticipation(transaction), message.operationID)
 	case kindDeadlock:

@@ -61,16 +61,16 @@ func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime int64) {
 	p.record.modified, choice.Operation = true, h.id
 	isDeferred := s.HasVersion4() && !s.takeAnswerBytes(p, choice)
-	isTentative := s.HasVersion4() && h.message != 0 && h.needsConfirmation()
+	var flags uint32
+	if s.HasVersion4() && h.message != 0 {
+		flags = uint32(encodeFlag(tentativeAnswer, h.needsConfirmation()) | encodeFlag(withdrawableAnswer, h.isWithdrawable()))
+	}
 	if p.transaction != nil && !isDeferred {
-		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime, isTentative})
+		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime, flags})
 		return
 	}
 	message := s.newGroupMessage(kindAnswer, p.number)
-	message.choice, message.timestamp = choice, answerTime
-	if isTentative {
-		message.operationID = tentativeAnswer
-	}
+	message.choice, message.timestamp, message.operationID = choice, answerTime, flags
 	if isDeferred {
 		s.deferAnswer(p.home, message)
 	} else {

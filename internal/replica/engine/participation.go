@@ -44,6 +44,7 @@ type hold struct {
 	isRejected bool
 	owned      ownedMessage
 	// startTime is when a SELECT began to wait, or when a LOCK reached this group. It is zero before format version 4.
+	// A granted SELECT has the due time of its timerHeldMessage instead, or zero.
 	startTime int64
 	// requestTime is zero, or when another group sent the request of a new hold. It is not stored.
 	requestTime int64

@@ -111,6 +111,7 @@ func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOper
 			continue
 		}
 		share := &request{id: pending.Id, kind: operationSelect, exclusive: s.HasVersion4()} // See needsConfirmation.
+		share.amount = whole.amount
 		for i, cases := 0, wire.NewReader(whole.cases); cases.Next(); i++ {
 			if owners[i] == group {
 				share.cases = append(share.cases, whole.cases[cases.Start:cases.End]...)
@@ -237,6 +238,8 @@ func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation,
 			s.saveOperationTimer(t, pending)
 		} else if choice.Kind == operationLock && t.DeadlockCheck == nil {
 			t.DeadlockCheck = &enginepb.DeadlockCheck{}
+		} else if choice.Kind == operationLock {
+			t.DeadlockCheck.HasNewLock = t.DeadlockCheck.Depth != 0
 		}
 	}
 	s.removePending(t, pending)

@@ -396,44 +396,6 @@ func TestKnownIssueFastClockAndDelayHideAnEarlierMessage(t *testing.T) {
 	testkit.ExpectFailure(t, c.checkCommit(id))
 }
 
-func TestKnownIssueCancelledWaitHidesItsMessage(t *testing.T) {
-	c := newPlacementCluster(t, 2)
-	key := c.findKey("key", 1)
-	c.runBody(0, func(tx *reprise.Tx) error {
-		tx.Go(func() error { return newReceiverBody(keyspace.Channel, key, time.Hour, "sender")(tx) })
-		tx.Sleep(time.Second)
-		return nil
-	})
-	c.isCutOff[0] = true
-	c.advanceTime(2 * time.Second)
-	c.sendOrder(keyspace.Channel, key, "sender")
-	id := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "sender"))
-	c.advanceTime(2 * time.Second)
-	c.isCutOff[0] = false
-	c.advanceTime(time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(id))
-}
-
-// The message is recorded for a branch that the same step cancels, because an earlier choice has ended the program.
-func TestKnownIssueRecordedAnswerOfACancelledWaitHidesItsMessage(t *testing.T) {
-	c := newPlacementCluster(t, 1)
-	c.runBody(0, func(tx *reprise.Tx) error {
-		tx.Go(func() error { return newReceiverBody(keyspace.Channel, "key", time.Hour, "sender")(tx) })
-		orderChannel.Key("end").Receive(tx)
-		return nil
-	})
-	c.sendOrder(keyspace.Channel, "end", "sender")
-	c.sendOrder(keyspace.Channel, "key", "sender")
-	c.applyNext(0)
-	delayedSteps := c.next[0].Steps
-	c.next[0].Steps = nil
-	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, "key", 0, "sender"))
-	c.advanceTime(time.Second)
-	c.next[0].Steps = delayedSteps
-	c.advanceTime(time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(receiver))
-}
-
 func TestTTLOfAProgramMessageCountsFromItsCommit(t *testing.T) {
 	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
 		for startDelay, expected := range map[time.Duration]string{time.Second: "program", 5 * time.Second: "timeout"} {

@@ -87,6 +87,34 @@ func (s *State) handleRecipientReport(report *enginepb.RecipientQuery) {
 	}
 }
 
+// setRenewalTime replaces the timer that renews the receipt of the message of h. dueTime is zero for none.
+func (s *State) setRenewalTime(p *participation, h *hold, dueTime int64) {
+	if h.startTime != 0 {
+		s.timers.Delete(newTimer(h.startTime, timerHeldMessage, h.id, p.getReference()))
+	}
+	h.startTime = dueTime
+	if dueTime != 0 {
+		s.timers.Insert(newTimer(dueTime, timerHeldMessage, h.id, p.getReference()))
+	}
+}
+
+// renewHeldMessage is called beyond the default TTL of a granted message, which an abort would make available again.
+func (s *State) renewHeldMessage(p *participation, operationID uint32) {
+	h := p.findHold(operationID)
+	if h == nil || h.message == 0 || h.isRejected {
+		return
+	}
+	var renewed storedMessage
+	renewed.Number, renewed.Content = h.message, h.owned.content
+	renewed.ExpiryTime = s.root.Time + recipientQueryInterval.Microseconds()
+	if renewed.Content == nil {
+		m := s.messages.findRecord(h.message)
+		renewed.Content, renewed.ConsumerCount = m.Content, m.ConsumerCount
+	}
+	s.renewReceipt(&renewed)
+	s.setRenewalTime(p, h, renewed.ExpiryTime)
+}
+
 // renewReceipt lets the deduplication of the ID of m last as long as its extended TTL.
 func (s *State) renewReceipt(m *storedMessage) {
 	digest := deduplication.HashMessageID(m.Content)

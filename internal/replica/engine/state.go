@@ -83,6 +83,10 @@ type State struct {
 	// a reference to the sequences of its messages.
 	fences, tentativeGrants memory.Set
 	preparedMessages        memory.Table
+	// withdrawable.go describes withdrawableGrants.
+	withdrawableGrants memory.Set
+	// waitingHolders has the items of lockHolders whose transactions wait for a lock, with the ranks of deadlock_depth.go.
+	waitingHolders memory.Set
 	// matching.go describes blockedReceivers and keyFlags.
 	blockedReceivers, keyFlags memory.Set
 	// undecidedAccounts holds (fence key, Ending.sequence, amount) for each counter whose free amount the outcome of a
@@ -172,6 +176,7 @@ func (s *State) listSets() []*memory.Set {
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
 		&s.retained, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.undecidedAccounts, &s.keyFlags,
 		&s.undecidedWaiters, &s.lockIntervals, &s.undecidedAmounts, &s.prepares, &s.cancellationRequests,
+		&s.withdrawableGrants, &s.waitingHolders,
 	}
 	if !s.HasVersion4() {
 		return sets[:version3Count]

@@ -142,6 +142,8 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	// An owner must learn of a rejection before the request that continues the wait.
 	s.rejectMessages(t, step.rejections)
 	lateCancellations := s.cancelKnownOperations(t, step.cancelledOperations)
+	s.sendReceipts(t)
+	s.markWithdrawableWaits(t, step.operations)
 	for i := range step.operations {
 		if t.Phase == phaseRunning && !s.isWithdrawnRequest(&step.operations[i], lateCancellations) {
 			s.issueOperation(t, &step.operations[i])

@@ -88,8 +88,8 @@ func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 	return acceptTime
 }
 
-// recordTimedAnswer is recordAnswer with a result of getAnswerTime.
-func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.Choice, answerTime int64, isTentative bool) {
+// recordTimedAnswer is recordAnswer with a result of getAnswerTime, and with the flags of an ANSWER.
+func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.Choice, answerTime int64, flags uint32) {
 	if t != nil && answerTime != 0 {
 		timeoutTime := t.FindPending(choice.Operation).GetTimeoutTime()
 		// The event has certainly preceded the arrival of its answer, whatever the owner's clock says.
@@ -104,9 +104,16 @@ func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.
 			return // The timeout releases the grant at the latest.
 		}
 	}
-	isTentative = isTentative && t != nil && t.FindPending(choice.Operation) != nil
+	needsConfirmation := flags != 0 && t != nil && t.FindPending(choice.Operation) != nil
+	isFirstChoice := needsConfirmation && !t.Runnable && t.Phase == phaseRunning
 	s.recordAnswer(source, t, choice)
-	if isTentative && t.Phase != phaseAborting {
+	if !needsConfirmation || t.Phase == phaseAborting {
+		return
+	}
+	if flags&withdrawableAnswer != 0 {
+		s.scheduleReceipt(t, source, choice.Operation, isFirstChoice)
+	}
+	if flags&tentativeAnswer != 0 {
 		s.sendOperationMessage(source, kindConfirmGrant, t.Number, choice.Operation)
 	}
 }
@@ -238,6 +245,9 @@ func (s *State) confirmExpiry(transaction reference, operationID uint32) {
 		if result == receiveDeferred || result == receiveIncomplete {
 			retryTime := s.root.Time + confirmationRetryInterval.Microseconds()
 			s.timers.Insert(newTimer(retryTime, timerConfirmation, operationID, transaction))
+			return
+		}
+		if result == receiveNothing && s.deferTimeout(p, h) {
 			return
 		}
 		if result != receiveGranted {

@@ -24,6 +24,9 @@ const (
 	timerWithdrawal   timerKind = 25 // The withdrawal of the positions of an undecided transaction's messages.
 	timerPrepares     timerKind = 27 // The next barriers to the homes of prepared transactions.
 
+	timerUndecidedWait timerKind = 60 // The end of a reservation's wait for undecided transactions, by reference.
+	timerHeldMessage   timerKind = 61 // The next renewal of the receipt of a granted message, by reference.
+
 	// The remaining kinds are continuations.
 	timerOutcome           timerKind = 7  // The local part of a transaction's commit or abort.
 	timerBlockedWaiters    timerKind = 8  // The answers to reservations and reads after a prepared transaction has ended.
@@ -176,6 +179,10 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.resumeWalk(s.takeContinuation(timer))
 	case timerLockWait:
 		s.expireLockWait(s.modifyParticipation(subject), uint32(timer.Rank))
+	case timerUndecidedWait:
+		s.expireUndecidedWait(s.findParticipation(subject), uint32(timer.Rank))
+	case timerHeldMessage:
+		s.renewHeldMessage(s.modifyParticipation(subject), uint32(timer.Rank))
 	case timerPrepares:
 		s.visitPrepares()
 	case timerAllBlockedWaiters:

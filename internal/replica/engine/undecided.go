@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -10,11 +11,15 @@ import (
 // A reservation that would fail first waits for the transactions that are prepared on its counter. The home group does
 // not prepare. From format version 4 on it marks the counters of its finished transactions instead, so that the answer
 // does not depend on the home of such a transaction.
+//
+// An unreachable participant can keep a transaction undecided. It had not committed at the time of the request, so a
+// refusal is correct too, and follows after maxUndecidedWait. Later reservations ignore the marks that are that old.
 
 const (
 	// noBlockingTimestamp is the blockingTimestamp of a reservation that waits only for marks. It is in
 	// State.undecidedWaiters, so that it delays no read and no other reservation.
 	noBlockingTimestamp = -1
+	maxUndecidedWait    = time.Second
 	// maxSummedMarks bounds the work of awaitsUndecided.
 	maxSummedMarks = 64
 	// markSumShift splits each amount into two parts, so that the sum of either part cannot overflow.
@@ -124,7 +129,11 @@ func (s *State) awaitsUndecided(h *hold, missingAmount int64) bool {
 	if s.getMarkSum(key) < missingAmount {
 		return false
 	}
-	mark, exists := s.undecidedAccounts.SeekKey(key, 0)
+	var firstSequence uint64
+	if h.blockingTimestamp != noBlockingTimestamp {
+		firstSequence = s.root.FirstAwaitedMark // Any other waiter has its own timer.
+	}
+	mark, exists := s.undecidedAccounts.SeekKey(key, firstSequence)
 	for count := 1; exists && (h.position == 0 || mark.Rank < h.position); count++ {
 		missingAmount -= int64(mark.Value)
 		if missingAmount <= 0 || count == maxSummedMarks {
@@ -141,6 +150,15 @@ func (s *State) moveToUndecidedWaiters(p *participation, h *hold) {
 	h.blockingTimestamp, p.record.modified = noBlockingTimestamp, true
 	s.undecidedWaiters.Insert(s.newWaiterItem(p, h))
 	s.updateUndecidedAmount(h, (*memory.Set).Insert)
+	s.timers.Insert(newTimer(s.root.Time+maxUndecidedWait.Microseconds(), timerUndecidedWait, h.id, p.getReference()))
+}
+
+// expireUndecidedWait answers a reservation if it still waits for marks. p may be nil.
+func (s *State) expireUndecidedWait(p *participation, operationID uint32) {
+	if h := p.findHold(operationID); h != nil && h.position != 0 && !s.tryCommittedValue(p, h, h.blockingTimestamp) {
+		s.root.FirstAwaitedMark = max(s.root.FirstAwaitedMark, h.position)
+		s.answerWithoutGrant(p, h)
+	}
 }
 
 // updateUndecidedAmount inserts or deletes the item of h in State.undecidedAmounts, if it waits only for marks.

@@ -77,16 +77,22 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 	if isBlocked || s.awaitsUndecided(h, h.amount-(a.amount-a.reserved)) {
 		return false
 	}
+	s.answerWithoutGrant(p, h)
+	return true
+}
+
+// answerWithoutGrant answers a read, or refuses a reservation.
+func (s *State) answerWithoutGrant(p *participation, h *hold) {
 	choice := s.scratch.choices.allocateElement()
 	if h.kind == operationReserve {
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INSUFFICIENT_FUNDS
 	} else {
+		a := s.accounts.getAccount(h.address)
 		choice.Number, choice.Value = a.amount, a.value
 	}
 	s.removeWaiter(p, h)
 	p.dropHold(h)
 	s.answerHold(p, h, choice, 0)
-	return true
 }
 
 func (s *State) resumeBlockedWaiters(c continuation) {

@@ -171,6 +171,13 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT GroupMessageKind = 30
 	// To the home group of the last wait of probe: it checks that the cycle still exists.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE GroupMessageKind = 31
+	// To the owner of a lock, and its answer. timestamp is the known and the present depth of a wait.
+	GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH GroupMessageKind = 60
+	GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_DEPTH       GroupMessageKind = 61
+	// To each participant. timestamp is DeadlockCheck.depth.
+	GroupMessageKind_GROUP_MESSAGE_KIND_HOLDER_DEPTH GroupMessageKind = 62
+	// To the owner of a granted message whose wait can no longer be cancelled.
+	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_RECEIPT GroupMessageKind = 63
 	// Precedes the answer to a barrier that asks for it: a wait of the transaction may match a prepared channel message,
 	// whose age is timestamp.
 	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_FENCE GroupMessageKind = 35
@@ -201,6 +208,10 @@ var (
 		19: "GROUP_MESSAGE_KIND_REJECT",
 		30: "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
 		31: "GROUP_MESSAGE_KIND_CHECK_CYCLE",
+		60: "GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH",
+		61: "GROUP_MESSAGE_KIND_WAIT_DEPTH",
+		62: "GROUP_MESSAGE_KIND_HOLDER_DEPTH",
+		63: "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
 		35: "GROUP_MESSAGE_KIND_REPORT_FENCE",
 	}
 	GroupMessageKind_value = map[string]int32{
@@ -226,6 +237,10 @@ var (
 		"GROUP_MESSAGE_KIND_REJECT":           19,
 		"GROUP_MESSAGE_KIND_CONFIRM_GRANT":    30,
 		"GROUP_MESSAGE_KIND_CHECK_CYCLE":      31,
+		"GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH": 60,
+		"GROUP_MESSAGE_KIND_WAIT_DEPTH":       61,
+		"GROUP_MESSAGE_KIND_HOLDER_DEPTH":     62,
+		"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT":  63,
 		"GROUP_MESSAGE_KIND_REPORT_FENCE":     35,
 	}
 )
@@ -1533,11 +1548,12 @@ type GroupMessage struct {
 	Kind  GroupMessageKind       `protobuf:"varint,1,opt,name=kind,proto3,enum=reprise.engine.v1.GroupMessageKind" json:"kind,omitempty"`
 	// The transaction's number in its home group.
 	Transaction uint64 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// REQUEST. From format version 4 on, exclusive marks a SELECT that has further cases in another group or that a step
-	// may cancel, and the EXPIRE of a wait on topics has its cases.
+	// REQUEST. From format version 4 on, exclusive marks a SELECT that has further cases in another group, an amount of 1
+	// marks one that a step may cancel, and the EXPIRE of a wait on topics has its cases.
 	Operation *programpb.Operation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
 	// RELEASE, REJECT, EXPIRE, EXPIRED, CONFIRM_GRANT, PROBE_LOCK and DEADLOCK. PROBE_HOLDER: zero, or 1 plus the wait
-	// that the probe must follow. ANSWER, from format version 4 on: 1 if the owner awaits CONFIRM_GRANT.
+	// that the probe must follow. ANSWER, from format version 4 on: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
+	// awaits CONFIRM_RECEIPT.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// PREPARE.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
@@ -1693,7 +1709,9 @@ type DeadlockProbe struct {
 	// From format version 4 on: the DeadlockCheck.interval that preceded the probe. Zero if it must not become a walk.
 	Interval int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	// From format version 4 on, it replaces a long list of waits.
-	Walk          *DeadlockWalk `protobuf:"bytes,3,opt,name=walk,proto3" json:"walk,omitempty"`
+	Walk *DeadlockWalk `protobuf:"bytes,3,opt,name=walk,proto3" json:"walk,omitempty"`
+	// The probe prefers the deepest waits and holders. From format version 4.
+	FollowsDepth  bool `protobuf:"varint,4,opt,name=follows_depth,json=followsDepth,proto3" json:"follows_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1765,13 @@ func (x *DeadlockProbe) GetWalk() *DeadlockWalk {
 		return x.Walk
 	}
 	return nil
+}
+
+func (x *DeadlockProbe) GetFollowsDepth() bool {
+	if x != nil {
+		return x.FollowsDepth
+	}
+	return false
 }
 
 // DeadlockWalk summarizes the path of a probe in constant size.
@@ -2623,11 +2648,12 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x122\n" +
 	"\x16may_have_run_in_source\x18\f \x01(\bR\x12mayHaveRunInSource\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\r \x01(\x03R\tstartTime\"\x93\x01\n" +
+	"start_time\x18\r \x01(\x03R\tstartTime\"\xb8\x01\n" +
 	"\rDeadlockProbe\x121\n" +
 	"\x05waits\x18\x01 \x03(\v2\x1b.reprise.engine.v1.LockWaitR\x05waits\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x123\n" +
-	"\x04walk\x18\x03 \x01(\v2\x1f.reprise.engine.v1.DeadlockWalkR\x04walk\"\xd4\x02\n" +
+	"\x04walk\x18\x03 \x01(\v2\x1f.reprise.engine.v1.DeadlockWalkR\x04walk\x12#\n" +
+	"\rfollows_depth\x18\x04 \x01(\bR\ffollowsDepth\"\xd4\x02\n" +
 	"\fDeadlockWalk\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x06R\x04seed\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x06R\bpriority\x12\x14\n" +
@@ -2710,7 +2736,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xa4\x06\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xbd\a\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2734,7 +2760,11 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"#GROUP_MESSAGE_KIND_REPORT_RECIPIENT\x10\x12\x12\x1d\n" +
 	"\x19GROUP_MESSAGE_KIND_REJECT\x10\x13\x12$\n" +
 	" GROUP_MESSAGE_KIND_CONFIRM_GRANT\x10\x1e\x12\"\n" +
-	"\x1eGROUP_MESSAGE_KIND_CHECK_CYCLE\x10\x1f\x12#\n" +
+	"\x1eGROUP_MESSAGE_KIND_CHECK_CYCLE\x10\x1f\x12'\n" +
+	"#GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH\x10<\x12!\n" +
+	"\x1dGROUP_MESSAGE_KIND_WAIT_DEPTH\x10=\x12#\n" +
+	"\x1fGROUP_MESSAGE_KIND_HOLDER_DEPTH\x10>\x12&\n" +
+	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_REPORT_FENCE\x10#B?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (

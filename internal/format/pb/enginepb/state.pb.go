@@ -129,8 +129,10 @@ type Root struct {
 	ConvertedScanDeadline uint64 `protobuf:"varint,70,opt,name=converted_scan_deadline,json=convertedScanDeadline,proto3" json:"converted_scan_deadline,omitempty"`
 	// Set from the raise of a converted group to format version 4 until a MessageRepair with is_complete.
 	NeedsMessageRepair bool `protobuf:"varint,71,opt,name=needs_message_repair,json=needsMessageRepair,proto3" json:"needs_message_repair,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A new reservation waits for no undecided transaction with a lower sequence. From format version 4.
+	FirstAwaitedMark uint64 `protobuf:"varint,96,opt,name=first_awaited_mark,json=firstAwaitedMark,proto3" json:"first_awaited_mark,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -336,6 +338,13 @@ func (x *Root) GetNeedsMessageRepair() bool {
 		return x.NeedsMessageRepair
 	}
 	return false
+}
+
+func (x *Root) GetFirstAwaitedMark() uint64 {
+	if x != nil {
+		return x.FirstAwaitedMark
+	}
+	return 0
 }
 
 type Restoration struct {
@@ -852,8 +861,10 @@ type Transaction struct {
 	StartDigest uint64 `protobuf:"fixed64,70,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
 	// In the order of the log. From format version 4.
 	DeadlineExtensions []*DeadlineExtension `protobuf:"bytes,71,rep,name=deadline_extensions,json=deadlineExtensions,proto3" json:"deadline_extensions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The grants of messages that the next step may still cancel. From format version 4.
+	UnconfirmedReceipts []*UnconfirmedReceipt `protobuf:"bytes,90,rep,name=unconfirmed_receipts,json=unconfirmedReceipts,proto3" json:"unconfirmed_receipts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -1075,6 +1086,66 @@ func (x *Transaction) GetDeadlineExtensions() []*DeadlineExtension {
 	return nil
 }
 
+func (x *Transaction) GetUnconfirmedReceipts() []*UnconfirmedReceipt {
+	if x != nil {
+		return x.UnconfirmedReceipts
+	}
+	return nil
+}
+
+type UnconfirmedReceipt struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	// The group that has granted the message.
+	Owner         uint32 `protobuf:"varint,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnconfirmedReceipt) Reset() {
+	*x = UnconfirmedReceipt{}
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnconfirmedReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnconfirmedReceipt) ProtoMessage() {}
+
+func (x *UnconfirmedReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnconfirmedReceipt.ProtoReflect.Descriptor instead.
+func (*UnconfirmedReceipt) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnconfirmedReceipt) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *UnconfirmedReceipt) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
 // DeadlineExtension keeps the position of a transaction in the scans that began before Root.sequence reached sequence.
 type DeadlineExtension struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1086,7 +1157,7 @@ type DeadlineExtension struct {
 
 func (x *DeadlineExtension) Reset() {
 	*x = DeadlineExtension{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1169,7 @@ func (x *DeadlineExtension) String() string {
 func (*DeadlineExtension) ProtoMessage() {}
 
 func (x *DeadlineExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1182,7 @@ func (x *DeadlineExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlineExtension.ProtoReflect.Descriptor instead.
 func (*DeadlineExtension) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeadlineExtension) GetSequence() uint64 {
@@ -1140,7 +1211,7 @@ type StoppedTimer struct {
 
 func (x *StoppedTimer) Reset() {
 	*x = StoppedTimer{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1223,7 @@ func (x *StoppedTimer) String() string {
 func (*StoppedTimer) ProtoMessage() {}
 
 func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1236,7 @@ func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedTimer.ProtoReflect.Descriptor instead.
 func (*StoppedTimer) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoppedTimer) GetOperation() uint32 {
@@ -1195,14 +1266,21 @@ type DeadlockCheck struct {
 	DueTime  int64 `protobuf:"varint,1,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
 	Interval int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	// A wait has ended as a deadlock since the last step. Set from format version 4 on.
-	IsVictim      bool `protobuf:"varint,3,opt,name=is_victim,json=isVictim,proto3" json:"is_victim,omitempty"`
+	IsVictim bool `protobuf:"varint,3,opt,name=is_victim,json=isVictim,proto3" json:"is_victim,omitempty"`
+	// The remaining fields exist from format version 4 on.
+	// The estimated length of the longest path of lock waits from the transaction, as reported to its participants.
+	Depth int64 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
+	// Zero, or 1 plus the operation with which that path begins.
+	DeepestWait uint32 `protobuf:"varint,5,opt,name=deepest_wait,json=deepestWait,proto3" json:"deepest_wait,omitempty"`
+	// A lock has been granted since the report of a positive depth.
+	HasNewLock    bool `protobuf:"varint,6,opt,name=has_new_lock,json=hasNewLock,proto3" json:"has_new_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeadlockCheck) Reset() {
 	*x = DeadlockCheck{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1292,7 @@ func (x *DeadlockCheck) String() string {
 func (*DeadlockCheck) ProtoMessage() {}
 
 func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1305,7 @@ func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockCheck.ProtoReflect.Descriptor instead.
 func (*DeadlockCheck) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeadlockCheck) GetDueTime() int64 {
@@ -1247,6 +1325,27 @@ func (x *DeadlockCheck) GetInterval() int64 {
 func (x *DeadlockCheck) GetIsVictim() bool {
 	if x != nil {
 		return x.IsVictim
+	}
+	return false
+}
+
+func (x *DeadlockCheck) GetDepth() int64 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *DeadlockCheck) GetDeepestWait() uint32 {
+	if x != nil {
+		return x.DeepestWait
+	}
+	return 0
+}
+
+func (x *DeadlockCheck) GetHasNewLock() bool {
+	if x != nil {
+		return x.HasNewLock
 	}
 	return false
 }
@@ -1280,7 +1379,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1391,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1404,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ending) GetCompletion() []byte {
@@ -1422,7 +1521,7 @@ type PendingOperation struct {
 
 func (x *PendingOperation) Reset() {
 	*x = PendingOperation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1533,7 @@ func (x *PendingOperation) String() string {
 func (*PendingOperation) ProtoMessage() {}
 
 func (x *PendingOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1546,7 @@ func (x *PendingOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingOperation.ProtoReflect.Descriptor instead.
 func (*PendingOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingOperation) GetId() uint32 {
@@ -1561,7 +1660,7 @@ type Participation struct {
 
 func (x *Participation) Reset() {
 	*x = Participation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1672,7 @@ func (x *Participation) String() string {
 func (*Participation) ProtoMessage() {}
 
 func (x *Participation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1685,7 @@ func (x *Participation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participation.ProtoReflect.Descriptor instead.
 func (*Participation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Participation) GetHolds() []*Hold {
@@ -1631,7 +1730,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1742,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1755,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetOperation() *programpb.Operation {
@@ -1722,7 +1821,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1833,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1846,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockState) GetHoldCount() uint32 {
@@ -1843,7 +1942,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1954,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1967,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredMessage) GetContent() *MessageContent {
@@ -1989,7 +2088,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2100,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2113,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Subscription) GetGeneration() uint64 {
@@ -2048,7 +2147,7 @@ type Subscribers struct {
 
 func (x *Subscribers) Reset() {
 	*x = Subscribers{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2159,7 @@ func (x *Subscribers) String() string {
 func (*Subscribers) ProtoMessage() {}
 
 func (x *Subscribers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2172,7 @@ func (x *Subscribers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribers.ProtoReflect.Descriptor instead.
 func (*Subscribers) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subscribers) GetSubscribers() []*Subscriber {
@@ -2097,7 +2196,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2208,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2221,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscriber) GetGroup() uint32 {
@@ -2157,7 +2256,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xd1\t\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xff\t\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2185,7 +2284,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x120\n" +
 	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
 	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
-	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\"\xcc\x06\n" +
+	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\x12,\n" +
+	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\xcc\x06\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -2237,7 +2337,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x12\"\n" +
-	"\freplacements\x18\r \x03(\x04R\freplacements\"\xd8\t\n" +
+	"\freplacements\x18\r \x03(\x04R\freplacements\"\xb2\n" +
+	"\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2269,18 +2370,26 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x15first_restored_choice\x18& \x01(\rR\x13firstRestoredChoice\x120\n" +
 	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\x12!\n" +
 	"\fstart_digest\x18F \x01(\x06R\vstartDigest\x12U\n" +
-	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\"\\\n" +
+	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\x12X\n" +
+	"\x14unconfirmed_receipts\x18Z \x03(\v2%.reprise.engine.v1.UnconfirmedReceiptR\x13unconfirmedReceipts\"H\n" +
+	"\x12UnconfirmedReceipt\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\rR\toperation\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\rR\x05owner\"\\\n" +
 	"\x11DeadlineExtension\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"v\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"c\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xbe\x01\n" +
 	"\rDeadlockCheck\x12\x19\n" +
 	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1b\n" +
-	"\tis_victim\x18\x03 \x01(\bR\bisVictim\"\xaf\x03\n" +
+	"\tis_victim\x18\x03 \x01(\bR\bisVictim\x12\x14\n" +
+	"\x05depth\x18\x04 \x01(\x03R\x05depth\x12!\n" +
+	"\fdeepest_wait\x18\x05 \x01(\rR\vdeepestWait\x12 \n" +
+	"\fhas_new_lock\x18\x06 \x01(\bR\n" +
+	"hasNewLock\"\xaf\x03\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2396,7 +2505,7 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(Phase)(0),                   // 0: reprise.engine.v1.Phase
 	(*Root)(nil),                 // 1: reprise.engine.v1.Root
@@ -2404,64 +2513,66 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*Stream)(nil),               // 3: reprise.engine.v1.Stream
 	(*Deployment)(nil),           // 4: reprise.engine.v1.Deployment
 	(*Transaction)(nil),          // 5: reprise.engine.v1.Transaction
-	(*DeadlineExtension)(nil),    // 6: reprise.engine.v1.DeadlineExtension
-	(*StoppedTimer)(nil),         // 7: reprise.engine.v1.StoppedTimer
-	(*DeadlockCheck)(nil),        // 8: reprise.engine.v1.DeadlockCheck
-	(*Ending)(nil),               // 9: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),     // 10: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),        // 11: reprise.engine.v1.Participation
-	(*Hold)(nil),                 // 12: reprise.engine.v1.Hold
-	(*LockState)(nil),            // 13: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),        // 14: reprise.engine.v1.StoredMessage
-	(*Subscription)(nil),         // 15: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),          // 16: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),           // 17: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),            // 18: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),            // 19: reprise.engine.v1.BackupCut
-	(*ShardMap)(nil),             // 20: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),        // 21: reprise.engine.v1.Configuration
-	(UncertainKeyPolicy)(0),      // 22: reprise.engine.v1.UncertainKeyPolicy
-	(*EndpointPolicy)(nil),       // 23: reprise.engine.v1.EndpointPolicy
-	(*programpb.Manifest)(nil),   // 24: reprise.program.v1.Manifest
-	(*Failure)(nil),              // 25: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 26: reprise.program.v1.OperationKind
-	(*FetchState)(nil),           // 27: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),     // 28: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 29: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 30: reprise.engine.v1.MessageContent
+	(*UnconfirmedReceipt)(nil),   // 6: reprise.engine.v1.UnconfirmedReceipt
+	(*DeadlineExtension)(nil),    // 7: reprise.engine.v1.DeadlineExtension
+	(*StoppedTimer)(nil),         // 8: reprise.engine.v1.StoppedTimer
+	(*DeadlockCheck)(nil),        // 9: reprise.engine.v1.DeadlockCheck
+	(*Ending)(nil),               // 10: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),     // 11: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),        // 12: reprise.engine.v1.Participation
+	(*Hold)(nil),                 // 13: reprise.engine.v1.Hold
+	(*LockState)(nil),            // 14: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),        // 15: reprise.engine.v1.StoredMessage
+	(*Subscription)(nil),         // 16: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),          // 17: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),           // 18: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),            // 19: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),            // 20: reprise.engine.v1.BackupCut
+	(*ShardMap)(nil),             // 21: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),        // 22: reprise.engine.v1.Configuration
+	(UncertainKeyPolicy)(0),      // 23: reprise.engine.v1.UncertainKeyPolicy
+	(*EndpointPolicy)(nil),       // 24: reprise.engine.v1.EndpointPolicy
+	(*programpb.Manifest)(nil),   // 25: reprise.program.v1.Manifest
+	(*Failure)(nil),              // 26: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0), // 27: reprise.program.v1.OperationKind
+	(*FetchState)(nil),           // 28: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),     // 29: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),  // 30: reprise.program.v1.Operation
+	(*MessageContent)(nil),       // 31: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
 	4,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
-	18, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
-	19, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	19, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
+	20, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
-	20, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
-	21, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
+	21, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
+	22, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
 	2,  // 7: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
-	22, // 8: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	23, // 9: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	24, // 10: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	23, // 8: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	24, // 9: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	25, // 10: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 11: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	10, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	9,  // 13: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	7,  // 14: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	8,  // 15: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	10, // 16: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	6,  // 17: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	25, // 18: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	26, // 19: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	27, // 20: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	12, // 21: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	28, // 22: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	29, // 23: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	30, // 24: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	17, // 25: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	11, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	10, // 13: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	8,  // 14: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	9,  // 15: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	11, // 16: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	7,  // 17: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	6,  // 18: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	26, // 19: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	27, // 20: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	28, // 21: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	13, // 22: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	29, // 23: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	30, // 24: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	31, // 25: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	18, // 26: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2478,7 +2589,7 @@ func file_reprise_engine_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_state_proto_rawDesc), len(file_reprise_engine_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

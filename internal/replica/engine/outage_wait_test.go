@@ -1,0 +1,58 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+func TestReservationDoesNotWaitForAnUnreachableParticipantOfItsHolder(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("key", 0)
+		c.runBody(0, func(tx *reprise.Tx) error { return orderFunds.Add(tx, key, 100) })
+		reserve := func(tx *reprise.Tx) error {
+			_, err := orderFunds.Reserve(tx, key, 100)
+			return err
+		}
+		c.isCutOff[2] = true
+		holder := c.runBody(home, func(tx *reprise.Tx) error {
+			if err := reserve(tx); err != nil {
+				return err
+			}
+			return orderFunds.Add(tx, c.findKey("other", 2), 1)
+		})
+		// The first reservation shows that the holder stays undecided. The second waits for a barrier at most.
+		for _, maxDelay := range []time.Duration{2 * time.Second, 2 * prepareBarrierInterval} {
+			id := c.runBody(0, reserve)
+			c.advanceTime(maxDelay)
+			c.requireOutcome(id, "insufficient_funds")
+		}
+		c.endOutageAfter(0)
+		c.requireOutcome(holder, "committed")
+		c.requireOutcome(c.runBody(0, reserve), "committed")
+	})
+}
+
+func TestReservationWaitsForTheUnreachableHomeOfAReportedCredit(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	key := c.findKey("key", 0)
+	c.commitUnnoticed(func(tx *reprise.Tx) error { return orderFunds.Add(tx, key, 100) })
+	id := c.runBody(0, func(tx *reprise.Tx) error {
+		_, err := orderFunds.Reserve(tx, key, 100)
+		return err
+	})
+	c.endOutageAfter(10 * time.Second)
+	c.requireOutcome(id, "committed")
+}
+
+func TestKnownIssueLockOfAReportedCommitCausesATimeout(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	key := c.findKey("key", 1)
+	lock := func(tx *reprise.Tx) error { return lockKey(tx, key, time.Second) }
+	c.commitUnnoticed(lock)
+	id := c.runBody(1, lock)
+	c.endOutageAfter(2 * time.Second)
+	testkit.ExpectFailure(t, c.checkCommit(id))
+}

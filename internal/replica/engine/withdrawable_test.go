@@ -1,0 +1,184 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// cutOffBranch lets a branch of group 0 wait on key until its program ends after duration. It then cuts that group off,
+// and advances the time by 2 s.
+func (c placementCluster) cutOffBranch(key string, duration time.Duration) {
+	c.runBody(0, func(tx *reprise.Tx) error {
+		tx.Go(func() error { return newReceiverBody(keyspace.Channel, key, time.Hour, "sender")(tx) })
+		tx.Sleep(duration)
+		return nil
+	})
+	c.isCutOff[0] = true
+	c.advanceTime(2 * time.Second)
+}
+
+func (c placementCluster) endOutageAfter(duration time.Duration) {
+	c.advanceTime(duration)
+	clear(c.isCutOff)
+	c.runUntilIdle()
+	c.advanceTime(time.Second)
+}
+
+func TestCancelledWaitHidesNoMessage(t *testing.T) {
+	for _, ttl := range []int64{0, second / 2} {
+		for _, home := range []int{1, 2} {
+			c := newPlacementCluster(t, 3)
+			key := c.findKey("key", 1)
+			c.cutOffBranch(key, time.Second)
+			c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "sender", ttl)
+			id := c.runBody(home, newReceiverBody(keyspace.Channel, key, time.Second, "sender"))
+			c.endOutageAfter(2 * time.Second)
+			c.requireOutcome(id, "committed")
+			c.requireNoLeak()
+		}
+	}
+}
+
+func TestDeferredTimeoutFiresOnceTheBranchHasReceived(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.cutOffBranch(key, time.Hour)
+	c.sendOrder(keyspace.Channel, key, "sender")
+	id := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "timeout", "late"))
+	c.advanceTime(2 * time.Second)
+	c.sendOrder(keyspace.Channel, key, "late")
+	c.endOutageAfter(0)
+	c.requireOutcome(id, "committed")
+	c.requireNoLeak()
+}
+
+// The message is recorded for a branch whose next step is delayed. That step first gets an earlier choice, which may end
+// the program.
+func TestRecordedAnswerOfACancelledWaitHidesNoMessage(t *testing.T) {
+	for _, expected := range []string{"sender", "timeout"} {
+		c := newPlacementCluster(t, 1)
+		c.runBody(0, func(tx *reprise.Tx) error {
+			tx.Go(func() error { return newReceiverBody(keyspace.Channel, "key", time.Hour, "sender")(tx) })
+			orderChannel.Key("end").Receive(tx)
+			if expected == "timeout" {
+				tx.Sleep(time.Hour)
+			}
+			return nil
+		})
+		c.sendOrder(keyspace.Channel, "end", "sender")
+		c.sendOrder(keyspace.Channel, "key", "sender")
+		c.applyNext(0)
+		delayedSteps := c.next[0].Steps
+		c.next[0].Steps = nil
+		receiver := c.runBody(0, newReceiverBody(keyspace.Channel, "key", 0, expected))
+		c.advanceTime(time.Second)
+		c.next[0].Steps = delayedSteps
+		c.advanceTime(time.Second)
+		c.requireOutcome(receiver, "committed")
+		c.requireNoLeak()
+	}
+}
+
+// The receiver's timeout passes behind the fence of the grant, which ends before the step that cancels the branch.
+func TestCancelledSelectAcrossGroupsHidesNoMessage(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key, endKey := c.findKey("key", 1), c.findKey("end", 1)
+	c.runBody(0, func(tx *reprise.Tx) error {
+		tx.Go(func() error {
+			tx.Select(orderChannel.Key(key), orderChannel.Key(c.findKey("other", 0)))
+			return nil
+		})
+		orderChannel.Key(endKey).Receive(tx)
+		return nil
+	})
+	c.isCutOff[0] = true
+	c.sendOrder(keyspace.Channel, endKey, "sender")
+	c.sendOrder(keyspace.Channel, key, "sender")
+	receiver := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "sender"))
+	c.endOutageAfter(2 * time.Second)
+	c.requireOutcome(receiver, "committed")
+	c.requireNoLeak()
+}
+
+func TestOwnerWithVersion3MakesNoWithdrawableGrant(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	c.formatVersions[1] = formatversion.Version4 - 1
+	key := c.findKey("key", 1)
+	c.cutOffBranch(key, time.Hour)
+	c.sendOrder(keyspace.Channel, key, "sender")
+	c.runUntilIdle()
+	c.setFormatVersion(formatversion.Version4)
+	id := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "timeout"))
+	c.endOutageAfter(2 * time.Second)
+	c.requireOutcome(id, "committed")
+	c.requireNoLeak()
+}
+
+func TestWithdrawableGrantsDelayNoTimeoutOfAnotherFilter(t *testing.T) {
+	const count = 200
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.runBody(0, func(tx *reprise.Tx) error {
+		for range count {
+			tx.Go(func() error { orderChannel.Key(key).Receive(tx); return nil })
+		}
+		tx.Sleep(time.Hour)
+		return nil
+	})
+	c.isCutOff[0] = true
+	for index := range count {
+		c.sendOrder(keyspace.Channel, key, fmt.Sprint(index))
+	}
+	id := c.runBody(1, func(tx *reprise.Tx) error {
+		tx.Select(orderChannel.Key(key).From("other"), reprise.After(time.Second))
+		return nil
+	})
+	c.advanceTime(time.Second)
+	c.requireOutcome(id, "committed")
+}
+
+func TestGrantToASoleWaitDelaysNoTimeout(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Hour, "sender"))
+	c.isCutOff[0] = true
+	c.sendOrder(keyspace.Channel, key, "sender")
+	id := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "timeout"))
+	c.advanceTime(time.Second)
+	c.requireOutcome(id, "committed")
+}
+
+// TestBranchOfAnUnreachableGroupDelaysNoOtherReceiver requires the grant of the later message.
+func TestKnownIssueCancelledWaitReordersItsMessage(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.cutOffBranch(key, time.Second)
+	c.sendOrder(keyspace.Channel, key, "first")
+	c.sendOrder(keyspace.Channel, key, "second")
+	id := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Minute, "first", "second"))
+	c.endOutageAfter(time.Second)
+	testkit.ExpectFailure(t, c.checkCommit(id))
+}
+
+// numberedOrders stands for orderChannel in another deployment.
+var numberedOrders = reprise.NewChannel[int]("orders")
+
+func TestKnownIssueRejectingReceiverHidesItsMessage(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.runBody(0, func(tx *reprise.Tx) error { numberedOrders.Key(key).Receive(tx); return nil })
+	c.isCutOff[0] = true
+	c.runBody(1, newSenderBody(keyspace.Channel, key, "sender"))
+	first := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "sender"))
+	c.endOutageAfter(2 * time.Second)
+	if c.checkCommit(first) != nil {
+		c.requireOutcome(c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "sender")), "committed")
+	}
+	testkit.ExpectFailure(t, c.checkCommit(first))
+}
