@@ -21,6 +21,8 @@ import (
 const (
 	defaultRestoreTimeout = time.Minute
 	maxPrintedOverdueIDs  = 10
+	// idleCheckInterval allows for the messages between groups, during which no group has leader work.
+	idleCheckInterval = time.Second
 )
 
 // The values of restoredGroup.State.
@@ -123,11 +125,36 @@ func checkRestored(statuses []*reprisev1.RestoreStatus) error {
 }
 
 func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatusOutput, error) {
-	output := restoreStatusOutput{IdempotentEndpoints: []string{}, NonIdempotentEndpoints: []string{}, KeyRetentionEndpoints: []string{}}
 	statuses, err := cluster.GetRestoreStatus(ctx)
 	if err == nil {
 		err = checkRestored(statuses)
 	}
+	return newRestoreStatusOutput(statuses), err
+}
+
+// hasOverdueTransactionsAfterHold reports whether a transaction may be overdue only because a request was held.
+func (s restoreStatusOutput) hasOverdueTransactionsAfterHold() bool {
+	hasEndpointPolicy := slices.ContainsFunc(s.Groups, func(group restoredGroup) bool { return len(group.EndpointRequests) > 0 })
+	return s.OverdueTransactionCount+s.OverdueTimeoutCount > 0 && (s.HasUncertainKeys || hasEndpointPolicy)
+}
+
+// countAllOverdueAsActive is for a cluster that is not idle: an overdue transaction can wait for the lock or the message
+// of any other.
+func (s *restoreStatusOutput) countAllOverdueAsActive() {
+	if s.hasOverdueTransactionsAfterHold() {
+		s.OverdueActiveCount = s.OverdueTransactionCount + s.OverdueTimeoutCount
+	}
+}
+
+// compareWithEarlier treats the cluster as not idle if a transaction has started or ended since earlier.
+func (s *restoreStatusOutput) compareWithEarlier(earlier restoreStatusOutput) {
+	if !slices.EqualFunc(s.Groups, earlier.Groups, func(a, b restoredGroup) bool { return a.OpenTransactionCount == b.OpenTransactionCount }) {
+		s.countAllOverdueAsActive()
+	}
+}
+
+func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus) restoreStatusOutput {
+	output := restoreStatusOutput{IdempotentEndpoints: []string{}, NonIdempotentEndpoints: []string{}, KeyRetentionEndpoints: []string{}}
 	for _, status := range statuses {
 		group := restoredGroup{
 			Group: status.Group, State: stateRunning, BackupTime: time.UnixMicro(status.BackupTimeMicros).UTC(), OpenTransactionCount: status.OpenTransactionCount,
@@ -167,7 +194,10 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 	output.NonIdempotentEndpoints = slices.Compact(output.NonIdempotentEndpoints)
 	slices.Sort(output.KeyRetentionEndpoints)
 	output.KeyRetentionEndpoints = slices.Compact(output.KeyRetentionEndpoints)
-	return output, err
+	if slices.ContainsFunc(statuses, (*reprisev1.RestoreStatus).GetHasLeaderWork) {
+		output.countAllOverdueAsActive()
+	}
+	return output
 }
 
 func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *client.Client, printsJSON bool) error {
@@ -216,7 +246,7 @@ func explainOverdueTimers(output io.Writer, status restoreStatusOutput) {
 			status.OverdueTimeoutCount, timeoutIDs[:min(len(timeoutIDs), maxPrintedOverdueIDs)])
 	}
 	if status.OverdueActiveCount > 0 {
-		fmt.Fprintf(output, "\nOverdue transactions that wait for a request, a step or their commit: %d. "+
+		fmt.Fprintf(output, "\nOverdue transactions that may wait for a pending request, step or commit: %d. "+
 			"They can finish while the timers are held.\n", status.OverdueActiveCount)
 	}
 	if status.OverdueMessageCount > 0 {
@@ -266,6 +296,18 @@ func (f *resumeFlags) newRequest() (request *reprisev1.ResumeRestoreRequest, err
 		request.UncertainKeyPolicy, err = parseKeyPolicy("--uncertain-keys", f.uncertainKeys)
 	}
 	return request, err
+}
+
+// getStatusForDecisions reads the status twice if the resumption depends on an idle cluster.
+func (f *resumeFlags) getStatusForDecisions(ctx context.Context, cluster *client.Client) (restoreStatusOutput, error) {
+	earlier, err := getRestoreStatus(ctx, cluster)
+	if err != nil || f.holdsTimers || earlier.OverdueActiveCount > 0 || !earlier.hasOverdueTransactionsAfterHold() {
+		return earlier, err
+	}
+	time.Sleep(idleCheckInterval)
+	status, err := getRestoreStatus(ctx, cluster)
+	status.compareWithEarlier(earlier)
+	return status, err
 }
 
 // completeRequest adds the parts of request that depend on status.
@@ -335,7 +377,7 @@ overdue transactions can still commit.`,
 				return err
 			}
 			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-				status, err := getRestoreStatus(ctx, cluster)
+				status, err := options.getStatusForDecisions(ctx, cluster)
 				if err != nil {
 					return err
 				}
@@ -414,8 +456,8 @@ func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 	isUndecided := slices.ContainsFunc(status.Groups, func(group restoredGroup) bool { return group.UncertainKeys == "" })
 	if status.OverdueActiveCount > 0 && !f.holdsTimers && !strings.EqualFold(f.uncertainKeys, requestsHold) {
 		// The timers would fire before a released request has its reply.
-		err = errors.Join(err, fmt.Errorf("- %d overdue transactions wait for a request, a step or their commit, and %d requests are held; "+
-			"pass --hold-timers with %s or %s in --uncertain-keys and for each held endpoint, and repeat this command when they have finished; "+
+		err = errors.Join(err, fmt.Errorf("- %d overdue transactions may wait for a pending request, step or commit, and %d requests are held; "+
+			"pass --hold-timers with %s or %s in --uncertain-keys and for each held endpoint, and repeat this command when the cluster and its clients are idle; "+
 			"--uncertain-keys=%s fires their timers now, although a service may have processed their requests",
 			status.OverdueActiveCount, status.HeldRequestCount, requestsSend, requestsUnknown, requestsHold))
 	} else if (status.HasUncertainKeys || status.HeldRequestCount > 0) && isUndecided && f.uncertainKeys == "" && !f.holdsTimers {

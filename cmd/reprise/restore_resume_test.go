@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -93,4 +94,24 @@ func TestKnownIssueResumeOfThePreviousReleaseImpliesSend(t *testing.T) {
 		violation = errors.New("the requests to an idempotent endpoint are sent without a decision about it")
 	}
 	testkit.ExpectFailure(t, violation)
+}
+
+// The holder of a lock is not overdue, and has another home than its overdue waiters.
+func TestResumeStartsNoTimersWhileOverdueTransactionsMayWaitForAnother(t *testing.T) {
+	newStatus := func(hasLeaderWork bool, openCount uint64) restoreStatusOutput {
+		const policy = reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND
+		return newRestoreStatusOutput([]*reprisev1.RestoreStatus{
+			{HoldsTimers: true, UncertainKeyPolicy: policy, HasUncertainKeys: true, HasLeaderWork: hasLeaderWork, OpenTransactionCount: openCount},
+			{HoldsTimers: true, UncertainKeyPolicy: policy, OverdueTimeoutCount: 49},
+		})
+	}
+	for name, status := range map[string]restoreStatusOutput{
+		"pending request": newStatus(true, 1), "release in flight": newStatus(false, 0), "idle": newStatus(false, 1),
+	} {
+		status.compareWithEarlier(newStatus(false, 1))
+		flags := resumeFlags{isSourceStopped: true, abortsOverdue: true}
+		if err := flags.checkDecisions(status); (err == nil) != (name == "idle") {
+			t.Errorf("%s: the error is %v, expected a refusal unless the cluster is idle", name, err)
+		}
+	}
 }

@@ -117,3 +117,10 @@ func (s *State) mayBeDelayedByHold(t *Transaction) bool {
 	return (hasUncertainKeys || len(restoration.GetEndpointPolicies()) > 0) &&
 		(t.Runnable || len(t.Pending) == 0 || slices.ContainsFunc(t.Pending, IsFetch))
 }
+
+// HasLeaderWork reports whether a transaction waits for a step, a fetch or a decision, or a start waits for the leader.
+func (s *State) HasLeaderWork() bool {
+	s.transactions.flushRecords()
+	_, exists := s.leaderWork.Seek(memory.Item{})
+	return exists
+}
