@@ -16,3 +16,8 @@ therefore gives the source refusals only if the endpoint is held. `send` is unsa
 **Cost.** One more command in a restore with overdue held requests. No time was measured.
 
 `TestPendingRequestOfABackupHasAnUnknownOutcomeAtItsTimeout` restores a check of the recorded choice that the previous changes had removed.
+
+**Waiters.** A later check, by a model, found that 49 of 50 paid contracts aborted with `lock_timeout`. The holder of the lock waited for its request but was not overdue,
+and its waiters were overdue but not active. Now all overdue transactions count as active while any group has work for its leader. No group has such work while a release travels between
+groups, which a rerun showed, so `resume` also requires equal numbers of open transactions in two statuses a second apart. A longer stall between two groups can pass that check. The cost is that clients must pause before
+the timers start. See `TestResumeStartsNoTimersWhileOverdueTransactionsMayWaitForAnother`.

@@ -25,6 +25,9 @@ In each row, both sources have the same backup, and the restored cluster gets th
 No key derivation helps. The source has used two keys where the restored cluster sends one request, or has run code or a start that the backup lacks.
 Only the service's records or the clients can tell.
 
+Repeating the release does not help either, as a later check by a model showed with 20 of 20 payments under `--uncertain-keys=send`. The source may have paid before or after its migration, and
+the repeated commands are the same for both. The engine holds these requests, but the manual called `send` safe. It now says to hold the endpoint.
+
 ## Decision
 
 - The first `resume` refuses until each idempotent endpoint has a decision. `--idempotent-requests=hold` holds all of them, and is the documented step.
