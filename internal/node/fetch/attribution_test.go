@@ -170,6 +170,35 @@ func TestBodyWithoutALengthIsLostIfItMayBeTruncatedJSON(t *testing.T) {
 	}
 }
 
+func TestCutReplyIsLost(t *testing.T) {
+	formatSignature := func(body string) string {
+		return signing.SignatureHeader + ": " + signReply("key", []byte(requestBody), []byte(body)) + "\r\n"
+	}
+	for reply, expected := range map[string]platform.FetchStatus{
+		"HTTP/1.1 200 OK\r\n" + formatSignature("135000") + "\r\n":                                        platform.FetchLost,
+		"HTTP/1.1 200 OK\r\n" + formatSignature("") + "\r\n":                                              platform.FetchReplied,
+		"HTTP/1.0 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n6\r\n":                                      platform.FetchLost,
+		"HTTP/1.0 200 OK\r\nContent-Length: 3\r\ntransfer-encoding: chunked\r\n\r\n3\r\n135\r\n0\r\n\r\n": platform.FetchLost,
+		"HTTP/1.0 200 OK\r\n\r\n6\r\n":                                                                    platform.FetchReplied,
+		"HTTP/1.0 200 OK\r\n\r\nOK\r\nTransfer-Encoding: chunked\r\n":                                     platform.FetchReplied,
+	} {
+		url, requests := startScriptedServer(t)
+		settings := topology.Endpoint{URL: url}
+		if strings.Contains(reply, signing.SignatureHeader) {
+			settings.PublicKeys = publicKeys
+		}
+		results := startFetch(newClient(t, Config{}, settings), "key")
+		request := testkit.Receive(t, requests)
+		for _, character := range reply {
+			request.sendReply(string(character))
+		}
+		request.socket.Close()
+		if result := testkit.Receive(t, results); result.Status != expected {
+			t.Errorf("%q gives the status %d and the body %q, expected %d", reply, result.Status, result.Body, expected)
+		}
+	}
+}
+
 func TestReplyThatHasArrivedIsReadAfterItsDeadline(t *testing.T) {
 	url, requests := startScriptedServer(t)
 	client := newClient(t, Config{}, topology.Endpoint{URL: url})

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -230,7 +231,9 @@ func (e *endpoint) receiveReply(connection *connection, call *inFlightRequest) {
 	call.result = connection.readReply()
 	call.result.IsConnectionShared = connection.requestCount > 1
 	ignoresBody := call.request.DecodesReply != nil && !*call.request.DecodesReply
-	call.mayBeTruncated = connection.lacksLength && isJSONPrefix(call.result.Body)
+	// Only a signature distinguishes a blank body from one that was cut before its first byte.
+	isSignedAndBlank := e.verifier != nil && call.result.Signature != nil && len(bytes.TrimSpace(call.result.Body)) == 0
+	call.mayBeTruncated = connection.lacksLength && (isSignedAndBlank || isJSONPrefix(call.result.Body))
 	if call.mayBeTruncated && !ignoresBody && e.verifier == nil && httpstatus.IsSuccess(call.result.HTTPStatus) {
 		call.result = truncatedResult
 	}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"regexp"
 	"strings"
 	"unicode"
 
@@ -66,6 +67,7 @@ var errHeadersTooLarge = fmt.Errorf("reply headers exceed the limit of %d bytes"
 func (c *connection) readResponse() error {
 	header := &c.response.Header
 	c.response.SkipBody, c.lacksLength = true, false
+	hasInvalidFraming := c.peekInvalidFraming()
 	err := c.response.Read(c.reader)
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge && c.parseBufferedStatusLine() {
 		return errHeadersTooLarge
@@ -77,6 +79,9 @@ func (c *connection) readResponse() error {
 	if err != nil || status < http.StatusOK || status == http.StatusNoContent || status == http.StatusNotModified {
 		return err
 	}
+	if hasInvalidFraming && httpstatus.IsSuccess(status) {
+		return errors.New("an HTTP/1.0 reply is chunked")
+	}
 	if err := c.response.ReadBody(c.reader, limits.MaxPayloadBytes); err != nil {
 		return err
 	}
@@ -85,6 +90,26 @@ func (c *connection) readResponse() error {
 	}
 	c.lacksLength = contentLength < 0
 	return nil
+}
+
+var (
+	headerEndPattern     = regexp.MustCompile(`\n\r?\n`)
+	chunkedHeaderPattern = regexp.MustCompile(`(?im)^transfer-encoding\s*:.*chunked`)
+)
+
+// peekInvalidFraming reports whether the next reply is HTTP/1.0 and chunked (RFC 9112, section 6.1). fasthttp drops
+// that header, so the sizes of the chunks would become part of the body. The next read repeats any error.
+func (c *connection) peekInvalidFraming() bool {
+	const version = "HTTP/1.0"
+	input, err := c.reader.Peek(len(version))
+	for err == nil && bytes.HasPrefix(input, []byte(version)) {
+		input, _ = c.reader.Peek(c.reader.Buffered())
+		if end := headerEndPattern.FindIndex(input); end != nil {
+			return chunkedHeaderPattern.Match(input[:end[0]])
+		}
+		input, err = c.reader.Peek(len(input) + 1)
+	}
+	return false
 }
 
 // chunkedContentLength is what fasthttp reports for a chunked body. Another negative length means that the end of the
