@@ -15,3 +15,7 @@ A group in which no node reaches a majority within 750 ms still sends no fetch (
 It now raises the alarm `stalled`. Sending would need a longer lease, which was not attempted.
 
 Test: `TestLeaderWhoseLeaseExpiresInTransitHandsOver`.
+
+Two ways to send over slow links were examined later, and not built. A lease that counts from the arrival of its renewal can outlast the followers' grants, so a deposed leader could
+write a request whose fetch has ended. A longer lease on demand needs votes that report each grant's length, and a restarted voter must assume the longest. That would delay
+ordinary failovers after a restart.

@@ -32,3 +32,12 @@ genuine refusal. Only a second request with another credential distinguishes the
 idempotent endpoint that would need a handover per refusal, or requests from followers; neither was built. Fetches wait briefly during a rotation.
 
 Tests: `TestSecretsOfMoreNodesOutvoteThisNode`, `TestLeadersFileAlonePermitsNoRequest`, `TestDeclarationGetsTheCAFileOnlyForItsOrigin`.
+
+## Why the two open cases remain
+
+Neither has a fix for an endpoint that is not idempotent, short of a request that no program has made or a second one after a final refusal.
+
+- With five different secrets, take one run in which the leader's is revoked, and one in which all are valid and the service forbids this payment. The hashes and the 403 are equal in
+  both, so the group acts alike. The second run requires `ErrFetchFailed` and no further request.
+- With the secrets A, A, B, B and a silent fifth node, take one run in which only A is valid and one in which only B is. They are equal until a request is sent, so a rule that sends uses
+  the wrong secret in one of them, and fails a fetch. Waiting is the only rule that is right in both. Storing the fifth node's last status on disk would narrow the case, and was not built.

@@ -36,11 +36,31 @@ the refusal as final if exactly one more reply followed. An independent check, b
 Ten payments in flight then had unknown outcomes. The probe was removed: a service gets only requests that a program has made (`TestRefusalIsFollowedByNoOtherRequest`).
 
 Without a further request, a genuine 4xx and a surplus one that precedes a slow real reply give the client the same bytes until the timeout. The first needs `ErrFetchFailed`,
-and the second must not get it (`TestKnownIssueUnconfirmedRefusalIsUnknown`). Three other ways were rejected:
+and the second must not get it. Three other ways were rejected:
 
 - If the client closes its half of the connection, a server may drop the real reply, and a processed payment would count as failed.
 - A connection per request for signed idempotent endpoints would put the cost below on the freight feed.
 - Signed refusals are a new protocol.
+
+## A fetch with a timeout shares no connection
+
+An independent check of fetches, by a model, found that a 429 which a service wrote twice gave the next request of its pipeline `ErrFetchFailed` at its
+`WithTimeout`, although that was processed (10 of 10). The 429 had released the claim. Keeping the claim would turn each genuine 429 into an unknown outcome.
+
+This and the unconfirmed 4xx both need a timeout that precedes the retry. So each attempt of a fetch with a timeout now has a new connection, on which the first reply
+is its own (`TestFetchWithATimeoutGetsNoSurplusRefusal`). Such fetches lose pipelining and pay the handshakes under Cost, which was not measured again.
+That includes freight contracts with `quote_timeout_ms`. A [handover](handover-of-idempotent-requests.md) waits for a confirming retry.
+
+Without a timeout, the retry of a request that is still running gets 409, which counted as a certain failure. After a 401 or 429 from a shared connection, a 409 now
+means that the request may have been processed (`TestConflictAfterASurplusRefusalIsRetried`).
+
+## Two more cut replies
+
+The same check found both (`TestCutReplyIsLost`).
+
+- A signed reply without a length that was cut before its body was kept as one with an invalid signature, which no key could verify. It now counts as lost.
+- fasthttp drops `Transfer-Encoding` from an HTTP/1.0 reply, so a cut after the first chunk's size committed that size as the value. The client now looks at the raw
+  headers of such a reply, and counts a chunked 2xx as lost.
 
 ## Rejected
 
@@ -53,11 +73,19 @@ and the second must not get it (`TestKnownIssueUnconfirmedRefusalIsUnknown`). Th
 On a shared connection, a surplus 401, 429 or 5xx after a valid reply is taken for the next request's, which is then sent again with its key. The
 body of an error without a length is passed on although it may be truncated; its status is certain.
 
+If that retry is rejected with a 4xx other than 409, as by a gateway, the program gets `ErrFetchFailed` for a processed request
+(`TestKnownIssueRejectionAfterASurplusRefusalCountsAsFailure`). A genuine 429 followed by a genuine 402 gives the same bytes, and is common, so an unknown outcome
+would be the worse rule. Only a connection per request for all fetches avoids both.
+
 A 2xx reply without a length that is cut before its first byte looks like an empty one. Its `Content-Type` does not tell them apart, because webhooks send that
 with empty bodies too. Both give the client the same bytes and then the end of the connection, so no rule is right for both
 (`TestKnownIssueReplyWithoutALengthCanLoseItsWholeBody`). Counting it as lost if the program decodes the body was tried and undone. An independent check, by a model, found that
 an ordinary empty 202 was then requested 11 times in 10 s, and ended with `ErrOutcomeUnknown`. It gives `ErrUndecodableReply` again, which is true in both cases: the
 request was processed, and there is no value (`TestEmptyReplyWithoutALengthIsNotRetried`).
+
+No client can fix that for an unsigned endpoint. Let service A send headers H and close, and let service B send H and a body, with the connection ended after H.
+The client reads H and the end of the stream in both runs, so it acts alike. Only another request could separate the runs. A non-idempotent endpoint must
+not get one, and an idempotent one can be cut in the same way again. TLS adds nothing, because a proxy that ends the session closes it properly in both runs.
 
 ## Cost
 

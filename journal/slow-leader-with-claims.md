@@ -15,3 +15,6 @@ cannot hold back all others. The interval between such failed attempts doubles.
 requests. It now requires one, and still a reply to each request.
 
 **Still open.** Overlapping requests that outlast the pause prevent the handover (`TestKnownIssueLongClaimedRequestsPreventHandover`).
+A handover without an unknown outcome needs a moment with no claimed request in flight, so new requests must wait as long as the slowest one takes. A longer pause was
+therefore examined and not built: it would end other transactions' fetches by their timeouts, whereas the slow leader only delays them. The fix is that a former leader
+passes its replies to its successor, which is a new protocol.

@@ -28,7 +28,8 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 		if s.HasVersion4() {
 			pending.Fetch.DecodesReply = issued.decodesReply
 		}
-		if s.isIdempotent(pending.Endpoint) && !s.IsRequestHeld(t, pending) {
+		needsClaim := s.requiresFetchClaims && !s.mayHaveRunInSourceCluster(t.Number)
+		if !needsClaim && s.isIdempotent(pending.Endpoint) && !s.IsRequestHeld(t, pending) {
 			pending.Fetch.FirstSendTime = s.getSendTime() // The first attempt then needs no claim.
 		}
 	}

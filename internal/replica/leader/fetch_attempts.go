@@ -48,6 +48,9 @@ func (f *fetchScheduler) newRequest(job *fetchJob) platform.FetchRequest {
 // sendAttempt sends request once the entries that permit it are confirmed. It need not wait for later ones.
 func (f *fetchScheduler) sendAttempt(job *fetchJob, endpoint *platform.Endpoint) {
 	job.isSent = true
+	if job.firstSendTime == 0 && job.unconfirmedStatus == 0 {
+		job.firstAttempt = attemptTimes{f.state.Time, f.loop.WallTime().UnixMicro(), f.loop.Now()}
+	}
 	attempt := f.takeAttempt()
 	attempt.job, attempt.sendTime, attempt.publicKeys = job, f.state.Time, endpoint.PublicKeys
 	attempt.isRevoked.Store(false)

@@ -29,6 +29,7 @@ const (
 func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.FetchResult) {
 	job := attempt.job
 	job.compareWithUnconfirmedStatus(result)
+	job.trackSharedRefusal(attempt, result)
 	switch status := result.HTTPStatus; {
 	case job.isOperationEnded:
 		f.endJob(job)
@@ -75,6 +76,16 @@ func (j *fetchJob) compareWithUnconfirmedStatus(result platform.FetchResult) {
 		httpstatus.IsTemporaryRefusal(result.HTTPStatus)
 	if !isUnprocessed && result.HTTPStatus != j.unconfirmedStatus {
 		j.firstSendTime = cmp.Or(j.firstSendTime, j.unconfirmedSendTime)
+	}
+}
+
+// trackSharedRefusal counts an attempt with a temporary refusal from a shared connection as possibly processed once
+// the service reports a conflict. That refusal may have been a surplus reply to another request.
+func (j *fetchJob) trackSharedRefusal(attempt *fetchAttempt, result platform.FetchResult) {
+	if result.IsConnectionShared && httpstatus.IsTemporaryRefusal(result.HTTPStatus) {
+		j.sharedRefusalSendTime = cmp.Or(j.sharedRefusalSendTime, attempt.sendTime)
+	} else if result.HTTPStatus == httpstatus.Conflict {
+		j.firstSendTime = cmp.Or(j.firstSendTime, j.sharedRefusalSendTime)
 	}
 }
 

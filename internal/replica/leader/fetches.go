@@ -72,6 +72,8 @@ type fetchScheduler struct {
 	lastClaimEndTime time.Duration
 	// isDraining is set by beginDrain, and isClaimingPaused by Leader.PauseClaims.
 	isDraining, isClaimingPaused bool
+	// idempotentDrain is nil unless one of them is set.
+	idempotentDrain *idempotentDrain
 	// suspendedClaims has the end time of each suspendClaims, by transaction ID.
 	suspendedClaims map[string]time.Duration
 	// drainCallbacks wait until continueDrain passes them to an entry.
@@ -115,6 +117,8 @@ type fetchJob struct {
 	requestHash uint64
 	// isOperationEnded is set once the operation was answered or its transaction has ended.
 	isOperationEnded bool
+	// hasEnded is set by endJob. isReleasePending is set until the entry of proposeRelease is applied.
+	hasEnded, isReleasePending bool
 	// predicted, unless nil, is the transaction with the replies that are queued for the log. The jobs of one step
 	// share it. recordByteCount is its size when the job was created.
 	predicted       *stateview.Transaction
@@ -132,6 +136,10 @@ type fetchJob struct {
 	hasUnknownHistory bool
 	// firstSendTime is like FirstSendTime, but does not cover an attempt that is in flight or yet to come.
 	firstSendTime int64
+	// firstAttempt is this Leader's last attempt that began while no earlier one may have been processed.
+	firstAttempt attemptTimes
+	// sharedRefusalSendTime is the time of the first attempt that got a temporary refusal from a shared connection.
+	sharedRefusalSendTime int64
 	// unconfirmedStatus is a final refusal from a shared connection, and unconfirmedSendTime the time of its attempt.
 	unconfirmedStatus   int
 	unconfirmedSendTime int64
@@ -339,6 +347,8 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 	switch hasReply := job.hasUnverifiedReply(); {
 	case job.isOperationEnded:
 		f.endJob(job)
+	case f.isPausedByDrain(job):
+		f.suspendJob(job)
 	case job.IsClaimed && !job.ownsClaim && !hasReply:
 		f.proposeUnknownOutcome(job, "the leader changed while the request may have been in flight")
 	case endpoint.Problem != "":
@@ -356,18 +366,26 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 		f.applyRequestPolicy(job)
 	case endpoint.KeyRetention == 0 && f.mayForgetKey(job, endpoint):
 		f.waitForKeyRetention(job)
+	case f.isKeyExpiryUncertain(job, endpoint):
+		f.retryFetch(job, platform.FetchResult{
+			Status: platform.FetchNotSent, Detail: "the nodes' clocks disagree on whether key_retention has passed",
+		})
 	case f.mayForgetKey(job, endpoint):
 		f.proposeUnknownOutcome(job, fmt.Sprintf(
 			"an earlier attempt may have been processed, and the service remembers its key only for %v",
 			endpoint.KeyRetention))
 	case !job.ownsClaim && f.loop.Now() < f.suspendedClaims[job.Transaction.ID] &&
 		(!endpoint.Idempotent || job.getMessagePhase() != engine.BeforeFirstReply):
-		f.term.scheduleCallback(suspendedClaimInterval, func() { job.queue.backlog.Push(job) })
+		f.suspendJob(job)
 	case !endpoint.Idempotent && !job.ownsClaim, job.HasState && job.FirstSendTime == 0:
 		f.proposeClaim(job)
 	default:
 		f.sendAttempt(job, endpoint)
 	}
+}
+
+func (f *fetchScheduler) suspendJob(job *fetchJob) {
+	f.term.scheduleCallback(suspendedClaimInterval, func() { job.queue.backlog.Push(job) })
 }
 
 // getMessagePhase returns the phase of the job's copy of the record, which lacks what other branches have received
@@ -397,17 +415,8 @@ func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {
 	}
 }
 
-// mayForgetKey reports whether an attempt that starts now may arrive after the service has forgotten an earlier one.
-func (f *fetchScheduler) mayForgetKey(job *fetchJob, endpoint *platform.Endpoint) bool {
-	if job.firstSendTime == 0 {
-		return false
-	}
-	now := f.clock.GetTime()
-	age := max(now, f.clock.GetLatestTime(now)) - job.firstSendTime
-	return age > (getKeyRetention(endpoint) - endpoint.Timeout).Microseconds()
-}
-
 func (f *fetchScheduler) endJob(job *fetchJob) {
+	job.hasEnded = true
 	f.disownClaim(job)
 	f.removeRetry(job)
 }

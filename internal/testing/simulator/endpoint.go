@@ -44,6 +44,8 @@ type FetchFaults struct {
 	SurplusHTTPStatus int
 	// ReplyDelay is added to the delay of every reply.
 	ReplyDelay time.Duration
+	// KeyRetention is the setting of every endpoint.
+	KeyRetention time.Duration
 }
 
 // endpoints have few slots, so that requests queue.
@@ -65,6 +67,7 @@ func (f fetcher) SetConfiguration(*enginepb.Configuration) {}
 func (f fetcher) GetEndpoint(name string) (platform.Endpoint, bool) {
 	endpoint, isConfigured := endpoints[name]
 	endpoint.PublicKeys = strconv.Itoa(int(f.node.cluster.World.Now() / keyChangeInterval))
+	endpoint.KeyRetention = f.node.cluster.FetchFaults.KeyRetention
 	return endpoint, isConfigured
 }
 

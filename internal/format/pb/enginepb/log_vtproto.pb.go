@@ -60,6 +60,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.RequiresFetchClaims {
+		i--
+		if m.RequiresFetchClaims {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.CancellationRequests) > 0 {
 		for iNdEx := len(m.CancellationRequests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.CancellationRequests[iNdEx])
@@ -2461,6 +2473,9 @@ func (m *Entry) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RequiresFetchClaims {
+		n += 3
+	}
 	if m.EvictionBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictionBytes))
 	}
@@ -4457,6 +4472,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CancellationRequests = append(m.CancellationRequests, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresFetchClaims", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresFetchClaims = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EvictionBytes", wireType)
@@ -9945,6 +9980,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CancellationRequests = append(m.CancellationRequests, stringValue)
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresFetchClaims", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresFetchClaims = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EvictionBytes", wireType)

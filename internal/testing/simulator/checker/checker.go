@@ -82,6 +82,9 @@ type Config struct {
 
 // Checker is not safe for concurrent use.
 type Checker struct {
+	// HasKeyRetention permits an unknown outcome after any attempt. The schedule that sets it checks the time.
+	HasKeyRetention bool
+
 	config       Config
 	groups       []*groupLog
 	transactions map[string]*transaction

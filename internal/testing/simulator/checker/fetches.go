@@ -108,7 +108,7 @@ func (c *Checker) checkFetchChoice(t *transaction, operation *programpb.Operatio
 	case programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN:
 		c.countEvent("fetch with unknown outcome")
 		isJustified = f.claimCount > 0 || isExpired || hasResult(platform.FetchReplyTooLarge) ||
-			(isFinalStatus(choice.Number) && hasResult(platform.FetchReplied))
+			(isFinalStatus(choice.Number) && hasResult(platform.FetchReplied)) || (c.HasKeyRetention && len(f.results) > 0)
 	case programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT: // Format version 2 records it for an unknown outcome.
 		isJustified = isExpired
 	case programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE:

@@ -56,3 +56,24 @@ func TestFetchWithATimeoutGetsNoSurplusRefusal(t *testing.T) {
 		})
 	}
 }
+
+// refuseAfterSurplus429 lets the service process a request, whose attempt gets a surplus 429. Retries get retryStatus.
+func (s *scenario) refuseAfterSurplus429(retryStatus int) programpb.ChoiceStatus {
+	s.FetchFaults.SurplusHTTPStatus = 429
+	s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+		if stage == simulator.FetchDelivered && s.FetchFaults.SurplusHTTPStatus != 0 {
+			s.FetchFaults.SurplusHTTPStatus, s.FetchFaults.HTTPStatus = 0, retryStatus
+		}
+	}
+	id := s.startIdempotentFetch(0)
+	s.World.RunFor(time.Second)
+	s.FetchFaults.HTTPStatus = 0
+	return s.waitForFirstChoice(id).Status
+}
+
+func TestConflictAfterASurplusRefusalIsRetried(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		status := s.refuseAfterSurplus429(409)
+		s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v", status)
+	})
+}
