@@ -17,8 +17,8 @@ const (
 	// acknowledgmentDelay is how long an acknowledgment waits for a chunk to travel with.
 	acknowledgmentDelay = 100 * time.Millisecond
 	retransmitTimeout   = 400 * time.Millisecond
-	// retransmitBytesPerSecond bounds the share of a link that duplicates can take. A missing acknowledgment more often
-	// means a stalled connection, which still delivers the originals, than a loss.
+	// A leader of the previous release reports no gap, so its chunks are repeated after each timeout.
+	// retransmitBytesPerSecond bounds the share of a link that those duplicates can take.
 	retransmitBytesPerSecond = 1 << 20
 	// More than maxBlindRetransmitBytes are repeated only after a frame has shown that the receiver is reachable.
 	maxBlindRetransmitBytes = 16 << 10
@@ -35,8 +35,9 @@ type streamConfig struct {
 }
 
 // streamManager carries the chunks of the outbox to the leaders of other groups, and proposes theirs.
-// The receiver accepts chunks in order only and acknowledges what it has applied. After a timeout or a
-// change of leader the sender starts again behind the last acknowledgment.
+// The receiver accepts chunks in order only and acknowledges what it has applied. After a timeout the sender
+// asks whether a chunk is missing. The question follows the chunks on their connection, so no delay causes a duplicate.
+// After a gap or a change of leader the sender starts again behind the last acknowledgment.
 type streamManager struct {
 	streamConfig
 	// streams is indexed by group.
@@ -66,6 +67,11 @@ type stream struct {
 	needsRewind bool
 	// nextRewindTime is the earliest time of a rewind to the same leader.
 	nextRewindTime time.Duration
+	// transmission is peerpb.Frame.Transmission.
+	transmission uint64
+	// reportsGaps is set if the other group's leader of leaderTerm answers peerpb.Frame.SentSequence.
+	reportsGaps bool
+	leaderTerm  uint64
 
 	// lastProposed is the last incoming chunk that is applied or passed to the chunkPacer. lastReported is the
 	// last one that the sender was told about, at reportTime.
@@ -80,7 +86,7 @@ func newStreamManager(config streamConfig) *streamManager {
 		position, now := m.state.Streams[group], m.loop.Now()
 		acknowledged := position.LastAcknowledged
 		m.streams[group] = stream{
-			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged,
+			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged, transmission: 1,
 			lastProposed: position.LastReceived, progressTime: now, recovery: peerRecovery{sampleTime: now},
 		}
 		m.peers.ProbeGroup(group)
@@ -166,7 +172,7 @@ func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	s.lastReported, s.reportTime = lastReceived, m.loop.Now()
 	frame := &peerpb.Frame{
 		Chunks: chunks, ChunksMayRepeat: m.state.Streams[group].MayRepeat, AcknowledgedSequence: lastReceived,
-		BackupEpoch: m.state.BackupEpoch,
+		BackupEpoch: m.state.BackupEpoch, Transmission: s.transmission,
 	}
 	if frame.ChunksMayRepeat && m.state.HasLostMapValues {
 		frame.Chunks, frame.RepairedChunks = nil, chunks
@@ -174,14 +180,21 @@ func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	return m.peers.SendToLeader(group, frame)
 }
 
+func (m *streamManager) requestGapReport(group int) {
+	s := &m.streams[group]
+	m.peers.SendToLeader(group, &peerpb.Frame{Transmission: s.transmission, SentSequence: s.lastSent})
+	m.peers.Flush() // A later part of this frame could replace Transmission.
+}
+
 func (m *streamManager) rewindIfDue(s *stream) {
-	if s.needsRewind && m.loop.Now() >= s.nextRewindTime {
+	if s.needsRewind && !s.reportsGaps && m.loop.Now() >= s.nextRewindTime {
 		m.rewindStream(s)
 	}
 }
 
 func (m *streamManager) rewindStream(s *stream) {
 	s.needsRewind = false
+	s.transmission++
 	s.nextRewindTime = m.loop.Now() + time.Duration(s.bytesInFlight)*time.Second/retransmitBytesPerSecond
 	s.setLastSent(s.lastAcknowledged)
 	s.sentSizes, s.bytesInFlight, s.progressTime = fifo.Queue[int]{}, 0, m.loop.Now()
@@ -201,6 +214,7 @@ func (m *streamManager) handleTick(now time.Duration) {
 			s.progressTime = now
 		} else if now-s.progressTime >= retransmitTimeout {
 			m.peers.ProbeGroup(group)
+			m.requestGapReport(group)
 			s.needsRewind, s.progressTime = true, now
 			if s.bytesInFlight <= maxBlindRetransmitBytes {
 				m.rewindIfDue(s)
@@ -220,14 +234,19 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 		s.lastAcknowledged, s.progressTime, s.needsRewind = acknowledged, m.loop.Now(), false
 		m.hasWork = true
 	}
+	isFromLeader := frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot
+	if leaderChanged || isFromLeader && frame.Term != s.leaderTerm {
+		s.leaderTerm, s.reportsGaps = frame.Term, false
+	}
+	s.reportsGaps = s.reportsGaps || isFromLeader && frame.Transmission != 0
 	// A leader probes when it starts to lead and when it misses acknowledgments.
-	if leaderChanged || (frame.Probe && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot) {
+	if leaderChanged || frame.Probe && isFromLeader {
 		s.needsRewind = s.lastSent > s.lastAcknowledged
 		m.sendFrame(from.Group)
 	}
-	if leaderChanged {
+	if leaderChanged || frame.IncompleteTransmission == s.transmission {
 		m.rewindStream(s)
-	} else if frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot {
+	} else if isFromLeader {
 		m.rewindIfDue(s)
 	}
 	for _, chunk := range append(frame.Chunks, frame.RepairedChunks...) {
@@ -238,6 +257,9 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 			chunk.Group, chunk.MayRepeat = uint32(from.Group), frame.ChunksMayRepeat
 			m.chunks.addChunk(chunk)
 		}
+	}
+	if frame.SentSequence > s.lastProposed {
+		m.peers.SendToLeader(from.Group, &peerpb.Frame{IncompleteTransmission: frame.Transmission})
 	}
 }
 

@@ -60,6 +60,13 @@ type Frame struct {
 	AcknowledgedSequence uint64 `protobuf:"varint,7,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// The sender's backup epoch. The receiver logs its own cut for it before the chunks and the acknowledgment.
 	BackupEpoch uint64 `protobuf:"varint,10,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	// Counts, from 1, how often the sender has started its stream in its term. An earlier release omits it, and reports
+	// no gap.
+	Transmission uint64 `protobuf:"varint,50,opt,name=transmission,proto3" json:"transmission,omitempty"`
+	// Asks whether the receiver has all chunks up to this one, which the sender has sent before this frame.
+	SentSequence uint64 `protobuf:"varint,51,opt,name=sent_sequence,json=sentSequence,proto3" json:"sent_sequence,omitempty"`
+	// The answer if it has not: the transmission of that frame.
+	IncompleteTransmission uint64 `protobuf:"varint,52,opt,name=incomplete_transmission,json=incompleteTransmission,proto3" json:"incomplete_transmission,omitempty"`
 	// Between the coordinator of a read and leaders.
 	ReadRequests  []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	ReadReplies   []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
@@ -212,6 +219,27 @@ func (x *Frame) GetAcknowledgedSequence() uint64 {
 func (x *Frame) GetBackupEpoch() uint64 {
 	if x != nil {
 		return x.BackupEpoch
+	}
+	return 0
+}
+
+func (x *Frame) GetTransmission() uint64 {
+	if x != nil {
+		return x.Transmission
+	}
+	return 0
+}
+
+func (x *Frame) GetSentSequence() uint64 {
+	if x != nil {
+		return x.SentSequence
+	}
+	return 0
+}
+
+func (x *Frame) GetIncompleteTransmission() uint64 {
+	if x != nil {
+		return x.IncompleteTransmission
 	}
 	return 0
 }
@@ -1131,7 +1159,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xd5\b\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xd7\t\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1152,7 +1180,10 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x0frepaired_chunks\x18= \x03(\v2\x18.reprise.engine.v1.ChunkR\x0erepairedChunks\x123\n" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
 	"\fbackup_epoch\x18\n" +
-	" \x01(\x04R\vbackupEpoch\x12A\n" +
+	" \x01(\x04R\vbackupEpoch\x12\"\n" +
+	"\ftransmission\x182 \x01(\x04R\ftransmission\x12#\n" +
+	"\rsent_sequence\x183 \x01(\x04R\fsentSequence\x127\n" +
+	"\x17incomplete_transmission\x184 \x01(\x04R\x16incompleteTransmission\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
