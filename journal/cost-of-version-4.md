@@ -28,4 +28,17 @@ in between, so the runs do not isolate that one. Every check of outcomes and bal
 | `cfa96f1` | 33, 31, 30 | 52, 52, 46 | 474, 461, 444 | 100, 100, 100 | 14.2, 14.3, 14.2 |
 | `ddb43fc1` | 57, 54, 51 | 135, 102, 90 | 616, 565, 565 | 99.25, 99.7, 99.7 | 17.9, 17.5, 16.6 |
 
-The rate holds, but three of the six runs missed the benchmark's limit of 100 ms. The reason for the skipped replicas was not recorded.
+The rate holds, but three of the six runs missed the benchmark's limit of 100 ms.
+
+### The confirmations alone
+
+Commit `77762fd5` with a trace of timeouts and long batches alternated with a copy that releases outputs without the log entry.
+
+| Build | p50 in ms | p99 in ms | CPU per contract in µs | Commits with five attestations in % |
+|---|---|---|---|---|
+| Without the entries | 46, 41, 39 | 88, 85, 70 | 571, 572, 553 | 100, 100, 100 |
+| With them | 54, 52, 50 | 105, 98, 99 | 563, 544, 569 | 98.85, 99.71, 99.9 |
+
+The guess that they cause the whole cost was wrong. They add about 11 ms to the median, which is half of the increase, and no CPU time.
+Each traced timeout concerned a replica that kept answering while its replay was 51 to 74 ms behind the majority's. Most fell in the unpaced load phase.
+Two runs skipped a replica in the steady phase without a traced timeout, probably for its average lag. Why that happened only with the entries is not known.
