@@ -50,6 +50,19 @@ type manifest struct {
 	BackupChecks  []step `json:"backup_checks"`
 	// WorkerProtocol is the version of the deployed worker. The fixtures of version 1 omit it.
 	WorkerProtocol uint32 `json:"worker_protocol"`
+	// FormatVersion is that of the release. The fixtures of versions 2 and 3 omit it.
+	FormatVersion uint32 `json:"format_version"`
+}
+
+func (m *manifest) getFormatVersion() uint32 {
+	switch {
+	case m.FormatVersion != 0:
+		return m.FormatVersion
+	case m.WorkerProtocol == 2:
+		return 3
+	default:
+		return 2
+	}
 }
 
 func getFixturePath(name string) string { return filepath.Join("testdata", "fixtures", name+".zip") }
@@ -82,12 +95,12 @@ func TestFixturesOfEveryRelease(t *testing.T) {
 
 func verifyFixture(t *testing.T, path string) {
 	directory, stored := extractFixture(t, path)
-	w := newWorkspace(t, directory, time.Until(stored.CreationTime.Add(fixtureAge)), max(stored.WorkerProtocol, 1))
+	w := newWorkspace(t, directory, time.Until(stored.CreationTime.Add(fixtureAge)), stored.getFormatVersion())
 	t.Run("data_directories", func(t *testing.T) { verifyDataDirectories(w.bindTest(t), &stored) })
 	t.Run("backup", func(t *testing.T) { verifyBackup(w.bindTest(t), &stored) })
 	t.Run("audit_file", func(t *testing.T) { verifyAuditFile(w.bindTest(t), &stored) })
 	t.Run("credentials", func(t *testing.T) { verifyCredentials(w.bindTest(t), &stored) })
-	t.Run("worker_transcripts", func(t *testing.T) { verifyTranscripts(w.bindTest(t)) })
+	t.Run("worker_transcripts", func(t *testing.T) { verifyTranscripts(w.bindTest(t), stored.getFormatVersion()) })
 }
 
 // verifyDataDirectories starts the nodes without their markers, as after a power cut, so no boot ID is involved.

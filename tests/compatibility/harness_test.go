@@ -61,14 +61,15 @@ type workspace struct {
 	directory string
 }
 
-// newWorkspace builds a worker of workerProtocol, and a reprise executable whose replicas add clockOffset to the date.
-func newWorkspace(t *testing.T, directory string, clockOffset time.Duration, workerProtocol uint32) *workspace {
+// newWorkspace builds the worker of the release with formatVersion, and a reprise executable whose replicas add
+// clockOffset to the date.
+func newWorkspace(t *testing.T, directory string, clockOffset time.Duration, formatVersion uint32) *workspace {
 	w := &workspace{directory: directory}
 	buildWorker := buildPresent
-	switch workerProtocol {
-	case 1:
-		buildWorker = previousrelease.Version2.Build
+	switch formatVersion {
 	case 2:
+		buildWorker = previousrelease.Version2.Build
+	case 3:
 		buildWorker = previousrelease.Version3.Build
 	}
 	linkerFlags := fmt.Sprintf("-ldflags=-X %s=%v", wallClockOffset, clockOffset)

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -139,7 +140,7 @@ func requireEqualResults(w *workspace, actual, expected []*programpb.TaskResult)
 }
 
 // verifyTranscripts plays each side of each transcript against this source tree's other side.
-func verifyTranscripts(w *workspace) {
+func verifyTranscripts(w *workspace, formatVersion uint32) {
 	directories, err := filepath.Glob(w.getPath(transcriptsName, "*"))
 	w.requireNoError(err)
 	w.requireNoError(buildPresent(w.ctx, w.getPath(presentWorkerName), workerPackage, "-trimpath"))
@@ -149,7 +150,7 @@ func verifyTranscripts(w *workspace) {
 		if len(recorded.requests) == 0 {
 			continue
 		}
-		verifyWorkerSide(w, recorded)
+		verifyWorkerSide(w, recorded, formatVersion)
 		verifyNodeSide(w, recorded)
 		for _, request := range recorded.requests {
 			var batch programpb.TaskBatch
@@ -174,7 +175,7 @@ func readArguments(w *workspace, name string) []string {
 }
 
 // verifyWorkerSide gives the recorded arguments and requests to a worker with the present SDK.
-func verifyWorkerSide(w *workspace, recorded *transcript) {
+func verifyWorkerSide(w *workspace, recorded *transcript, formatVersion uint32) {
 	w.requireNoError(os.WriteFile(w.getPath(requestsName), joinFrames(recorded.requests), 0o600))
 	requests, err := os.Open(w.getPath(requestsName))
 	w.requireNoError(err)
@@ -201,7 +202,7 @@ func verifyWorkerSide(w *workspace, recorded *transcript) {
 			result.Step = convertStepToProtocol1(w, result.Step)
 		}
 	}
-	if !slices.ContainsFunc(expected.results, func(result *programpb.TaskResult) bool { return decodeStep(w, result).HasFetchIds }) {
+	if formatVersion < formatversion.Version4 {
 		removeNewerFields(w, actual.results)
 	}
 	requireEqualResults(w, actual.results, expected.results)

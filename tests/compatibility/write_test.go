@@ -21,6 +21,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
@@ -50,7 +51,7 @@ func TestWriteFixture(t *testing.T) {
 			t.Fatalf("%s exists, and a fixture is never overwritten", path)
 		}
 	}
-	w := newWorkspace(t, t.TempDir(), 0, protocol.Version)
+	w := newWorkspace(t, t.TempDir(), 0, formatversion.Latest)
 	w.requireNoError(os.Rename(w.getPath(workerName), w.getPath(workerName+".recorded")))
 	w.requireNoError(os.WriteFile(w.getPath(workerName), []byte(recorderScript), 0o700))
 	archive := archiveFixture(w, populateCluster(w))
@@ -74,7 +75,10 @@ func TestWriteFixture(t *testing.T) {
 // unacknowledged message to group 1 in each.
 func populateCluster(w *workspace) *manifest {
 	c := w.startCluster(clusterName, priceAtWriting, 0)
-	stored := &manifest{Version: manifestVersion, WorkerProtocol: protocol.Version, CreationTime: time.Now().UTC(), ClusterID: c.nodes.GetTopology().ClusterID}
+	stored := &manifest{
+		Version: manifestVersion, WorkerProtocol: protocol.Version, FormatVersion: formatversion.Latest,
+		CreationTime: time.Now().UTC(), ClusterID: c.nodes.GetTopology().ClusterID,
+	}
 	launcher := newLauncher("")
 	w.requireNoError(os.WriteFile(w.getPath(launcherName), launcher, 0o700))
 	_, err := c.client.Deploy(w.ctx, launcher)
