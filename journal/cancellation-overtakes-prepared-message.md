@@ -17,4 +17,6 @@ its answer would spread the sender's outage to them. One flag per answer would d
 From format version 4, a group with [cancellation requests](cancellation-lost-with-its-leader.md) instead asks the owner to name the waiters that a prepared message may reach,
 with the age of that message. The gate repeats the barrier for those transactions, unless the message is younger than the request. The same test failed before for a channel in group 2.
 
-One barrier visits at most 2,048 fences and waiters, and about 32 waiters per message. A cancellation can still overtake the message of a waiter beyond those.
+**Many waiters.** One barrier visits at most 2,048 fences and waiters, and 32 waiters per message, so a cancellation overtook the message of a waiter beyond those.
+An owner that reaches a bound now sends one report that stands for all waiters. Only then can unrelated cancellations wait, for up to 2 s.
+`TestCancellationFollowsPreparedMessageWithManyWaiters` failed before. No test reaches the bound of 2,048.

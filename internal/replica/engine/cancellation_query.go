@@ -54,29 +54,42 @@ type MessagePhase uint8
 const (
 	// NoMessage means that the record has none.
 	NoMessage MessagePhase = iota
-	// AfterFirstReply means that a later fetch has been answered.
+	// AfterFirstReply means that a fetch has been answered since.
 	AfterFirstReply
-	// BeforeFirstReply means that no later fetch has been answered.
+	// BeforeFirstReply means that no fetch has been answered since.
 	BeforeFirstReply
 )
 
 // GetMessagePhase returns the MessagePhase at the end of record. It ignores sleeps and timeouts, which may belong to
-// another branch than the message.
-func GetMessagePhase(record []byte) (phase MessagePhase) {
+// another branch than the message, and the messages from late on.
+func GetMessagePhase(record []byte, late LateMessage) (phase MessagePhase) {
 	var choice programpb.Choice
-	var messageOperation uint32
+	isLate := false
 	for reader := wire.NewReader(record); reader.Next(); {
 		choice = programpb.Choice{}
-		decodeMessage(reader.Bytes, &choice)
+		if choice.UnmarshalVTUnsafe(reader.Bytes) != nil {
+			return NoMessage // A damaged record exempts no request.
+		}
 		switch {
 		case choice.Kind == operationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK:
-			phase, messageOperation = BeforeFirstReply, choice.Operation
-		case choice.Operation <= messageOperation:
+			isLate = isLate || late.exists && choice.Operation == late.operation
+			if !isLate {
+				phase = BeforeFirstReply
+			}
 		case choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH:
 			phase = min(phase, AfterFirstReply)
 		}
 	}
 	return phase
+}
+
+// LimitPhase returns the phase of the fetch operationID in a record with recordPhase. The record does not name branches,
+// so the late message may have caused any fetch that follows it.
+func (m LateMessage) LimitPhase(recordPhase MessagePhase, operationID uint32) MessagePhase {
+	if m.exists && operationID >= m.operationCount {
+		return min(recordPhase, AfterFirstReply)
+	}
+	return recordPhase
 }
 
 // GetAbortTime returns when t has aborted, or zero.

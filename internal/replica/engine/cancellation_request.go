@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -13,8 +14,16 @@ import (
 // barriers therefore ask for the waits that such a fence concerns. The answer to the barrier itself is not delayed,
 // because reads and retention depend on it.
 //
-// State.cancellationRequests holds (transaction number, time of the request, time of the last barrier that found a fence).
+// State.cancellationRequests holds (transaction number, time of the request, time of the last barrier that found a fence),
+// and the items of the tags below.
 const (
+	// lateMessageTag has (transaction number, LateMessage.operation, LateMessage.operationCount).
+	lateMessageTag = 1 << 62
+	// firedTimerTag has (transaction number, 0, 0) once the timer of an operation has fired after the request.
+	firedTimerTag = 2 << 62
+	// unlistedFenceTag has (owner, earliest time of the prepare, time of the barrier) for the last report that omitted waiters.
+	unlistedFenceTag = 3 << 62
+
 	// reportingBarrier is the operation ID of such a barrier.
 	reportingBarrier = 1
 	// maxFenceReportVisits bounds the fences and waiters that one barrier visits.
@@ -28,12 +37,39 @@ func (s *State) requestCancellation(id string) {
 	}
 }
 
+func (s *State) findRequestItem(key uint64) (item memory.Item, exists bool) {
+	if s.cancellationRequests.GetCount() > 0 {
+		item, exists = s.cancellationRequests.SeekKey(key, 0)
+		if exists {
+			return item, true
+		}
+	}
+	return memory.Item{}, false
+}
+
+func (s *State) deleteRequestItem(key uint64) (isDeleted bool) {
+	item, exists := s.findRequestItem(key)
+	if exists {
+		s.cancellationRequests.Delete(item)
+	}
+	return exists
+}
+
+func (s *State) hasCancellationRequests() bool {
+	first, exists := s.cancellationRequests.Seek(memory.Item{})
+	return exists && first.Key < lateMessageTag
+}
+
 func (s *State) deleteCancellationRequest(number uint64) {
-	if s.cancellationRequests.GetCount() == 0 {
+	if !s.deleteRequestItem(number) {
 		return
 	}
-	if item, exists := s.cancellationRequests.SeekKey(number, 0); exists {
-		s.cancellationRequests.Delete(item)
+	s.deleteRequestItem(lateMessageTag | number)
+	s.deleteRequestItem(firedTimerTag | number)
+	if !s.hasCancellationRequests() {
+		for owner := range uint64(s.groupCount) {
+			s.deleteRequestItem(unlistedFenceTag | owner)
+		}
 	}
 }
 
@@ -41,6 +77,9 @@ func (s *State) deleteCancellationRequest(number uint64) {
 func (s *State) ListCancellationRequests() (ids []string) {
 	requests := &s.cancellationRequests
 	for item, exists := requests.Seek(memory.Item{}); exists; item, exists = requests.Seek(getSuccessor(item)) {
+		if item.Key >= lateMessageTag {
+			break
+		}
 		ids = append(ids, strings.Clone(s.getTransactionID(item.Key)))
 	}
 	return ids
@@ -49,48 +88,70 @@ func (s *State) ListCancellationRequests() (ids []string) {
 // GetFenceReportTime returns the time of the last barrier that has found a prepared message which may precede the
 // cancellation request of t, or zero.
 func (s *State) GetFenceReportTime(t *Transaction) int64 {
-	if item, exists := s.cancellationRequests.SeekKey(t.Number, 0); exists {
-		return int64(item.Value)
+	request, exists := s.findRequestItem(t.Number)
+	if !exists {
+		return 0
 	}
-	return 0
+	reportTime := request.Value
+	for _, owner := range s.ListMessageOwners(t) {
+		if unlisted, _ := s.findRequestItem(unlistedFenceTag | uint64(owner)); unlisted.Rank <= request.Rank {
+			reportTime = max(reportTime, unlisted.Value)
+		}
+	}
+	return int64(reportTime)
 }
 
 // reportFences sends a REPORT_FENCE for each waiter of home that is among the first candidates of a prepared channel
-// message. Subscribers have their own copies of prepared publications.
+// message. Subscribers have their own copies of prepared publications. If the bounds omit a waiter that a message may
+// reach, one report for barrierTransaction stands for all waiters.
 func (s *State) reportFences(home int) {
-	var addressHash uint64
-	budget, candidateLimit := maxFenceReportVisits, wakeUpQuantum
-	for fence, exists := s.fences.Seek(memory.Item{}); exists && budget > 0; fence, exists = s.fences.Seek(getSuccessor(fence)) {
+	sendReport := func(number uint64, acceptTime int64) {
+		report := s.newGroupMessage(kindReportFence, number)
+		report.timestamp = max(0, s.getAcceptTime()-acceptTime)
+		s.sendMessage(home, report)
+	}
+	budget, unlistedTime := maxFenceReportVisits, int64(math.MaxInt64)
+	for fence, exists := s.fences.Seek(memory.Item{}); exists; fence, exists = s.fences.Seek(getSuccessor(fence)) {
 		budget--
-		if fence.Key != addressHash {
-			addressHash, candidateLimit = fence.Key, wakeUpQuantum
+		if budget < 0 {
+			unlistedTime = 0 // The age of the remaining fences is unknown.
+			break
 		}
-		candidateLimit++ // Each earlier message of the key may take one waiter.
 		m := s.messages.findRecord(fence.Rank)
 		if !m.IsPrepared || isTopic(m.Content.Address) {
 			continue
 		}
 		var position uint64
-		for range min(candidateLimit, budget) {
-			waiter, isFound := s.indexes.waiters.seekCandidate(addressHash, m.Content, position)
+		for remainingCount := min(wakeUpQuantum, budget); ; remainingCount-- {
+			waiter, isFound := s.indexes.waiters.seekCandidate(fence.Key, m.Content, position)
 			if !isFound {
+				break
+			}
+			if remainingCount == 0 {
+				unlistedTime = min(unlistedTime, m.AcceptTime)
 				break
 			}
 			budget, position = budget-1, waiter.Rank+1
 			if waiterHome, number := splitReference(waiter.Value); waiterHome == home {
-				report := s.newGroupMessage(kindReportFence, number)
-				report.timestamp = max(0, s.getAcceptTime()-m.AcceptTime)
-				s.sendMessage(home, report)
+				sendReport(number, m.AcceptTime)
 			}
 		}
+	}
+	if unlistedTime != math.MaxInt64 {
+		sendReport(barrierTransaction, unlistedTime)
 	}
 }
 
 // handleFenceReport ignores a message that was certainly prepared after the request, so that a busy key does not prolong
 // the wait. The owner has measured its age after the barrier was sent.
 func (s *State) handleFenceReport(owner int, report *groupMessage) {
-	item, exists := s.cancellationRequests.SeekKey(report.transaction, 0)
-	if barrierTime := s.root.Streams[owner].PendingBarrierTime; exists && barrierTime-report.timestamp <= int64(item.Rank) {
+	barrierTime := s.root.Streams[owner].PendingBarrierTime
+	prepareTime := uint64(max(0, barrierTime-report.timestamp))
+	if report.transaction == barrierTransaction && s.hasCancellationRequests() {
+		key := unlistedFenceTag | uint64(owner)
+		s.deleteRequestItem(key)
+		s.cancellationRequests.Insert(memory.Item{Key: key, Rank: prepareTime, Value: uint64(barrierTime)})
+	} else if item, exists := s.findRequestItem(report.transaction); exists && prepareTime <= item.Rank {
 		s.cancellationRequests.Delete(item)
 		item.Value = max(item.Value, uint64(barrierTime))
 		s.cancellationRequests.Insert(item)

@@ -69,7 +69,7 @@ func (s *State) tryLock(p *participation, h *hold) bool {
 	}
 	choice := s.scratch.choices.allocateElement()
 	choice.Value = s.accounts.getAccount(h.address).value
-	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getFreeTime(&lock, p, h)))
+	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getFreeTime(&lock, p, h)), 0)
 	s.removeWaiter(p, h)
 	p.grantHold(h, 0)
 	if s.HasVersion4() && (lock.HoldCount == 0 || (h.exclusive && lock.ExclusiveHoldCount == 0)) {

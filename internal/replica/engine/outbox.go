@@ -157,8 +157,9 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindCommit, kindAbort:
 		s.handleOutcome(source, message)
 	case kindAnswer:
-		s.recordTimedAnswer(source, s.expireOrModifyTransaction(message.transaction), message.choice, message.timestamp,
-			message.operationID)
+		t := s.expireOrModifyTransaction(message.transaction)
+		s.checkLateMessage(t, message.choice.Operation, source, message.startTime)
+		s.recordTimedAnswer(source, t, message.choice, message.timestamp, message.operationID)
 	case kindPrepared:
 		s.handlePrepared(source, message)
 	case kindAborted:

@@ -58,7 +58,8 @@ func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 }
 
 // answerHold passes the choice for a hold to its transaction. answerTime is from getAnswerTime, or zero.
-func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime int64) {
+// acceptTime is from observeGrantedMessage, or zero.
+func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime, acceptTime int64) {
 	p.record.modified, choice.Operation = true, h.id
 	isDeferred := s.HasVersion4() && !s.takeAnswerBytes(p, choice)
 	var flags uint32
@@ -70,7 +71,7 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 		return
 	}
 	message := s.newGroupMessage(kindAnswer, p.number)
-	message.choice, message.timestamp, message.operationID = choice, answerTime, flags
+	message.choice, message.timestamp, message.operationID, message.startTime = choice, answerTime, flags, acceptTime
 	if isDeferred {
 		s.deferAnswer(p.home, message)
 	} else {

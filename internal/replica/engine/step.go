@@ -70,7 +70,7 @@ func (s *State) cancelTransaction(id string) {
 			status = CancelDisabled
 		} else if t != nil {
 			status = CancelAccepted
-			s.abortTransaction(t, abortcode.Cancelled, "a client cancelled the transaction")
+			s.abortCancelled(t)
 		}
 	}
 	s.result.Cancellations = append(s.result.Cancellations, status)
@@ -129,6 +129,10 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	}
 	if !step.hasValidAddresses() {
 		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a step with an invalid or repeated address")
+		return
+	}
+	if s.mayDependOnSuspension(t, step) {
+		s.abortCancelled(t)
 		return
 	}
 	t.CancellationDisabled = t.CancellationDisabled || step.cancellationDisabled

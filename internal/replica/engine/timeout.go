@@ -166,7 +166,7 @@ func (s *State) saveOperationTimer(t *Transaction, pending *enginepb.PendingOper
 func (s *State) expireOperation(number uint64, operationID uint32) {
 	t, pending := s.expireOrModifyPending(number, operationID)
 	switch {
-	case pending == nil:
+	case pending == nil, s.cancelAtTimeout(t, pending):
 	case IsFetch(pending):
 		s.expireFetch(t, pending)
 	case len(pending.Groups) == 0:

@@ -169,6 +169,10 @@ func (s *State) expireTransaction(t *Transaction) *Transaction {
 		s.removeDeadlineMargin(t)
 	}
 	if s.getExpiryTime() >= t.getDeadline() {
+		if len(s.listSuspendedFetches(t)) > 0 {
+			s.abortCancelled(t)
+			return nil
+		}
 		s.abortTransaction(t, abortcode.Deadline, fmt.Sprintf("the deadline of %d ms has passed", t.Duration/1000))
 		return nil
 	}

@@ -54,7 +54,7 @@ type cancellationGateConfig struct {
 // cancellationGate decides when a cancellation enters the log. Its rules, in order of precedence:
 //
 //  1. While a cancellation waits, its transaction sends no new request, except idempotent ones that it has issued
-//     between a message and the first reply after it.
+//     between an earlier message and the next reply or engine.LateMessage. DisableCancellation ends this rule.
 //  2. The wait ends. All attempts share maxStepsBeforeCancellation and maxRequestWait, and a transaction whose own code
 //     is slow or paused is cancelled at once.
 //  3. The cancellation follows the work that was enabled before its first attempt: what this group has queued, requests
@@ -105,7 +105,7 @@ type gatedCancellation struct {
 	// onRequest is called if this attempt proposes the request of its transaction.
 	onRequest func()
 	// done is nil if the gate itself continues a request.
-	done func(isAdmitted bool)
+	done func(isAdmitted, endsRequest bool)
 }
 
 // cancellationTarget describes a transaction. number is zero if it is unknown, aborted or cannot be cancelled.
@@ -122,8 +122,9 @@ type cancellationTarget struct {
 	participants []barrierStream
 	// awaitsAnswer is set if another group owes the answer to a prepare, a reservation or a read.
 	awaitsAnswer bool
-	// messagePhase is set only together with fetches.
+	// messagePhase and lateMessage are set only together with fetches.
 	messagePhase engine.MessagePhase
+	lateMessage  engine.LateMessage
 	// fenceSequence and lastSequence are the results of engine.State.FindAwaitedFence.
 	fenceSequence, lastSequence uint64
 	// logTime is that of the last applied entry. abortTime is zero unless the transaction waits for its releases.
@@ -142,7 +143,7 @@ type barrierStream struct {
 
 // addCancellation calls done once the cancellation of id may be proposed, or with false after maxCancellationDelay.
 // It calls done with false at once if the transaction has aborted, and has waited that long for its releases.
-func (g *cancellationGate) addCancellation(id string, onRequest func(), done func(isAdmitted bool)) {
+func (g *cancellationGate) addCancellation(id string, onRequest func(), done func(isAdmitted, endsRequest bool)) {
 	if logged := g.requests.byID[id]; logged != nil {
 		logged.dueTime = g.getNow() + claimSuspension
 	} else {
@@ -157,6 +158,7 @@ func (g *cancellationGate) handleTick() {
 	g.unchecked = append(g.unchecked, g.delayed[:count]...)
 	g.delayed = slices.Delete(g.delayed, 0, count)
 	g.queueDueRequests()
+	g.checkSuspendedJobs()
 	g.flushQueries()
 }
 
@@ -227,11 +229,11 @@ func (g *cancellationGate) flushQueries() {
 func (g *cancellationGate) continueAttempt(c *gatedCancellation, t *cancellationTarget) {
 	if t.abortTime != 0 && g.getTime()-t.abortTime >= maxCancellationDelay.Microseconds() {
 		g.fetches.resumeClaims(c.id)
-		c.done(false)
+		c.done(false, false)
 		return
 	}
 	if g.checkTarget(t) {
-		c.done(true)
+		c.done(true, g.requests.byID[c.id] != nil)
 		g.endWait(c.id, t)
 		return
 	}
@@ -240,7 +242,7 @@ func (g *cancellationGate) continueAttempt(c *gatedCancellation, t *cancellation
 		c.onRequest()
 	}
 	if g.getNow()-c.startTime >= maxCancellationDelay {
-		c.done(false)
+		c.done(false, false)
 	} else {
 		g.delayed = append(g.delayed, c)
 	}
@@ -343,7 +345,8 @@ func copyCancellationTarget(
 		}
 	}
 	if len(target.fetches) > 0 {
-		target.messagePhase = engine.GetMessagePhase(t.Record)
+		target.lateMessage = state.GetLateMessage(t)
+		target.messagePhase = engine.GetMessagePhase(t.Record, target.lateMessage)
 	}
 	target.fenceSequence, target.lastSequence = state.FindAwaitedFence(t)
 	return target
@@ -355,11 +358,12 @@ func (g *cancellationGate) isStopped(t *cancellationTarget) bool {
 		g.steps.isStalled(t.number, t.deployment, t.program)
 }
 
-// updateMessagePhases passes the phase of the current record to the jobs of t, which may lack a copy of it.
+// updateMessagePhases passes the phase of the current record to the jobs of t that lack a copy of their own or have
+// been sent. A message that follows a fetch has not caused it, and must not release it.
 func (g *cancellationGate) updateMessagePhases(t *cancellationTarget) {
 	for _, key := range t.fetches {
-		if job := g.fetches.findJob(key); job != nil {
-			job.messagePhase = max(job.messagePhase, t.messagePhase)
+		if job := g.fetches.findJob(key); job != nil && (job.Transaction.IsPartial || job.isSent) {
+			job.messagePhase = max(job.messagePhase, t.lateMessage.LimitPhase(t.messagePhase, key.Operation))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -18,8 +19,9 @@ func (a *admission) admitCancellation(w *write) {
 		start.successors = append(start.successors, w)
 		return
 	}
-	a.gateCancellation(w.cancelledID, func() { w.isProposed = true }, func(isAdmitted bool) {
+	a.gateCancellation(w.cancelledID, func() { w.isProposed = true }, func(isAdmitted, endsRequest bool) {
 		if isAdmitted {
+			w.endsRequest = endsRequest
 			a.proposeCancellation(w)
 			return
 		}
@@ -51,7 +53,7 @@ func (a *admission) handleAppliedCancellation(w *write, result stateview.Cancell
 	}
 	if result.IsOpen && result.Status != engine.CancelDisabled {
 		// w keeps isProposed, so that the end of the term reports an unknown outcome.
-		w.isDuplicate = result.Status == engine.CancelNotOpen
+		w.isDuplicate = result.Status == engine.CancelNotOpen && (!w.endsRequest || !result.WasCancelled)
 		a.awaitAbortReport(w)
 		return
 	}
@@ -78,9 +80,9 @@ func (w *write) checkCancelledID(usage idUsage) {
 }
 
 // handleLateCancellation completes the look-up of a cancellation whose transaction is in the history.
-func (a *admission) handleLateCancellation(w *write, isAborted bool) {
-	w.isDuplicate = isAborted
-	if !isAborted {
+func (a *admission) handleLateCancellation(w *write, errorCode string) {
+	w.isDuplicate, w.endsRequest = errorCode != "", w.endsRequest && errorCode == abortcode.Cancelled
+	if errorCode == "" {
 		w.rejection = request.NewError(request.FailedPrecondition,
 			"transaction %q has already committed", w.cancelledID)
 	}
@@ -92,5 +94,6 @@ func (a *admission) finishCancellation(w *write) {
 	if !w.isDuplicate && w.refusal == nil && w.rejection == nil {
 		w.rejection = request.NewError(request.NotFound, "id: no transaction has the ID %q", w.cancelledID)
 	}
+	w.isDuplicate = w.isDuplicate && !w.endsRequest
 	a.finishWrite(w)
 }

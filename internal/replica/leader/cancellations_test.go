@@ -26,6 +26,7 @@ func newContractCopier() *stateview.Copier {
 func newTestGate(loop *manualLoop) *cancellationGate {
 	return &cancellationGate{cancellationGateConfig: cancellationGateConfig{
 		getNow: loop.Now, state: new(newContractCopier().GetSummary()), steps: newStepScheduler(stepConfig{}),
+		fetches: &fetchScheduler{},
 	}}
 }
 

@@ -76,6 +76,8 @@ type fetchScheduler struct {
 	idempotentDrain *idempotentDrain
 	// suspendedClaims has the end time of each suspendClaims, by transaction ID.
 	suspendedClaims map[string]time.Duration
+	// suspendedJobs waits for cancellationGate.checkSuspendedJobs.
+	suspendedJobs fifo.Queue[*fetchJob]
 	// drainCallbacks wait until continueDrain passes them to an entry.
 	drainCallbacks []func(isApplied bool)
 }
@@ -130,6 +132,7 @@ type fetchJob struct {
 	// messagePhase is the result of getMessagePhase, which sets isRecordScanned.
 	messagePhase    engine.MessagePhase
 	isRecordScanned bool
+	suspension      jobSuspension
 	// ownsClaim is set while the operation has an exclusive claim of this Leader.
 	ownsClaim bool
 	// hasUnknownHistory is set if an earlier leader has left the operation without a FetchState.
@@ -374,8 +377,8 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 		f.proposeUnknownOutcome(job, fmt.Sprintf(
 			"an earlier attempt may have been processed, and the service remembers its key only for %v",
 			endpoint.KeyRetention))
-	case !job.ownsClaim && f.loop.Now() < f.suspendedClaims[job.Transaction.ID] &&
-		(!endpoint.Idempotent || job.getMessagePhase() != engine.BeforeFirstReply):
+	case f.isSuspended(job, endpoint):
+		f.queueSuspensionCheck(job)
 		f.suspendJob(job)
 	case !endpoint.Idempotent && !job.ownsClaim, job.HasState && job.FirstSendTime == 0:
 		f.proposeClaim(job)
@@ -392,7 +395,8 @@ func (f *fetchScheduler) suspendJob(job *fetchJob) {
 // since the job was created. A compacted job has no copy, and depends on cancellationGate.updateMessagePhases.
 func (j *fetchJob) getMessagePhase() engine.MessagePhase {
 	if !j.isRecordScanned {
-		j.messagePhase, j.isRecordScanned = max(j.messagePhase, engine.GetMessagePhase(j.Transaction.Record)), true
+		phase := j.LateMessage.LimitPhase(engine.GetMessagePhase(j.Transaction.Record, j.LateMessage), j.Operation)
+		j.messagePhase, j.isRecordScanned = max(j.messagePhase, phase), true
 	}
 	return j.messagePhase
 }

@@ -220,7 +220,7 @@ func (a *admission) compareWithOutcome(w *write, entry history.Entry) {
 		}
 		a.handleDuplicateStart(w, &originalWrite{start: start, isExpired: entry.Audit == nil})
 	default:
-		a.handleLateCancellation(w, entry.Outcome.ErrorCode != "")
+		a.handleLateCancellation(w, entry.Outcome.ErrorCode)
 	}
 }
 

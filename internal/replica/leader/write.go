@@ -37,6 +37,8 @@ type write struct {
 	start       *enginepb.Start
 	message     *enginepb.Message
 	cancelledID string
+	// endsRequest is set for the attempt that ends a cancellation request, which Apply may have completed before.
+	endsRequest bool
 
 	// idHash is the hash of the transaction ID or of digest, for the maps of admission.
 	idHash uint64

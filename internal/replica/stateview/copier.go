@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -44,6 +45,8 @@ type AppliedEntry struct {
 type Cancellation struct {
 	Status engine.CancelStatus
 	IsOpen bool
+	// WasCancelled is set if the open transaction had already aborted with abortcode.Cancelled.
+	WasCancelled bool
 }
 
 // Copier copies parts of the state for the scheduling stage, during one term.
@@ -107,8 +110,10 @@ func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, resul
 		ClaimedFetches: ListFetchKeys(result.Claimed), EndedFetches: ListFetchKeys(result.EndedFetches),
 	}
 	for i, status := range result.Cancellations {
-		_, isOpen := c.state.FindTransactionNumber(entry.Cancellations[i])
-		applied.Cancellations = append(applied.Cancellations, Cancellation{status, isOpen})
+		number, isOpen := c.state.FindTransactionNumber(entry.Cancellations[i])
+		wasCancelled := isOpen && status == engine.CancelNotOpen &&
+			c.state.FindTransaction(number).Ending.GetFailure().GetCode() == abortcode.Cancelled
+		applied.Cancellations = append(applied.Cancellations, Cancellation{status, isOpen, wasCancelled})
 	}
 	for position, t := range c.reader.ViewReplays(result) {
 		c.detachTransaction(&t)

@@ -47,7 +47,8 @@ func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOper
 		HasState: state != nil, FirstSendTime: state.GetFirstSendTime(), RetryTime: state.GetRetryTime(),
 		UnverifiedReply: state.GetUnverifiedReply(), SourceSendTime: r.state.GetSourceSendTime(t.Number),
 		FetchID: operation.FetchId, DecodesReply: decodesReply,
-		IsHeld: r.state.IsRequestHeld(t, operation),
+		IsHeld: r.state.IsRequestHeld(t, operation), TimeoutTime: operation.TimeoutTime,
+		IsCancellationDisabled: t.CancellationDisabled, LateMessage: r.state.GetLateMessage(t),
 	}
 }
 

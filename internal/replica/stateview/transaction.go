@@ -106,6 +106,11 @@ type Fetch struct {
 	SourceSendTime int64
 	// IsHeld is engine.State.IsRequestHeld.
 	IsHeld bool
+	// TimeoutTime is the operation's, and IsCancellationDisabled the transaction's.
+	TimeoutTime            int64
+	IsCancellationDisabled bool
+	// LateMessage is engine.State.GetLateMessage.
+	LateMessage engine.LateMessage
 }
 
 // GetKey returns the key of the operation.

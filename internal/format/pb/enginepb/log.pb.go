@@ -1585,7 +1585,7 @@ type GroupMessage struct {
 	// version 4: the wait counts as begun at the time of the backup.
 	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
 	// From format version 4 on: when the home group sent the REQUEST of a SELECT or a LOCK, a SUBSCRIBE, a PREPARE, the
-	// COMMIT of a sender, or the EXPIRE of a wait on topics.
+	// COMMIT of a sender, or the EXPIRE of a wait on topics. In an ANSWER: when the owner accepted the message.
 	StartTime     int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,6 +3,7 @@ package checker
 import (
 	"bytes"
 
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
@@ -136,7 +137,7 @@ func (c *Checker) checkCancellationResult(t *transaction, result *reprisev1.Writ
 	case result.Duplicate:
 		isValid = t.start != nil && !isCommitted
 	default:
-		isValid = t.isCancelled
+		isValid = t.isCancelled || t.outcome.GetErrorCode() == abortcode.Cancelled
 	}
 	if !isValid {
 		Fail(CheckReply, "the cancellation of transaction %q has the result {%v}, which contradicts the log", t.id, result)

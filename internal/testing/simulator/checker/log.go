@@ -271,6 +271,9 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	if g.state.HasWakeUps() {
 		c.countEvent("wake-up spans entries")
 	}
+	for _, id := range entry.CancellationRequests {
+		c.transactions[id].hasCancellationRequest = true
+	}
 	for i, id := range entry.Cancellations {
 		c.applyCancellation(id, result.Cancellations[i])
 	}

@@ -65,8 +65,8 @@ type transaction struct {
 	hasAlteredExecution, hasAlteredLeaderExecution bool
 	failures                                       []failedTask
 
-	isCancelled       bool
-	overdueEntryCount int
+	isCancelled, hasCancellationRequest bool
+	overdueEntryCount                   int
 }
 
 // execution is a step that ran with correct code on the machine in slot.
@@ -318,7 +318,7 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 			c.countEvent("deadline by monotonic time")
 		}
 	case abortcode.Cancelled:
-		isJustified = t.isCancelled && !t.disablesCancellation()
+		isJustified = (t.isCancelled || t.mayCancelForSuspension()) && !t.disablesCancellation()
 	case abortcode.ReplayMismatch:
 		isJustified = t.hasAlteredExecution
 	case abortcode.CPULimit, abortcode.WorkerCrash:
@@ -337,6 +337,16 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 	if !isJustified || (t.isCancelled && code != abortcode.Cancelled) {
 		Fail(CheckOutcome, "transaction %q aborts without that cause (cancelled = %t): %s: %s", t.id, t.isCancelled, code, t.outcome.ErrorMessage)
 	}
+}
+
+// mayCancelForSuspension reports whether Apply may complete a cancellation request of t without a further command.
+func (t *transaction) mayCancelForSuspension() bool {
+	for _, issued := range t.operations {
+		if issued.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && issued.choice == nil {
+			return t.hasCancellationRequest
+		}
+	}
+	return false
 }
 
 func (t *transaction) disablesCancellation() bool { return t.decodeScript().DisablesCancellation }

@@ -51,3 +51,31 @@ func (s *scenario) cancelBesideOtherBranch(instruction script.Instruction) strin
 	s.Cancel(id)
 	return s.WaitForOutcome(id).ErrorCode
 }
+
+// Format version 3 cannot complete the cancellation instead.
+func TestKnownIssueRefusedCancellationOfVersion3DecidesRace(t *testing.T) {
+	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
+		id, requestCount := s.attemptCancellationDuringDebit(0, script.Instruction{
+			Kind: script.KindRace, Branches: [][]script.Instruction{{newPayment(script.OneShotEndpoint, 0)}, {newSelect(time.Second)}},
+		})
+		var violation error
+		if code := s.WaitForOutcome(id).ErrorCode; code == committed && *requestCount != 2 {
+			violation = fmt.Errorf("the transaction commits with requestCount %d, expected 2", *requestCount)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+func TestKnownIssueLaterMessageReleasesPaymentDuringCancellationOfVersion3(t *testing.T) {
+	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
+		id, requestCount := s.attemptCancellationDuringDebit(0, newReceive("later"), newPayment(script.IdempotentEndpoint, 0), newReceive("last"))
+		s.World.RunFor(time.Second)
+		s.sendTo(script.Source{Key: "later"})
+		s.Cancel(id)
+		var violation error
+		if code := s.WaitForOutcome(id).ErrorCode; *requestCount > 1 {
+			violation = fmt.Errorf("the transaction ends with %q and requestCount %d, expected 1", code, *requestCount)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}

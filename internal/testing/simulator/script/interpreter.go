@@ -110,6 +110,8 @@ func (i *interpreter) runInstruction(instruction Instruction) error {
 		return tx.Wait()
 	case KindFail:
 		return reprise.Errorf(CodeRequestedFailure, "the script requests a failure")
+	case KindDisableCancellation:
+		tx.DisableCancellation()
 	case KindHold:
 		tx.HoldOnPanic()
 		fallthrough

@@ -30,25 +30,26 @@ type Kind int
 
 // The kinds of instructions.
 const (
-	KindTransfer     Kind = iota // Reserves Amount of the account Key, and moves it to Destination unless that is empty.
-	KindAddTally                 // Adds Amount to the tally Key.
-	KindReadTally                // Reads the tally Key.
-	KindUpdate                   // Reads the map entry Key under an exclusive lock and writes it.
-	KindUpgrade                  // Reads the map entry Key under a shared lock and writes it.
-	KindDelete                   // Reads the map entry Key under an exclusive lock and deletes it.
-	KindReadLocked               // Reads the map entry Key under a shared lock.
-	KindReadUnlocked             // Reads the map entry Key without a lock.
-	KindSelect                   // Waits for one of Sources, or for Duration unless that is zero.
-	KindSend                     // Emits a message with the properties of Sources[0] for Amount consumers. Duration is its TTL.
-	KindStart                    // Starts Child under the ID Key, with Duration until its deadline. Destination overrides the program.
-	KindFetch                    // Calls the endpoint Key, with the timeout Duration unless that is zero.
-	KindNow                      // Reads the time.
-	KindRandom                   // Draws a number.
-	KindParallel                 // Runs Branches and waits for all.
-	KindRace                     // Runs Branches and cancels the others when the first has ended.
-	KindFail                     // Returns an error.
-	KindPanic                    // Panics.
-	KindHold                     // Panics after asking to be held.
+	KindTransfer            Kind = iota // Reserves Amount of the account Key, and moves it to Destination unless that is empty.
+	KindAddTally                        // Adds Amount to the tally Key.
+	KindReadTally                       // Reads the tally Key.
+	KindUpdate                          // Reads the map entry Key under an exclusive lock and writes it.
+	KindUpgrade                         // Reads the map entry Key under a shared lock and writes it.
+	KindDelete                          // Reads the map entry Key under an exclusive lock and deletes it.
+	KindReadLocked                      // Reads the map entry Key under a shared lock.
+	KindReadUnlocked                    // Reads the map entry Key without a lock.
+	KindSelect                          // Waits for one of Sources, or for Duration unless that is zero.
+	KindSend                            // Emits a message with the properties of Sources[0] for Amount consumers. Duration is its TTL.
+	KindStart                           // Starts Child under the ID Key, with Duration until its deadline. Destination overrides the program.
+	KindFetch                           // Calls the endpoint Key, with the timeout Duration unless that is zero.
+	KindNow                             // Reads the time.
+	KindRandom                          // Draws a number.
+	KindParallel                        // Runs Branches and waits for all.
+	KindRace                            // Runs Branches and cancels the others when the first has ended.
+	KindFail                            // Returns an error.
+	KindPanic                           // Panics.
+	KindHold                            // Panics after asking to be held.
+	KindDisableCancellation             // Calls DisableCancellation. Only scripted schedules use it.
 )
 
 // Script is the input of the program.

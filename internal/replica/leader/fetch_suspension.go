@@ -1,0 +1,70 @@
+package leader
+
+import (
+	"math"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// jobSuspension is the part of a fetchJob that serves rule 1 of the cancellationGate.
+type jobSuspension struct {
+	// maxEndTime is zero until the job is suspended under format version 3.
+	maxEndTime time.Duration
+	// isQueued is set while the job is in fetchScheduler.suspendedJobs.
+	isQueued bool
+}
+
+// isSuspended reports whether a waiting cancellation delays the request of job.
+func (f *fetchScheduler) isSuspended(job *fetchJob, endpoint *platform.Endpoint) bool {
+	now := f.loop.Now()
+	if job.ownsClaim || job.IsCancellationDisabled || now >= f.suspendedClaims[job.Transaction.ID] ||
+		endpoint.Idempotent && job.getMessagePhase() == engine.BeforeFirstReply {
+		return false
+	}
+	if f.term.getFormatVersion() >= formatversion.Version4 {
+		return true
+	}
+	// Nothing completes a refused cancellation, so the request keeps half of its timeout.
+	if s := &job.suspension; job.TimeoutTime == 0 {
+		s.maxEndTime = math.MaxInt64
+	} else if s.maxEndTime == 0 {
+		s.maxEndTime = now + time.Duration(job.TimeoutTime-f.clock.GetTime())/2*time.Microsecond
+	}
+	return now < job.suspension.maxEndTime
+}
+
+func (f *fetchScheduler) queueSuspensionCheck(job *fetchJob) {
+	if !job.suspension.isQueued {
+		job.suspension.isQueued = true
+		f.suspendedJobs.Push(job)
+	}
+}
+
+// checkSuspendedJobs ends the suspension of the jobs whose transaction has disabled cancellation since their creation.
+func (g *cancellationGate) checkSuspendedJobs() {
+	var jobs []*fetchJob
+	var numbers []uint64
+	for queue := &g.fetches.suspendedJobs; queue.Len() > 0 && len(jobs) < cancellationChecksPerTick; {
+		job := queue.Pop()
+		jobs, numbers = append(jobs, job), append(numbers, job.Transaction.Number)
+	}
+	if len(jobs) == 0 {
+		return
+	}
+	queryState(g.link, func(copier *stateview.Copier) []bool {
+		isDisabled := make([]bool, len(numbers))
+		for i, number := range numbers {
+			t := copier.GetState().FindTransaction(number)
+			isDisabled[i] = t != nil && t.CancellationDisabled
+		}
+		return isDisabled
+	}, func(isDisabled []bool) {
+		for i, job := range jobs {
+			job.suspension.isQueued, job.IsCancellationDisabled = false, job.IsCancellationDisabled || isDisabled[i]
+		}
+	})
+}
