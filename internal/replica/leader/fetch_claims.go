@@ -9,7 +9,8 @@ import (
 )
 
 func (f *fetchScheduler) proposeClaim(job *fetchJob) {
-	if f.isDraining {
+	// The requests that the idempotentDrain has left without a claim need one if no peer can take over.
+	if f.isDraining && (f.idempotentDrain == nil || !f.getEndpoint(job.queue.name).Idempotent) {
 		f.endJob(job) // The next leader claims it.
 		return
 	}

@@ -83,6 +83,20 @@ func TestSlowIdempotentRequestBarelyDelaysAFetchWithATimeout(t *testing.T) {
 	})
 }
 
+func TestIdempotentRequestsResumeIfNoHandoverFollowsTheDrain(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 1)
+		leader := s.WaitForLeader(0)
+		s.WaitUntil("the fetches are drained", leader.GetReplica().DrainFetches)
+		id := s.startIdempotentFetch(0)
+		s.World.RunFor(4 * time.Second)
+		s.require(s.findOpen(0, id) == nil, "the fetch is pending 4s after the drain")
+		s.requireOutcome(id, committed)
+		stopNodes(leader)
+		restartNodes(leader)
+	})
+}
+
 func TestKnownIssueMaintenanceMakesASlowRejectionUncertain(t *testing.T) {
 	runKnownIssue(t, simulator.Options{}, func(s *scenario, isSlow bool) error {
 		s.commitTransactions(0, 1)
