@@ -82,6 +82,6 @@ func (s *State) releaseHeldRequest(t *Transaction, pending *enginepb.PendingOper
 	pending.PermittingRestore = s.getRestoreNumber()
 	if isTimerStopped(pending) {
 		s.startOperationTimer(t, pending, &operation{timeout: pending.FetchTimeout})
-		s.extendDefaultDeadline(t, pending.TimeoutTime)
+		s.extendDefaultDeadline(t, pending)
 	}
 }

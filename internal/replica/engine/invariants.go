@@ -94,6 +94,12 @@ func (c *invariantChecker) checkTransaction(t *Transaction) {
 	for timer := range t.visitTimers {
 		c.requireTimer(timer)
 	}
+	deadline := t.getDeadline()
+	for _, extension := range slices.Backward(t.DeadlineExtensions) {
+		c.requireCondition(extension.PreviousDeadline < deadline,
+			"the deadline of transaction %q was extended from %d to %d", t.Id, extension.PreviousDeadline, deadline)
+		deadline = extension.PreviousDeadline
+	}
 	c.requireCondition(len(t.Pending) == 0 || t.CanMigrate(),
 		"transaction %q has %d pending operations in %v", t.Id, len(t.Pending), t.Phase)
 	work, hasWork := c.actual.leaderWork.SeekKey(workTransaction, t.Number)

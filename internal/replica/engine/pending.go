@@ -52,7 +52,7 @@ func (s *State) issueOperation(t *Transaction, issued *operation) {
 	pending := t.addPending(issued)
 	if issued.timeout > 0 {
 		s.startOperationTimer(t, pending, issued)
-		s.extendDefaultDeadline(t, pending.TimeoutTime)
+		s.extendDefaultDeadline(t, pending)
 	}
 	switch issued.kind {
 	case operationReserve, operationLock, operationRead:

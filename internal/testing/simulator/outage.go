@@ -16,6 +16,9 @@ var outageFaultKinds = []weighted[func(*faultInjector, *Node)]{
 // isOutageSeed selects one seed in ten. It leaves out the 600 fixed seeds, which must reach the rare events of the other kinds.
 func isOutageSeed(seed uint64) bool { return seed > 600 && seed%10 == 3 }
 
+// hasLargeMargins selects every second outage seed. Its fast clocks exceed the default deadline and the default TTL.
+func hasLargeMargins(seed uint64) bool { return isOutageSeed(seed) && seed/10%2 == 1 }
+
 // scheduleOutages gives one group an outage in the first third of the faults, and each other group with probability 0.5.
 func (f *faultInjector) scheduleOutages() {
 	for position, group := range f.random.Perm(len(f.groups)) {
@@ -31,10 +34,14 @@ func (f *faultInjector) restartWithWrongClocks(group int) {
 	downtime := f.drawDuration(0, 3*time.Second)
 	f.logEvent("fault: outage with wrong clocks", "group", group, "downtime", downtime)
 	order := slices.Clone(f.wrongClocks[group])
+	fastOffset := 2 * time.Hour
+	if hasLargeMargins(f.options.Seed) {
+		fastOffset = 400 * time.Hour
+	}
 	for _, node := range order {
 		// A clock that is slow by less than the downtime plus slowClockMargin is not behind the log.
 		slowOffset := -f.drawDuration(time.Second, downtime+slowClockMargin)
-		node.SetClockOffset(drawElement(f.random, 0, slowOffset, slowOffset, 3*time.Second, 2*time.Hour, -2*time.Hour))
+		node.SetClockOffset(drawElement(f.random, 0, slowOffset, slowOffset, 3*time.Second, fastOffset, -2*time.Hour))
 	}
 	for _, slot := range f.random.Perm(platform.GroupSize) {
 		if node := f.groups[group][slot]; !slices.Contains(order, node) {

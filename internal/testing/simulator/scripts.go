@@ -96,6 +96,13 @@ func (w *workload) drawNestedScripts(instruction *script.Instruction, depth int,
 		for range 2 {
 			instruction.Branches = append(instruction.Branches, w.drawInstructions(depth, hasDeadline))
 		}
+		if hasLargeMargins(w.options.Seed) && w.drawChance(0.5) {
+			// The branches begin with timers that have equal due times.
+			sleep := script.Instruction{Kind: script.KindSelect, Duration: w.drawDelay()}
+			for index, branch := range instruction.Branches {
+				instruction.Branches[index] = slices.Insert(branch, 0, sleep)
+			}
+		}
 		return
 	}
 	child, deadline := w.drawScript(depth)
