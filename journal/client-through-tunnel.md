@@ -14,5 +14,6 @@ A check of that fix, by a model, found that `ssh -L P:127.0.0.1:P` gives the tun
 requires an answer from a second address. It asks the seed's own group first, and the other groups 250 ms later.
 
 **Cost.** `New` takes up to 2 s longer where packets to the nodes are dropped. Calls for particular nodes, as in backups and upgrades, still fail.
+They would need a node that proxies every procedure to every other node. That was not built, because one exposed node would then expose all.
 
 **Tests.** `TestClientWorksThroughTunnelToOneNode`, `TestClientDetectsTunnelWithAddressOfFollower`, `TestKnownIssueCallsToParticularNodesBypassTunnel`.

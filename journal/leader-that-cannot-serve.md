@@ -6,7 +6,7 @@
 |---|---|---|
 | The leader's disk is full, or a history file gives `EIO`. Starts are refused without end, and the status is `healthy`. | Only a failed log write counted as a fault, and the log overwrites recycled segments. | Fixed |
 | The leader's certificate expires, and no client can connect. | Peers keep their connections, and eligibility ignored the certificate. | Fixed |
-| The link between two leaders fails. | Chunks travel only from leader to leader. | Open; [an attempt was undone](failed-link-between-leaders.md) |
+| The link between two leaders fails. | Chunks travel only from leader to leader. | [Fixed later](failed-link-between-leaders.md) |
 | The leader's disk is slow while it keeps claiming requests. | A recent claim suppresses the handover. | [Partly fixed later](slow-leader-with-claims.md) |
 | A follower's log gives `EIO`. | That does not count as corruption, so the node is not rebuilt. | Open |
 

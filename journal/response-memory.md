@@ -22,6 +22,8 @@ one budget, so many large ones that wait for an unavailable group can make other
 256 MiB for loading batches, gave 1,916 MiB with 1,000 unread reads and 1,796 MiB with 1,000 stalled streams. Both were then halved.
 
 **Open.** A stream's batch still ends only at a block's end, because a cursor names a block. Its test did not reproduce a batch above 4 MiB in its one run.
+Cursors within a block were designed but not built: each further valid value weakens the 20-bit check for foreign cursors, and split points that depend on sizes
+cannot be verified once the block's details have expired.
 Reservations are estimates, and a cancelled call releases its own before
 the replica has finished.
 

@@ -79,7 +79,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints),
 		InlineSecretsHash: topology.HashInlineSecrets(configured.endpoints),
 		StoreShardMap:     n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
-		Stages: stages, Loop: loop, Network: loop, Logger: config.Logger,
+		Stages: stages, Loop: loop, Network: loop, GetReceivedBytes: n.transport.GetReceivedBytes, Logger: config.Logger,
 		Executor: workers, SchedulingExecutor: workers.BindTo(scheduling.Post),
 		Fetcher:    n.metrics.MeasureFetcher(fetcher),
 		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory,

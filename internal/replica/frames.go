@@ -52,6 +52,10 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, payload []byte) {
 	if frame == nil {
 		return
 	}
+	if frame.Packet != nil && !r.isStopped && !r.shardMap.isForeign(frame) {
+		r.router.ReceivePacket(from, frame.Packet)
+		return
+	}
 	isAccepted, leaderChanged := r.acceptHeader(from, frame)
 	if !isAccepted {
 		return

@@ -57,6 +57,7 @@ type Replica struct {
 	history           *history.Store
 	executables       *executables.Store
 	peers             *peers.Directory
+	router            *peers.Router
 	scheduling        *leader.SchedulingStage
 	clock             *groupclock.Clock
 	certificateExpiry time.Time
@@ -100,6 +101,7 @@ func Open(config Config) (*Replica, error) {
 		Transfer: r.transfer, Executor: config.Executor, Logger: config.Logger,
 	})
 	r.peers = peers.New(config.Self, config.GroupCount, config.Stages[platform.StageState], r.Receive)
+	r.router = r.peers.StartRouter(peers.RouterConfig{GetReceivedBytes: config.GetReceivedBytes, Logger: config.Logger})
 	r.scheduling = leader.NewSchedulingStage(config.Stages[platform.StageScheduling])
 	if err := r.openConsensus(); err != nil {
 		return nil, err

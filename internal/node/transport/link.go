@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
@@ -22,6 +23,8 @@ type link struct {
 	peer      platform.NodeID
 	isBulk    bool
 	window    receiveWindow
+	// receivedBytes counts the bytes of all connections, without their handshakes.
+	receivedBytes atomic.Uint64
 
 	mutex sync.Mutex
 	// There are two connections if both nodes dialed at once, or if the peer has abandoned the dialed
@@ -183,7 +186,7 @@ func (l *link) detachConnection(failed *connection, cause error) {
 
 // readFrames delivers messages until source fails.
 func (l *link) readFrames(source *connection) error {
-	reader := bufio.NewReaderSize(source.stream, bufferBytes)
+	reader := bufio.NewReaderSize(countingReader{source.stream, &l.receivedBytes}, bufferBytes)
 	header := make([]byte, frameHeaderBytes)
 	for l.window.waitForSpace(source.ctx) {
 		received, err := readFrame(reader, header)

@@ -1,4 +1,5 @@
-// Package peers coalesces the frames that a replica sends, and tracks the leaders of all groups.
+// Package peers coalesces the frames that a replica sends, tracks the leaders of all groups, and selects the routes
+// to them.
 package peers
 
 import (
@@ -25,6 +26,8 @@ type Directory struct {
 	// pending lists the frames that the next Flush sends.
 	pending        []*pendingFrame
 	shardMapDigest uint64
+	// router is shared with the clones.
+	router *Router
 }
 
 type group struct {
@@ -54,7 +57,7 @@ func New(
 // Clone returns a directory for another stage, which knows the same leaders and has no pending frame.
 func (d *Directory) Clone(stage platform.Stage) *Directory {
 	clone := New(d.self, len(d.groups), stage, d.receive)
-	clone.shardMapDigest = d.shardMapDigest
+	clone.shardMapDigest, clone.router = d.shardMapDigest, d.router
 	for i := range d.groups {
 		clone.groups[i].term, clone.groups[i].leaderSlot = d.groups[i].term, d.groups[i].leaderSlot
 	}
@@ -96,10 +99,15 @@ func (d *Directory) SendToLeader(group int, part *peerpb.Frame) bool {
 	return slot != platform.NoSlot
 }
 
-// ProbeGroup asks every node of another group for its leader, and tells it the leader of this group.
+// ProbeGroup asks every node of another group for its leader, and tells it the leader of this group. It also tests
+// the routes to and from the presumed leader.
 func (d *Directory) ProbeGroup(group int) {
 	if group == d.self.Group {
 		return
+	}
+	if slot := d.groups[group].leaderSlot; slot != platform.NoSlot {
+		leader := platform.NodeID{Group: group, Slot: slot}
+		d.stage.PostTo(platform.StageState, func() { d.router.startTest(leader).requestsTest = true })
 	}
 	// Any answer is accepted, because a term may have been learned from a node that later lost it.
 	d.groups[group].term = 0
@@ -146,6 +154,8 @@ func (d *Directory) Flush() {
 		channel, payload := frame.channel, wire.Append(frame.encoded, header)
 		if frame.to == d.self {
 			d.stage.PostTo(channel.GetStage(), func() { d.receive(d.self, channel, payload) })
+		} else if relay := d.router.getRelay(frame.to); relay != nil && channel == platform.ChannelReplica {
+			d.sendFragments(*relay, frame.to, payload)
 		} else {
 			d.stage.Send(frame.to, channel, payload)
 		}

@@ -44,6 +44,8 @@ type link struct {
 	isBlocked     bool
 	delay         time.Duration
 	bulk, regular stream
+	// receivedBytes excludes bulk messages.
+	receivedBytes uint64
 }
 
 type stream struct {
@@ -161,7 +163,20 @@ func (m *Machine) getLink(destination *Machine) *link {
 	return &m.links[destination.index]
 }
 
+// GetReceivedBytes counts the bytes that have arrived from a node on the channels that are not bulk.
+func (m *Machine) GetReceivedBytes(from platform.NodeID) uint64 {
+	return m.world.GetMachine(from).getLink(m).receivedBytes
+}
+
+// AddReceivedBytes raises the result of GetReceivedBytes. A message filter calls it for a message that arrives in parts.
+func (m *Machine) AddReceivedBytes(from platform.NodeID, byteCount int) {
+	m.world.GetMachine(from).getLink(m).receivedBytes += uint64(byteCount)
+}
+
 func (m *Machine) receiveMessage(message Message) {
+	if !message.Channel.IsBulk() {
+		m.AddReceivedBytes(message.From, len(message.Payload))
+	}
 	if p := m.process; p != nil {
 		p.dispatchCallback(func() {
 			p.stages[message.Channel.GetStage()].deliverEvent(func() {

@@ -68,8 +68,10 @@ type Frame struct {
 	// The answer if it has not: the transmission of that frame.
 	IncompleteTransmission uint64 `protobuf:"varint,52,opt,name=incomplete_transmission,json=incompleteTransmission,proto3" json:"incomplete_transmission,omitempty"`
 	// Between the coordinator of a read and leaders.
-	ReadRequests  []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
-	ReadReplies   []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
+	ReadRequests []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
+	ReadReplies  []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
+	// A frame with a packet has no other field than shard_map_digest. An earlier release ignores it.
+	Packet        *Packet `protobuf:"bytes,53,opt,name=packet,proto3" json:"packet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,135 @@ func (x *Frame) GetReadReplies() []*ReadReply {
 	return nil
 }
 
+func (x *Frame) GetPacket() *Packet {
+	if x != nil {
+		return x.Packet
+	}
+	return nil
+}
+
+// Packet is a ping, an echo or a fragment. It travels between nodes of different groups, directly or through one relay.
+type Packet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is 5 times the node's group, plus its slot.
+	Source      uint32 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Destination uint32 `protobuf:"varint,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	// The destination echoes a ping on the route on which it has arrived.
+	PingRound uint64 `protobuf:"varint,3,opt,name=ping_round,json=pingRound,proto3" json:"ping_round,omitempty"`
+	// The source is missing an answer. If the ping is relayed, the destination tests its own route to the source.
+	RequestsTest bool   `protobuf:"varint,4,opt,name=requests_test,json=requestsTest,proto3" json:"requests_test,omitempty"`
+	EchoedRound  uint64 `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
+	// The bytes that the source of the echo has received from its destination: on the direct link, and in fragments.
+	DirectBytes  uint64 `protobuf:"varint,6,opt,name=direct_bytes,json=directBytes,proto3" json:"direct_bytes,omitempty"`
+	RelayedBytes uint64 `protobuf:"varint,7,opt,name=relayed_bytes,json=relayedBytes,proto3" json:"relayed_bytes,omitempty"`
+	// A part of an encoded Frame of the source. The last part has the XXH3 hash of the whole.
+	Fragment       []byte  `protobuf:"bytes,8,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	FragmentOffset uint64  `protobuf:"varint,9,opt,name=fragment_offset,json=fragmentOffset,proto3" json:"fragment_offset,omitempty"`
+	FrameChecksum  *uint64 `protobuf:"fixed64,10,opt,name=frame_checksum,json=frameChecksum,proto3,oneof" json:"frame_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Packet) Reset() {
+	*x = Packet{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Packet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Packet) ProtoMessage() {}
+
+func (x *Packet) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Packet.ProtoReflect.Descriptor instead.
+func (*Packet) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Packet) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *Packet) GetDestination() uint32 {
+	if x != nil {
+		return x.Destination
+	}
+	return 0
+}
+
+func (x *Packet) GetPingRound() uint64 {
+	if x != nil {
+		return x.PingRound
+	}
+	return 0
+}
+
+func (x *Packet) GetRequestsTest() bool {
+	if x != nil {
+		return x.RequestsTest
+	}
+	return false
+}
+
+func (x *Packet) GetEchoedRound() uint64 {
+	if x != nil {
+		return x.EchoedRound
+	}
+	return 0
+}
+
+func (x *Packet) GetDirectBytes() uint64 {
+	if x != nil {
+		return x.DirectBytes
+	}
+	return 0
+}
+
+func (x *Packet) GetRelayedBytes() uint64 {
+	if x != nil {
+		return x.RelayedBytes
+	}
+	return 0
+}
+
+func (x *Packet) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Packet) GetFragmentOffset() uint64 {
+	if x != nil {
+		return x.FragmentOffset
+	}
+	return 0
+}
+
+func (x *Packet) GetFrameChecksum() uint64 {
+	if x != nil && x.FrameChecksum != nil {
+		return *x.FrameChecksum
+	}
+	return 0
+}
+
 // Status is sent to every other node of the group several times a second.
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -311,7 +442,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +454,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +467,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Status) GetWallTime() int64 {
@@ -525,7 +656,7 @@ type EndpointSecrets struct {
 
 func (x *EndpointSecrets) Reset() {
 	*x = EndpointSecrets{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +668,7 @@ func (x *EndpointSecrets) String() string {
 func (*EndpointSecrets) ProtoMessage() {}
 
 func (x *EndpointSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +681,7 @@ func (x *EndpointSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointSecrets.ProtoReflect.Descriptor instead.
 func (*EndpointSecrets) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EndpointSecrets) GetName() string {
@@ -577,7 +708,7 @@ type StateHash struct {
 
 func (x *StateHash) Reset() {
 	*x = StateHash{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +720,7 @@ func (x *StateHash) String() string {
 func (*StateHash) ProtoMessage() {}
 
 func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +733,7 @@ func (x *StateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
 func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StateHash) GetIndex() uint64 {
@@ -635,7 +766,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +778,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +791,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attestation) GetIndex() uint64 {
@@ -708,7 +839,7 @@ type FetchReference struct {
 
 func (x *FetchReference) Reset() {
 	*x = FetchReference{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +851,7 @@ func (x *FetchReference) String() string {
 func (*FetchReference) ProtoMessage() {}
 
 func (x *FetchReference) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +864,7 @@ func (x *FetchReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReference.ProtoReflect.Descriptor instead.
 func (*FetchReference) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchReference) GetTransaction() uint64 {
@@ -765,7 +896,7 @@ type FetchAttestation struct {
 
 func (x *FetchAttestation) Reset() {
 	*x = FetchAttestation{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +908,7 @@ func (x *FetchAttestation) String() string {
 func (*FetchAttestation) ProtoMessage() {}
 
 func (x *FetchAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +921,7 @@ func (x *FetchAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchAttestation.ProtoReflect.Descriptor instead.
 func (*FetchAttestation) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FetchAttestation) GetIndex() uint64 {
@@ -834,7 +965,7 @@ type TaskCheck struct {
 
 func (x *TaskCheck) Reset() {
 	*x = TaskCheck{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +977,7 @@ func (x *TaskCheck) String() string {
 func (*TaskCheck) ProtoMessage() {}
 
 func (x *TaskCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +990,7 @@ func (x *TaskCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCheck.ProtoReflect.Descriptor instead.
 func (*TaskCheck) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TaskCheck) GetId() uint64 {
@@ -897,7 +1028,7 @@ type TaskCheckResult struct {
 
 func (x *TaskCheckResult) Reset() {
 	*x = TaskCheckResult{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1040,7 @@ func (x *TaskCheckResult) String() string {
 func (*TaskCheckResult) ProtoMessage() {}
 
 func (x *TaskCheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1053,7 @@ func (x *TaskCheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCheckResult.ProtoReflect.Descriptor instead.
 func (*TaskCheckResult) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TaskCheckResult) GetId() uint64 {
@@ -964,7 +1095,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1107,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1120,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mismatch) GetPosition() uint32 {
@@ -1020,7 +1151,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1163,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1176,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetId() uint64 {
@@ -1092,7 +1223,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1235,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1248,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadReply) GetId() uint64 {
@@ -1159,7 +1290,8 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xd7\t\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\x88\n" +
+	"\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1185,10 +1317,25 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\rsent_sequence\x183 \x01(\x04R\fsentSequence\x127\n" +
 	"\x17incomplete_transmission\x184 \x01(\x04R\x16incompleteTransmission\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
-	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
+	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadReplies\x12/\n" +
+	"\x06packet\x185 \x01(\v2\x17.reprise.peer.v1.PacketR\x06packetB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
-	"\x11_shard_map_digest\"\xb2\t\n" +
+	"\x11_shard_map_digest\"\xf5\x02\n" +
+	"\x06Packet\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
+	"\vdestination\x18\x02 \x01(\rR\vdestination\x12\x1d\n" +
+	"\n" +
+	"ping_round\x18\x03 \x01(\x04R\tpingRound\x12#\n" +
+	"\rrequests_test\x18\x04 \x01(\bR\frequestsTest\x12!\n" +
+	"\fechoed_round\x18\x05 \x01(\x04R\vechoedRound\x12!\n" +
+	"\fdirect_bytes\x18\x06 \x01(\x04R\vdirectBytes\x12#\n" +
+	"\rrelayed_bytes\x18\a \x01(\x04R\frelayedBytes\x12\x1a\n" +
+	"\bfragment\x18\b \x01(\fR\bfragment\x12'\n" +
+	"\x0ffragment_offset\x18\t \x01(\x04R\x0efragmentOffset\x12*\n" +
+	"\x0eframe_checksum\x18\n" +
+	" \x01(\x06H\x00R\rframeChecksum\x88\x01\x01B\x11\n" +
+	"\x0f_frame_checksum\"\xb2\t\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1281,45 +1428,47 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_peer_proto_rawDescData
 }
 
-var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
-	(*Status)(nil),                 // 1: reprise.peer.v1.Status
-	(*EndpointSecrets)(nil),        // 2: reprise.peer.v1.EndpointSecrets
-	(*StateHash)(nil),              // 3: reprise.peer.v1.StateHash
-	(*Attestation)(nil),            // 4: reprise.peer.v1.Attestation
-	(*FetchReference)(nil),         // 5: reprise.peer.v1.FetchReference
-	(*FetchAttestation)(nil),       // 6: reprise.peer.v1.FetchAttestation
-	(*TaskCheck)(nil),              // 7: reprise.peer.v1.TaskCheck
-	(*TaskCheckResult)(nil),        // 8: reprise.peer.v1.TaskCheckResult
-	(*Mismatch)(nil),               // 9: reprise.peer.v1.Mismatch
-	(*ReadRequest)(nil),            // 10: reprise.peer.v1.ReadRequest
-	(*ReadReply)(nil),              // 11: reprise.peer.v1.ReadReply
-	(*enginepb.Chunk)(nil),         // 12: reprise.engine.v1.Chunk
-	(*enginepb.Configuration)(nil), // 13: reprise.engine.v1.Configuration
+	(*Packet)(nil),                 // 1: reprise.peer.v1.Packet
+	(*Status)(nil),                 // 2: reprise.peer.v1.Status
+	(*EndpointSecrets)(nil),        // 3: reprise.peer.v1.EndpointSecrets
+	(*StateHash)(nil),              // 4: reprise.peer.v1.StateHash
+	(*Attestation)(nil),            // 5: reprise.peer.v1.Attestation
+	(*FetchReference)(nil),         // 6: reprise.peer.v1.FetchReference
+	(*FetchAttestation)(nil),       // 7: reprise.peer.v1.FetchAttestation
+	(*TaskCheck)(nil),              // 8: reprise.peer.v1.TaskCheck
+	(*TaskCheckResult)(nil),        // 9: reprise.peer.v1.TaskCheckResult
+	(*Mismatch)(nil),               // 10: reprise.peer.v1.Mismatch
+	(*ReadRequest)(nil),            // 11: reprise.peer.v1.ReadRequest
+	(*ReadReply)(nil),              // 12: reprise.peer.v1.ReadReply
+	(*enginepb.Chunk)(nil),         // 13: reprise.engine.v1.Chunk
+	(*enginepb.Configuration)(nil), // 14: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
-	1,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
-	4,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
-	3,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
-	5,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
-	6,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
-	7,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
-	8,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
-	12, // 7: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	12, // 8: reprise.peer.v1.Frame.repaired_chunks:type_name -> reprise.engine.v1.Chunk
-	10, // 9: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	11, // 10: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	3,  // 11: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	3,  // 12: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
-	13, // 13: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	2,  // 14: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
-	9,  // 15: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
+	5,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
+	4,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
+	6,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
+	7,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
+	8,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
+	9,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
+	13, // 7: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	13, // 8: reprise.peer.v1.Frame.repaired_chunks:type_name -> reprise.engine.v1.Chunk
+	11, // 9: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	12, // 10: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	1,  // 11: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	4,  // 12: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	4,  // 13: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
+	14, // 14: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	3,  // 15: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
+	10, // 16: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1329,13 +1478,14 @@ func file_reprise_peer_v1_peer_proto_init() {
 	}
 	file_reprise_peer_v1_peer_proto_msgTypes[0].OneofWrappers = []any{}
 	file_reprise_peer_v1_peer_proto_msgTypes[1].OneofWrappers = []any{}
+	file_reprise_peer_v1_peer_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_peer_proto_rawDesc), len(file_reprise_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

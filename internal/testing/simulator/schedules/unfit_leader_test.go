@@ -66,22 +66,6 @@ func TestLeaderWithAnExpiredCertificateHandsOver(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFailedLinkBetweenLeadersStopsCommitsAcrossGroups(t *testing.T) {
-	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
-		account, first, second := s.createAccount(1, 100), s.WaitForLeader(0), s.WaitForLeader(1)
-		s.World.SetLinkBlocked(first.ID, second.ID, true)
-		s.World.SetLinkBlocked(second.ID, first.ID, true)
-		defer s.World.Heal()
-		id := s.startScript(0, newTransfer(account, s.newName("payee", 0), 1))
-		s.World.RunFor(30 * time.Second)
-		var violation error
-		if _, isOpen := s.Checker.GetState(0).FindTransactionNumber(id); isOpen {
-			violation = errors.New("the transaction is open after 30 s, although all other links work")
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
-
 func TestLeaderWithSlowDiskHandsOverBetweenClaimedRequests(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		s.commitTransactions(0, 3)
