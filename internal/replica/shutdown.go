@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
@@ -13,7 +14,8 @@ import (
 // shutdownCoordinator keeps a majority running until the replies to claimed requests are in the log.
 //
 // A stopping follower says so in its status, and stays while the leader's status requires it. The leader releases it
-// at once if a majority remains. Otherwise it first pauses its claims and logs their replies.
+// once a remaining majority has applied an entry that follows the announcement. Without such a majority, it first pauses
+// its claims and logs their replies.
 //
 // A node of the previous release neither announces its stop nor requires a follower. So a leader does not count on such
 // a follower, and the follower of such a leader looks for claims in its own state.
@@ -28,6 +30,15 @@ type shutdownCoordinator struct {
 	stopTime, nextScanTime time.Duration
 	// pause is nil unless the present Leader's claims are paused.
 	pause *claimPause
+	// probes has an element for each stopping peer, by slot.
+	probes [platform.GroupSize]*majorityProbe
+}
+
+// majorityProbe is the entry that follows an announcement. In an idle group, nothing else reveals a failed disk.
+type majorityProbe struct {
+	leader *leader.Leader
+	// appliedIndex is math.MaxUint64 until the entry is applied, and then at least its index.
+	appliedIndex uint64
 }
 
 type claimPause struct {
@@ -57,14 +68,39 @@ func (c *shutdownCoordinator) updatePause() {
 
 // isMajorityEnding reports whether a peer is stopping, and this replica has no majority that is known to stay.
 func (c *shutdownCoordinator) isMajorityEnding() bool {
+	return !c.hasRemainingMajority(0) && c.statuses.countPeers((*peerpb.Status).GetStopping) > 0
+}
+
+// hasRemainingMajority counts this replica, and the peers that are known to stay and have applied minAppliedIndex.
+func (c *shutdownCoordinator) hasRemainingMajority(minAppliedIndex uint64) bool {
 	remainingCount := 1
 	for slot, peer := range c.statuses.peers {
 		// A peer whose disk fails is still a voter, but is delayed.
-		if status := c.statuses.getStatus(slot); status != nil && isRemainingVoter(status) && coordinatesShutdown(status) && !peer.isDelayed {
+		status := c.statuses.getStatus(slot)
+		if status != nil && isRemainingVoter(status) && coordinatesShutdown(status) && !peer.isDelayed &&
+			status.GetAppliedIndex() >= minAppliedIndex {
 			remainingCount++
 		}
 	}
-	return remainingCount < platform.Majority && c.statuses.countPeers((*peerpb.Status).GetStopping) > 0
+	return remainingCount >= platform.Majority
+}
+
+// updateProbe proposes the probe of slot if it has none from the present Leader. It returns nil unless slot is stopping.
+func (c *shutdownCoordinator) updateProbe(slot int) *majorityProbe {
+	if serving := c.leadership.leader; !c.statuses.getStatus(slot).GetStopping() {
+		c.probes[slot] = nil
+	} else if c.probes[slot] == nil || c.probes[slot].leader != serving {
+		probe := &majorityProbe{leader: serving, appliedIndex: math.MaxUint64}
+		c.probes[slot] = probe
+		serving.ProposeEntry(func(isApplied bool) {
+			if isApplied {
+				probe.appliedIndex = c.leadership.consensus.GetStatus().AppliedIndex
+			} else if c.probes[slot] == probe {
+				c.probes[slot] = nil
+			}
+		})
+	}
+	return c.probes[slot]
 }
 
 func isRemainingVoter(status *peerpb.Status) bool { return status.Voter && !status.Stopping }
@@ -77,11 +113,12 @@ func (c *shutdownCoordinator) fillStatus(status *peerpb.Status) {
 	c.updatePause()
 	status.Stopping = c.isStopping
 	if c.leadership.leader == nil {
+		clear(c.probes[:])
 		return
 	}
-	releasesPeers := !c.isMajorityEnding() || c.pause != nil && c.pause.isDrained
+	isDrained := c.pause != nil && c.pause.isDrained
 	for slot := range platform.GroupSize {
-		if !releasesPeers || !c.statuses.getStatus(slot).GetStopping() {
+		if probe := c.updateProbe(slot); probe == nil || !isDrained && !c.hasRemainingMajority(probe.appliedIndex) {
 			status.RequiredSlots |= 1 << slot
 		}
 	}

@@ -35,6 +35,12 @@ func (l *Leader) SendBarrier(group int) {
 	l.postToScheduler(func(s *scheduler) { s.cancellations.proposeBarrier(uint32(group)) })
 }
 
+// ProposeEntry proposes an entry, even if it has no command. done gets true once it is applied, or false if the term
+// ends first.
+func (l *Leader) ProposeEntry(done func(isApplied bool)) {
+	callScheduler(l, func(s *scheduler, answer func(bool)) { s.proposals.reserveEntryWithCallback(0, answer) }, done)
+}
+
 // GetReadServer returns the server of this term's reads and exports.
 func (l *Leader) GetReadServer() *read.Server { return l.reads }
 

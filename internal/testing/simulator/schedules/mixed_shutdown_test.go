@@ -47,6 +47,13 @@ func (s *scenario) stopMixedGroup(hasOldLeader bool, oldFollowerCount int) progr
 
 // stopDuringPayment starts a payment, stops nodes gracefully once it is processed, and returns its transaction's ID.
 func (s *scenario) stopDuringPayment(nodes, oldNodes []*simulator.Node) string {
+	id := s.startSlowPayment()
+	s.stopNodesGracefully(nodes, oldNodes)
+	return id
+}
+
+// startSlowPayment returns the ID of a transaction whose request is processed, and whose reply takes 5 s.
+func (s *scenario) startSlowPayment() string {
 	isServed := false
 	s.FetchFaults.ReplyDelay = 5 * time.Second
 	s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
@@ -54,6 +61,10 @@ func (s *scenario) stopDuringPayment(nodes, oldNodes []*simulator.Node) string {
 	}
 	id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
 	s.WaitUntil("the request is processed", func() bool { return isServed })
+	return id
+}
+
+func (s *scenario) stopNodesGracefully(nodes, oldNodes []*simulator.Node) {
 	running := slices.Clone(nodes)
 	for deadline := s.World.Now() + 12*time.Second; len(running) > 0; s.World.RunFor(10 * time.Millisecond) {
 		running = slices.DeleteFunc(running, func(node *simulator.Node) bool {
@@ -68,7 +79,6 @@ func (s *scenario) stopDuringPayment(nodes, oldNodes []*simulator.Node) string {
 			return isPrepared
 		})
 	}
-	return id
 }
 
 func TestShutdownOfAMixedGroupLosesNoReply(t *testing.T) {
@@ -102,5 +112,42 @@ func TestShutdownDoesNotCountOnAFollowerWithAFullDisk(t *testing.T) {
 		restartNodes(followers[1:3]...)
 		status := s.waitForFirstChoice(id).Status
 		s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v", status)
+	})
+}
+
+func TestShutdownDoesNotCountOnFollowersThatFailedAfterTheLastEntry(t *testing.T) {
+	for name, injectFault := range map[string]func(*simulator.Node){
+		"full disk": func(node *simulator.Node) { node.GetDisk().SetFull(true) },
+		"crash":     func(node *simulator.Node) { stopNodes(node) },
+	} {
+		runSchedule(t, name, simulator.Options{}, func(s *scenario) {
+			followers := s.listPeers(s.WaitForLeader(0))
+			id := s.startSlowPayment()
+			s.World.RunFor(time.Second)
+			for _, node := range followers[:2] {
+				injectFault(node)
+			}
+			s.stopNodesGracefully(followers[2:3], nil)
+			s.World.RunFor(10 * time.Second)
+			for _, node := range followers[:2] {
+				node.GetDisk().SetFull(false)
+			}
+			restartNodes(followers[:3]...)
+			status := s.waitForFirstChoice(id).Status
+			s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v", status)
+		})
+	}
+}
+
+func TestFollowersOfAHealthyMajorityStopBeforeTheReply(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		followers := s.listPeers(s.WaitForLeader(0))
+		s.startSlowPayment()
+		for index := range 2 {
+			startTime := s.World.Now()
+			s.stopNodesGracefully(followers[index:index+1], nil)
+			duration := s.World.Now() - startTime
+			s.require(duration < time.Second, "the stop of follower %d takes %v, expected less than 1 s", index, duration)
+		}
 	})
 }
