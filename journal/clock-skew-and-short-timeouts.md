@@ -21,6 +21,7 @@ owner whose clock was 290 ms ahead. The check now also accepts an answer that ha
 execution the owner's clock is 1 s ahead, it accepts the message at -0.1 s, the request takes 0.5 s and the answer 1.5 s. In another its clock is right,
 it accepts the message at 0.9 s, the request takes 1.5 s and the answer 0.5 s. With the same delays for all other traffic, every clock reading in both
 logs is equal. The message must win in the first and lose in the second. Sending the message's age with the answer would correct the cases in which only the
-request is slow; that was not tried.
+request is slow; that was not tried. Delaying every acknowledgment and commit by 950 ms, the largest skew less the margin, would protect the messages that a client
+knows to be earlier, though not all earlier ones. It was rejected without a trial: every write would take a second longer, because of a fault that needs both a wrong clock and a delay.
 
 **Tests.** `TestFastClockOfAnOwnerHidesNoEarlierMessageOrRelease`.

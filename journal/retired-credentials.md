@@ -17,3 +17,8 @@ than 2 s ahead does not work at once.
 
 Still open: such a token becomes valid at its issue time although it was created before the revocation. Tokens are signed without a
 node, so it is byte for byte what a correct clock would issue later (`TestKnownIssuePostdatedTokenOutlivesTheRevocationOfItsSubject`).
+
+No rule of a node can fix that. Let the subject be revoked at 12:00, and a token with the issue time 13:00 be first used at 14:00. It was created either at 11:00 by a clock that was
+2 hours fast, and must be refused, or at 13:00 as the replacement, and must work. The signer has the same files and the same clock reading in both executions, and the nodes get the same requests.
+Only another interface separates them: a revocation that bans the subject forever, or a `token create` that asks the cluster. The first breaks the replacement of a
+leaked token. The second fails when the cluster is down or not yet started. A counter in the credentials directory would miss every revocation that is made without that directory.

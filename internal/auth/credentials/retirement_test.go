@@ -100,10 +100,28 @@ func TestRenewalReplacesThePostdatedCertificateOfARestart(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestartAdoptsAPostdatedCertificate(t *testing.T) {
-	node, _ := loadPostdatedNode(t, 48*time.Hour)
-	testkit.ExpectFailure(t, runAt(t, time.Minute, func() error {
+// verifyPostdatedNode checks the certificate of loadPostdatedNode as a client with a correct clock does.
+func verifyPostdatedNode(t *testing.T, offset time.Duration) error {
+	node, _ := loadPostdatedNode(t, offset)
+	return runAt(t, time.Minute, func() error {
 		_, err := node.certificate.Load().Leaf.Verify(x509.VerifyOptions{Roots: node.authorities})
 		return err
-	}))
+	})
+}
+
+func TestClientsAcceptACertificateFromAFastClock(t *testing.T) {
+	for _, offset := range []time.Duration{48 * time.Hour, 94 * 24 * time.Hour} {
+		testkit.RequireNoError(t, verifyPostdatedNode(t, offset))
+	}
+}
+
+func TestKnownIssueRestartAdoptsAPostdatedCertificate(t *testing.T) {
+	testkit.ExpectFailure(t, verifyPostdatedNode(t, 95*24*time.Hour))
+}
+
+func TestIssueTimeOfACertificateFromAnEarlierRelease(t *testing.T) {
+	expected := time.Unix(1_700_000_000, 0)
+	if issueTime := getIssueTime(&x509.Certificate{NotBefore: expected.Add(-24 * time.Hour)}); !issueTime.Equal(expected) {
+		t.Errorf("the issue time is %v, expected %v", issueTime, expected)
+	}
 }
