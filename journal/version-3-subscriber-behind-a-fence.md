@@ -13,3 +13,15 @@
 **Cost.** On such a key, a program's publication has the order of format version 3: that of the arrival of its commit.
 
 **Test.** `TestSubscriberOfVersion3ReceivesAPublicationBehindAFence`.
+
+## That order outlasted the raise
+
+**Found by** an independent check of upgrades, by a model.
+
+**Symptom.** After all groups were raised, subscribers got a client's publication before that of a commit which had been reported earlier: 11 times in 52 restarts of a leader.
+
+**Cause.** The owner learned a group's version only from a new request or subscription. A group that merely kept waiting counted as version 3 forever.
+
+**Fix.** Each group announces its raise to the others, which answer. That costs up to four small messages per pair of groups, once.
+
+**Test.** `TestSubscriptionOfVersion3KeepsTheOrderOfCommitsAfterTheRaise`, which fails without the fix.

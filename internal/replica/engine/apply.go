@@ -77,6 +77,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// nothing else.
 	s.beginEntry()
 	s.prefetchDirectories(entry)
+	hadEarlierVersion := s.root.FormatVersion != 0 && !s.HasVersion4()
 	s.raiseFormatVersion(entry.FormatVersion)
 	s.resetScans()
 	isApplicable := s.applyShardMap(entry)
@@ -95,6 +96,9 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
 
 	s.checkAbortedTransactions(entry)
+	if hadEarlierVersion && s.HasVersion4() {
+		s.announceVersion4()
+	}
 
 	// Deployment changes precede starts and steps, so that a pause applies to those of its own entry.
 	applyEach(s, entry.DeploymentChanges, s.changeDeployment)

@@ -138,9 +138,7 @@ func (s *State) handleGroupMessages(source int, messages []*groupMessage, mayRep
 
 // handleGroupMessage never blocks the stream: a request that has to wait becomes a waiting Hold.
 func (s *State) handleGroupMessage(source int, message *groupMessage) {
-	if message.startTime != 0 && s.HasVersion4() {
-		s.root.Streams[source].HasVersion4 = true
-	}
+	s.recordSourceVersion(source, message)
 	if s.handlePositionsMessage(source, message) {
 		return
 	}
