@@ -22,6 +22,6 @@
 
 **Cause.** The owner learned a group's version only from a new request or subscription. A group that merely kept waiting counted as version 3 forever.
 
-**Fix.** Each group announces its raise to the others, which answer. That costs up to four small messages per pair of groups, once.
+**Fix.** Each group with subscriptions or subscribers announces its raise to the others, which answer. That costs up to four small messages per pair of groups, once.
 
 **Test.** `TestSubscriptionOfVersion3KeepsTheOrderOfCommitsAfterTheRaise`, which fails without the fix.

@@ -1,7 +1,7 @@
 package engine
 
 // A group learns that another has format version 4 from any message with a start time. One that only continues earlier
-// subscriptions would send none, so each group announces its raise. An announcement is a RELEASE for no transaction,
+// subscriptions would send none, so both sides announce their raise. An announcement is a RELEASE for no transaction,
 // which version 3 ignores. The receiver answers it, because the sender may have ignored the receiver's announcement.
 const (
 	announcementTransaction = 0
@@ -10,6 +10,9 @@ const (
 )
 
 func (s *State) announceVersion4() {
+	if s.subscriptions.GetCount() == 0 && s.subscribers.GetCount() == 0 {
+		return
+	}
 	for group := range s.root.Streams {
 		if group != s.group {
 			s.sendAnnouncement(group, announcementRequest)
