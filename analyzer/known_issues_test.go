@@ -18,3 +18,13 @@ func TestKnownIssueVetMissesIndirectOverwritesAndSends(t *testing.T) {
 	}
 	testkit.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueVetReportsGroupsThatAnotherFunctionSorts(t *testing.T) {
+	findings, err := CheckPackages(packages.Config{}, "./testdata/misreported")
+	testkit.RequireNoError(t, err)
+	var violation error
+	if len(findings) > 0 {
+		violation = fmt.Errorf("got %d findings, expected none", len(findings))
+	}
+	testkit.ExpectFailure(t, violation)
+}

@@ -100,3 +100,14 @@ func TestKnownIssueSwitchToExistingTypeMigratesFromProtocol1(t *testing.T) {
 	})
 	testkit.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueAddedFieldsPreventMigrationFromProtocol1(t *testing.T) {
+	source := parseStructs("ID=order_id Amount; ID=payment_id Amount", "json")
+	target := parseStructs("ID=order_id Amount Currency; ID=payment_id Amount Currency", "json")
+	task := newReplayTask(t, newRuntime[priceReply](true), `{"order_id":"o","amount":5}`)
+	var violation error
+	if reason := compareTypes(source, target).CheckTask(task); reason != "" {
+		violation = errors.New(reason)
+	}
+	testkit.ExpectFailure(t, violation)
+}
