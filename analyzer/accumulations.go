@@ -9,8 +9,8 @@ import (
 )
 
 // This file finds the accumulations of a map loop that a function, a local pointer or a part of the key hides. An
-// accumulation is a float's or a string's compound assignment, or an append. Each rule gives up where a condition or a
-// reset could make the order irrelevant.
+// accumulation is a float's or a string's compound assignment. Each rule gives up where a condition or a reset could
+// make the order irrelevant. Appends are not reported, because any other function may sort the result.
 
 func getAccumulationLocation(parameterLocation string) string {
 	return parameterLocation + " accumulated"
@@ -26,6 +26,14 @@ func (w *walker) isOrderedArithmetic(assignment *ast.AssignStmt) bool {
 	}
 	basic, isBasic := w.info.TypeOf(target).Underlying().(*types.Basic)
 	return isBasic && basic.Info()&(types.IsFloat|types.IsString) != 0
+}
+
+// getAccumulatedOperand returns y for an assignment of the form "x += y" or "x = x + y".
+func getAccumulatedOperand(assignment *ast.AssignStmt) ast.Expr {
+	if assignment.Tok == token.ASSIGN {
+		return assignment.Rhs[0].(*ast.BinaryExpr).Y
+	}
+	return assignment.Rhs[0]
 }
 
 func containsSyntax(root ast.Node, matches func(ast.Node) bool) bool {
@@ -93,25 +101,11 @@ func (m *mapLoop) checkIndirectAccumulations(call *ast.CallExpr, function *types
 
 // checkHiddenAccumulation checks an assignment whose target appears to belong to one iteration.
 func (m *mapLoop) checkHiddenAccumulation(assignment *ast.AssignStmt) {
-	target, operands := assignment.Lhs[0], assignment.Rhs
-	if call, _ := operands[0].(*ast.CallExpr); m.findCalleeID(operands[0]) == "append" &&
-		types.ExprString(call.Args[0]) == types.ExprString(target) && !m.isFollowedBySort() {
-		operands = call.Args[1:]
-	} else if !m.isOrderedArithmetic(assignment) || m.isReset(m.loop, target) {
-		return
-	} else if assignment.Tok == token.ASSIGN {
-		operands = []ast.Expr{operands[0].(*ast.BinaryExpr).Y}
-	}
-	if slices.ContainsFunc(operands, func(operand ast.Expr) bool { return m.isVarying(operand) }) &&
+	target := assignment.Lhs[0]
+	if m.isOrderedArithmetic(assignment) && !m.isReset(m.loop, target) && m.isVarying(getAccumulatedOperand(assignment)) &&
 		(m.pointsToSharedValue(target) || m.isIndexedByPartOfKey(target)) {
 		m.addOrderViolation(assignment, "accumulates in "+types.ExprString(target)+", which several entries can share")
 	}
-}
-
-func (m *mapLoop) isFollowedBySort() bool {
-	return containsSyntax(m.ancestors[0], func(syntax ast.Node) bool {
-		return syntax.Pos() > m.loop.Pos() && strings.Contains(strings.ToLower(m.findCalleeID(syntax)), "sort")
-	})
 }
 
 // pointsToSharedValue reports whether target is a fixed part of a variable that is declared as "pointer := &shared".

@@ -13,18 +13,8 @@ func TestKnownIssueVetMissesIndirectOverwritesAndSends(t *testing.T) {
 	findings, err := CheckPackages(packages.Config{}, "./testdata/undetected")
 	testkit.RequireNoError(t, err)
 	var violation error
-	if len(findings) < 4 {
-		violation = fmt.Errorf("got %d findings, expected one for each of the 4 loops", len(findings))
-	}
-	testkit.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueVetReportsGroupsThatAnotherFunctionSorts(t *testing.T) {
-	findings, err := CheckPackages(packages.Config{}, "./testdata/misreported")
-	testkit.RequireNoError(t, err)
-	var violation error
-	if len(findings) > 0 {
-		violation = fmt.Errorf("got %d findings, expected none", len(findings))
+	if len(findings) < 5 {
+		violation = fmt.Errorf("got %d findings, expected one for each of the 5 loops", len(findings))
 	}
 	testkit.ExpectFailure(t, violation)
 }

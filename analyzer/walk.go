@@ -25,7 +25,7 @@ func (w *walker) walkSyntax(root ast.Node) {
 		case *ast.CallExpr:
 			w.visitCall(syntax)
 		case *ast.AssignStmt:
-			if w.isOrderedArithmetic(syntax) {
+			if w.isOrderedArithmetic(syntax) && w.info.Types[getAccumulatedOperand(syntax)].Value == nil {
 				w.addAccumulation(syntax.Lhs[0], false, write{IsAppend: true})
 			}
 			w.visitAssignment(syntax.Lhs, syntax.Rhs)

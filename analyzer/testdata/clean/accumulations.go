@@ -67,3 +67,37 @@ func accumulateInAnyOrder(_ *reprise.Tx, amounts map[string]float64, rates map[l
 		matrix[key.origin][key.destination] += rate
 	}
 }
+
+func normalizeGroups(groups map[string][]string) {
+	for _, group := range groups {
+		slices.Sort(group)
+	}
+}
+
+func groupByOrigin(rates map[lane]float64) map[string][]string {
+	groups := map[string][]string{}
+	for key := range rates {
+		groups[key.origin] = append(groups[key.origin], key.destination)
+	}
+	return groups
+}
+
+func sortInOtherFunctions(_ *reprise.Tx, rates map[lane]float64) {
+	groups := groupByOrigin(rates)
+	for key := range rates {
+		groups[key.destination] = append(groups[key.destination], key.origin)
+	}
+	normalizeGroups(groups)
+}
+
+func (t *total) countEntry(cents int64) {
+	t.value += 1
+	t.count += cents
+}
+
+func addConstantThroughMethod(_ *reprise.Tx, amounts map[string]int64) (sum total) {
+	for _, cents := range amounts {
+		sum.countEntry(cents)
+	}
+	return sum
+}

@@ -428,14 +428,6 @@ func returnOrBreak(tx *reprise.Tx, amounts map[string]int64) (status string, err
 	return status, nil
 }
 
-func groupByInitial(tx *reprise.Tx, amounts map[string]float64) map[string][]string {
-	groups := map[string][]string{}
-	for name := range amounts { // expect: accumulates in groups.* which several entries can share
-		groups[name[:1]] = append(groups[name[:1]], name)
-	}
-	return groups
-}
-
 type floatSum struct{ value float64 }
 
 func (t *floatSum) addValue(value float64) { t.value += value }

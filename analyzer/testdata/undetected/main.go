@@ -10,6 +10,14 @@ func sendByInitial(tx *reprise.Tx, amounts map[string]float64) {
 	}
 }
 
+func groupByInitial(tx *reprise.Tx, amounts map[string]float64) map[string][]string {
+	groups := map[string][]string{}
+	for name := range amounts {
+		groups[name[:1]] = append(groups[name[:1]], name)
+	}
+	return groups
+}
+
 type latest struct{ value float64 }
 
 func (l *latest) setValue(value float64) { l.value = value }
