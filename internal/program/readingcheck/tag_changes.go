@@ -88,6 +88,7 @@ func compareStructs(sources, targets []taggedStruct) (changes []tagChange) {
 			targetsByGoName[field.goName] = append(targetsByGoName[field.goName], index)
 		}
 	}
+	extensions := listExtensions(sources, targets)
 	for _, source := range sources {
 		var indexes []int
 		for _, field := range source {
@@ -97,7 +98,7 @@ func compareStructs(sources, targets []taggedStruct) (changes []tagChange) {
 		_, isSourceKept := slices.BinarySearchFunc(targets, source, compareTaggedStructs)
 		for _, index := range slices.Compact(indexes) {
 			change := newTagChange(source, targets[index])
-			if len(change.fields) == 0 {
+			if len(change.fields) == 0 || change.isExplainedBy(extensions) {
 				continue
 			}
 			_, isTargetOld := slices.BinarySearchFunc(sources, change.target, compareTaggedStructs)
@@ -107,6 +108,38 @@ func compareStructs(sources, targets []taggedStruct) (changes []tagChange) {
 		}
 	}
 	return changes
+}
+
+// structExtension is a removed struct, and an added one that has all its fields with the same tags.
+type structExtension struct{ source, target taggedStruct }
+
+func listExtensions(sources, targets []taggedStruct) (extensions []structExtension) {
+	added := subtractStructs(targets, sources)
+	for _, source := range subtractStructs(sources, targets) {
+		for _, target := range added {
+			if !slices.ContainsFunc(source, func(field taggedField) bool { return !slices.Contains(target, field) }) {
+				extensions = append(extensions, structExtension{source, target})
+			}
+		}
+	}
+	return extensions
+}
+
+func subtractStructs(structs, excluded []taggedStruct) []taggedStruct {
+	return slices.DeleteFunc(slices.Clone(structs), func(tagged taggedStruct) bool {
+		_, exists := slices.BinarySearchFunc(excluded, tagged, compareTaggedStructs)
+		return exists
+	})
+}
+
+// isExplainedBy reports whether c pairs two different types that have only gained fields: c.source has an extension,
+// and c.target extends a struct that already had each tag in which it differs.
+func (c tagChange) isExplainedBy(extensions []structExtension) bool {
+	return slices.ContainsFunc(extensions, func(e structExtension) bool { return slices.Equal(e.source, c.source) }) &&
+		slices.ContainsFunc(extensions, func(e structExtension) bool {
+			return slices.Equal(e.target, c.target) &&
+				!slices.ContainsFunc(c.fields, func(pair [2]taggedField) bool { return !slices.Contains(e.source, pair[1]) })
+		})
 }
 
 func newTagChange(source, target taggedStruct) tagChange {

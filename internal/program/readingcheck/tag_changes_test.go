@@ -101,13 +101,17 @@ func TestKnownIssueSwitchToExistingTypeMigratesFromProtocol1(t *testing.T) {
 	testkit.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueAddedFieldsPreventMigrationFromProtocol1(t *testing.T) {
-	source := parseStructs("ID=order_id Amount; ID=payment_id Amount", "json")
-	target := parseStructs("ID=order_id Amount Currency; ID=payment_id Amount Currency", "json")
+func TestAddedFieldsMigrateFromProtocol1(t *testing.T) {
+	source := parseStructs("ID=order_id Amount; ID=payment_id Amount; Amount", "json")
 	task := newReplayTask(t, newRuntime[priceReply](true), `{"order_id":"o","amount":5}`)
-	var violation error
-	if reason := compareTypes(source, target).CheckTask(task); reason != "" {
-		violation = errors.New(reason)
+	for target, isRefused := range map[string]bool{
+		"ID=order_id Amount Currency; ID=payment_id Amount Currency":     false,
+		"ID=order_id Amount Currency; ID=payment_id Amount Old=order_id": false,
+		"ID=order_id Amount Currency; ID=order_id Amount Fee":            true,
+		"ID=order_id Amount Currency; ID=amount Amount=order_id":         true,
+	} {
+		if reason := compareTypes(source, parseStructs(target, "json")).CheckTask(task); (reason != "") != isRefused {
+			t.Errorf("%s: the reason is %q, expected a refusal: %t", target, reason, isRefused)
+		}
 	}
-	testkit.ExpectFailure(t, violation)
 }
