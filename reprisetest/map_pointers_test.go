@@ -2,11 +2,13 @@ package reprisetest_test
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/reprisetest"
 )
 
@@ -77,4 +79,38 @@ func TestReassignedPointerDoesNotGetTheFieldsOfAnotherObject(t *testing.T) {
 			})
 		}
 	}
+}
+
+// checkReassignment reads one key getCount times, and reassigns a pointer in the result with the given index. It returns
+// an error unless Set leaves the stored value unchanged.
+func checkReassignment(t *testing.T, index, getCount int) error {
+	older, newer := reprise.NewMap[string, payeeSet[olderPayee]]("payees"), reprise.NewMap[string, payeeSet[newerPayee]]("payees")
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
+		var values []payeeSet[olderPayee]
+		for range getCount {
+			value, _, err := older.GetForUpdate(tx, "a")
+			if err != nil {
+				return "", err
+			}
+			values = append(values, value)
+		}
+		values[index].Primary = values[index].Backup
+		_ = older.Set(tx, "a", values[index])
+		return "", nil
+	})
+	reprisetest.SetMapValue(c, newer, "a", newPayeeSet("DE"))
+	c.Start("update", "p", nil).RequireCommit("")
+	if actual, _ := reprisetest.GetMapValue(c, newer, "a"); !reflect.DeepEqual(actual, newPayeeSet("DE")) {
+		return fmt.Errorf("result %d of %d: Primary is %+v, expected a refusal", index, getCount, *actual.Primary)
+	}
+	return nil
+}
+
+func TestLaterGetsDoNotHideAReassignedPointer(t *testing.T) {
+	testkit.RequireNoError(t, errors.Join(checkReassignment(t, 0, 2), checkReassignment(t, 0, 40),
+		checkReassignment(t, 23, 40), checkReassignment(t, 39, 40)))
+}
+
+func TestKnownIssueManyRepeatedGetsHideAReassignedPointer(t *testing.T) {
+	testkit.ExpectFailure(t, checkReassignment(t, 1, 19))
 }

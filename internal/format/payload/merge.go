@@ -182,7 +182,7 @@ func (m *merger) mergeRoots(stored, known, updated item) (item, error) {
 	if err == nil && !m.mergesCBORPart {
 		err = m.checkExchanges()
 	}
-	if err != nil || len(m.moves.removed) == 0 {
+	if err != nil || len(m.moves.removed) == 0 || !haveUnknownFields(m.moves.removed) && !m.findUnknownField(root, stored, known) {
 		return merged, err
 	}
 	m.moves.beginMatching()
@@ -204,7 +204,7 @@ func (m *merger) mergeItems(at location, stored, known, updated item) (item, err
 		return m.mergeAdded(at, updated)
 	case updated.major == majorMap:
 		merged, err := m.mergeObjects(at, stored, known, updated)
-		if err == nil && !bytes.Equal(known.encoded, updated.encoded) && len(m.moves.listCandidates(at, updated)) > 0 &&
+		if err == nil && !bytes.Equal(known.encoded, updated.encoded) && len(m.moves.listCandidates(at, updated).objects) > 0 &&
 			m.findUnknownField(at, merged, updated) {
 			return item{}, errAmbiguousElement // A removed object without unknown fields may have replaced this one.
 		}
@@ -226,7 +226,7 @@ func completeStoredItem(stored, known item) item {
 }
 
 func (m *merger) mergeObjects(at location, stored, known, updated item) (item, error) {
-	if !bytes.Equal(known.encoded, updated.encoded) && haveUnknownFields(m.moves.listCandidates(at, updated)) {
+	if !bytes.Equal(known.encoded, updated.encoded) && m.moves.listCandidates(at, updated).hasUnknownFields {
 		return item{}, errAmbiguousElement // The object was changed, or a removed one has replaced it.
 	}
 	var members [][]item

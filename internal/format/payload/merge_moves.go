@@ -30,12 +30,14 @@ type moveSet struct {
 	// isMatching is set in the second pass, in which removed is complete.
 	isMatching  bool
 	byKnownPart map[string][]*removedObject
+	// candidates caches listCandidates.
+	candidates map[objectKey]*candidateList
 	// unmatched has the locations, without their paths, of the added objects that equal no removed one.
 	unmatched []location
 }
 
 func (s *moveSet) beginMatching() {
-	s.isMatching, s.byKnownPart = true, map[string][]*removedObject{}
+	s.isMatching, s.byKnownPart, s.candidates = true, map[string][]*removedObject{}, map[objectKey]*candidateList{}
 	for _, object := range s.removed {
 		key := string(object.known.encoded)
 		s.byKnownPart[key] = append(s.byKnownPart[key], object)
@@ -47,11 +49,33 @@ func mayHaveSameType(a, b location) bool {
 	return typeA == nil || typeB == nil || typeA == typeB || typeA.ConvertibleTo(typeB)
 }
 
+// candidateList has removed objects with one known part.
+type candidateList struct {
+	objects                                                  []*removedObject
+	hasUnknownFields, hasNonElement, hasDifferentStoredParts bool
+	// All objects before nextIndex have moved.
+	nextIndex int
+}
+
 // listCandidates returns the removed objects that the update may have moved to at, where it has object.
-func (s *moveSet) listCandidates(at location, object item) []*removedObject {
-	return slices.DeleteFunc(slices.Clone(s.byKnownPart[string(object.encoded)]), func(removed *removedObject) bool {
-		return !mayHaveSameType(at, removed.location)
-	})
+func (s *moveSet) listCandidates(at location, object item) *candidateList {
+	equalObjects := s.byKnownPart[string(object.encoded)]
+	if len(equalObjects) == 0 {
+		return &candidateList{}
+	}
+	key := objectKey{at.valueType, string(object.encoded)}
+	if s.candidates[key] == nil {
+		list := &candidateList{}
+		for _, removed := range equalObjects {
+			if mayHaveSameType(at, removed.location) {
+				list.objects = append(list.objects, removed)
+				list.hasNonElement = list.hasNonElement || !removed.isElement
+				list.hasDifferentStoredParts = list.hasDifferentStoredParts || !bytes.Equal(removed.stored.encoded, list.objects[0].stored.encoded)
+			}
+		}
+		list.hasUnknownFields, s.candidates[key] = haveUnknownFields(list.objects), list
+	}
+	return s.candidates[key]
 }
 
 // checkUnmatched refuses a removed object that may have been changed instead, which cannot be told from a replacement.
@@ -98,14 +122,12 @@ func (m *merger) mergeAdded(at location, added item) (item, error) {
 		return added, nil
 	}
 	candidates := m.moves.listCandidates(at, added)
-	if haveUnknownFields(candidates) && slices.ContainsFunc(candidates, func(removed *removedObject) bool {
-		// An equal object under another key may have been renamed, or may be unrelated.
-		return !at.isElement && !removed.isElement || !bytes.Equal(removed.stored.encoded, candidates[0].stored.encoded)
-	}) {
+	// An equal object under another key may have been renamed, or may be unrelated.
+	if candidates.hasUnknownFields && (!at.isElement && candidates.hasNonElement || candidates.hasDifferentStoredParts) {
 		return item{}, errAmbiguousElement
 	}
-	for _, removed := range candidates {
-		if !removed.isMoved {
+	for ; candidates.nextIndex < len(candidates.objects); candidates.nextIndex++ {
+		if removed := candidates.objects[candidates.nextIndex]; !removed.isMoved {
 			removed.isMoved = true
 			return m.mergeItems(at, removed.stored, added, added)
 		}

@@ -2,24 +2,26 @@ package payload
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"maps"
 	"reflect"
 	"slices"
-	"strconv"
-	"strings"
-	"sync"
 )
 
 var errReassignedPointer = errors.New("a reassigned pointer would get another object's stored fields, which the type does not declare")
 
+// maxIntermediateValues bounds the memory that a loop of reads retains.
+const maxIntermediateValues = 16
+
 // PointerOrigins records where the pointers in decoded map values were stored. The encoding of an update does not
 // distinguish the assignment of an object from a change in place, but the identity of a pointer does.
 //
-// It retains only the last decoded value of each key, which bounds its memory. The zero value is empty.
+// It retains the first and the last decoded value of each key, and the latest maxIntermediateValues others. The zero
+// value is empty.
 type PointerOrigins struct {
-	byKey     map[string]*decodedValue
+	lastByKey          map[string]*decodedValue
+	intermediateValues []*decodedValue
+	// A retained value is in unindexed until CheckPointers, which most programs never reach, moves it to byPointer.
+	unindexed map[*decodedValue]bool
 	byPointer map[any]pointerOrigin
 }
 
@@ -27,12 +29,13 @@ type decodedValue struct {
 	key       string
 	valueType reflect.Type
 	data      []byte
-	pointers  pointerIndex
+	pointers  pointerTree
+	isFirst   bool
 }
 
 type pointerOrigin struct {
-	value *decodedValue
-	path  string
+	value     *decodedValue
+	nodeIndex int32
 }
 
 // RecordPointers notes that data, the stored value of key, has decoded to value.
@@ -41,30 +44,51 @@ func RecordPointers[T any](origins *PointerOrigins, key, data []byte, value T) {
 	if !getTraits(valueType).hasStructPointers {
 		return
 	}
-	if origins.byKey == nil {
-		origins.byKey, origins.byPointer = map[string]*decodedValue{}, map[any]pointerOrigin{}
-	}
-	if previous := origins.byKey[string(key)]; previous != nil {
-		for _, path := range previous.pointers.listPaths() {
-			delete(origins.byPointer, previous.pointers[path])
+	if origins.lastByKey == nil {
+		*origins = PointerOrigins{
+			lastByKey: map[string]*decodedValue{}, unindexed: map[*decodedValue]bool{}, byPointer: map[any]pointerOrigin{},
 		}
 	}
-	decoded := &decodedValue{string(key), valueType, bytes.Clone(data), pointerIndex{}}
-	decoded.pointers.addPointers("", reflect.ValueOf(value), nil)
-	origins.byKey[decoded.key] = decoded
-	for _, path := range decoded.pointers.listPaths() {
-		origins.byPointer[decoded.pointers[path]] = pointerOrigin{decoded, path}
+	previous := origins.lastByKey[string(key)]
+	if previous != nil && !previous.isFirst {
+		origins.addIntermediateValue(previous)
 	}
+	decoded := &decodedValue{string(key), valueType, bytes.Clone(data), newPointerTree(value), previous == nil}
+	origins.lastByKey[decoded.key], origins.unindexed[decoded] = decoded, true
+}
+
+func (o *PointerOrigins) addIntermediateValue(value *decodedValue) {
+	if len(o.intermediateValues) == maxIntermediateValues {
+		oldest := o.intermediateValues[0]
+		if !o.unindexed[oldest] {
+			for _, pointer := range oldest.pointers.visitPointers {
+				delete(o.byPointer, pointer)
+			}
+		}
+		delete(o.unindexed, oldest)
+		o.intermediateValues = slices.Delete(o.intermediateValues, 0, 1)
+	}
+	o.intermediateValues = append(o.intermediateValues, value)
+}
+
+// indexPointers does not depend on the iteration order, because decoding allocates each recorded pointer separately.
+func (o *PointerOrigins) indexPointers() {
+	for value := range o.unindexed {
+		for nodeIndex, pointer := range value.pointers.visitPointers {
+			o.byPointer[pointer] = pointerOrigin{value, nodeIndex}
+		}
+	}
+	clear(o.unindexed)
 }
 
 // CheckPointers returns an error if merged, the result of KeepUnknownFields for value at key, gives the object of a
 // recorded pointer an unknown field that it did not have at its origin.
 func CheckPointers[T any](origins *PointerOrigins, key, merged []byte, value T) error {
+	origins.indexPointers()
 	if len(origins.byPointer) == 0 {
 		return nil
 	}
-	target := &decodedValue{string(key), reflect.TypeFor[T](), merged, pointerIndex{}}
-	target.pointers.addPointers("", reflect.ValueOf(value), nil)
+	target := &decodedValue{key: string(key), valueType: reflect.TypeFor[T](), data: merged, pointers: newPointerTree(value)}
 	m, indexes := merger{fieldTypes: map[fieldKey]reflect.Type{}}, map[*decodedValue]objectIndex{}
 	findObject := func(decoded *decodedValue, path string) storedObject {
 		if indexes[decoded] == nil {
@@ -72,90 +96,26 @@ func CheckPointers[T any](origins *PointerOrigins, key, merged []byte, value T) 
 		}
 		return indexes[decoded][path]
 	}
-	for _, path := range target.pointers.listPaths() {
-		pointer := target.pointers[path]
+	var refusedPaths []string
+	for nodeIndex, pointer := range target.pointers.visitPointers {
 		origin, isRecorded := origins.byPointer[pointer]
-		if !isRecorded || origin.value.key == target.key && origin.path == path {
+		if !isRecorded {
+			continue
+		}
+		path, originPath := target.pointers.formatPath(nodeIndex), origin.value.pointers.formatPath(origin.nodeIndex)
+		if origin.value.key == target.key && originPath == path {
 			continue
 		}
 		object := findObject(target, path)
 		if m.findUnknownField(location{valueType: reflect.TypeOf(pointer)}, object.stored, object.known) &&
-			!findObject(origin.value, origin.path).hasUnknownFieldsOf(object) {
-			return prependPath(errReassignedPointer, Abbreviate(path))
+			!findObject(origin.value, originPath).hasUnknownFieldsOf(object) {
+			refusedPaths = append(refusedPaths, path)
 		}
+	}
+	if len(refusedPaths) > 0 {
+		return prependPath(errReassignedPointer, Abbreviate(slices.Min(refusedPaths))) // Replicas must name the same path.
 	}
 	return nil
-}
-
-// formatMemberPath quotes name, so that different members have different paths.
-func formatMemberPath(path, name string) string { return path + "[" + strconv.Quote(name) + "]" }
-
-func formatElementPath(path string, index int) string { return path + "[" + strconv.Itoa(index) + "]" }
-
-// pointerIndex has the pointers to structs in a Go value, by their paths in its encoding.
-type pointerIndex map[string]any
-
-func (p pointerIndex) listPaths() []string { return slices.Sorted(maps.Keys(p)) }
-
-// addPointers skips the types with their own encoding, whose paths are unknown. ancestors has the pointers that lead to
-// value, to end a cycle.
-func (p pointerIndex) addPointers(path string, value reflect.Value, ancestors []any) {
-	if !value.IsValid() || !getTraits(value.Type()).hasStructPointers ||
-		hasCustomEncoding(value.Type()) || hasCustomDecoding(value.Type()) {
-		return
-	}
-	switch value.Kind() {
-	case reflect.Pointer:
-		if slices.Contains(ancestors, value.Interface()) {
-			return
-		}
-		ancestors = append(ancestors, value.Interface())
-		// Distinct variables of size zero may share an address.
-		if target := value.Elem(); target.Kind() == reflect.Struct && target.Type().Size() > 0 {
-			p[path] = value.Interface()
-		}
-		p.addPointers(path, value.Elem(), ancestors)
-	case reflect.Struct:
-		for _, field := range listEncodedFields(value.Type()) {
-			if member, err := value.FieldByIndexErr(field.Index); err == nil && member.CanInterface() {
-				p.addPointers(formatMemberPath(path, field.Name), member, ancestors)
-			}
-		}
-	case reflect.Slice, reflect.Array:
-		for index := range value.Len() {
-			p.addPointers(formatElementPath(path, index), value.Index(index), ancestors)
-		}
-	case reflect.Map:
-		for key, element := range value.Seq2() {
-			switch {
-			case hasCustomEncoding(key.Type()):
-			case key.CanInt():
-				p.addPointers(formatMemberPath(path, strconv.FormatInt(key.Int(), 10)), element, ancestors)
-			case key.CanUint():
-				p.addPointers(formatMemberPath(path, strconv.FormatUint(key.Uint(), 10)), element, ancestors)
-			case key.Kind() == reflect.String:
-				p.addPointers(formatMemberPath(path, key.String()), element, ancestors)
-			}
-		}
-	}
-}
-
-var encodedFieldsByType sync.Map
-
-// listEncodedFields returns the fields of structure that encoding/json writes, with the JSON name as Name.
-func listEncodedFields(structure reflect.Type) (fields []reflect.StructField) {
-	if cached, exists := encodedFieldsByType.Load(structure); exists {
-		return cached.([]reflect.StructField)
-	}
-	for _, field := range reflect.VisibleFields(structure) {
-		tagName, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		field.Name = cmp.Or(tagName, field.Name)
-		if _, found := findField(structure, field.Name, "json"); slices.Equal(found.Index, field.Index) {
-			fields = append(fields, field)
-		}
-	}
-	encodedFieldsByType.Store(structure, fields)
-	return fields
 }
 
 // storedObject is a part of a stored value, and its known part.
@@ -200,7 +160,7 @@ func (o storedObject) hasUnknownFieldsOf(other storedObject) bool {
 	})
 }
 
-// objectIndex has the objects of a stored value, by the paths of pointerIndex.
+// objectIndex has the objects of a stored value, by the paths of pointerTree.
 type objectIndex map[string]storedObject
 
 // indexObjects returns an empty index if value.data does not decode.

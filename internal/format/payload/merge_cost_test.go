@@ -1,7 +1,6 @@
 package payload
 
 import (
-	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -23,34 +22,29 @@ func TestKnownIssueUpdateToStateOfDeletedEntryIsRefused(t *testing.T) {
 		`{"1":{"State":"active"},"2":{"State":"planned","Note":"fragile"}}`, `{"2":{"State":"active"}}`))
 }
 
-func TestKnownIssueMovingEqualElementsTakesQuadraticTime(t *testing.T) {
-	measureAllocatedBytes := func(elementCount int) uint64 {
+func TestMovingEqualElementsTakesLinearTime(t *testing.T) {
+	measureAllocatedBytes := func(extraMember string, elementCount int) uint64 {
 		elements := "[" + strings.Repeat(`{"N":1},`, elementCount-1) + `{"N":1}]`
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		testkit.RequireNoError(t, mergeTexts[struct{ Pending, Done []struct{ N int } }](t,
-			`{"Pending":`+elements+`}`, `{"Pending":null,"Done":`+elements+`}`))
+			`{"Pending":`+elements+extraMember+`}`, `{"Pending":null,"Done":`+elements+`}`))
 		runtime.ReadMemStats(&after)
 		return after.TotalAlloc - before.TotalAlloc
 	}
-	var violation error
-	if ratio := measureAllocatedBytes(4000) / measureAllocatedBytes(500); ratio > 16 {
-		violation = fmt.Errorf("8 times as many elements allocate %d times as many bytes, expected at most 16", ratio)
+	for _, extraMember := range []string{"", `,"Undeclared":1`} {
+		if ratio := measureAllocatedBytes(extraMember, 4000) / measureAllocatedBytes(extraMember, 500); ratio > 16 {
+			t.Errorf("extraMember %q: 8 times as many elements allocate %d times as many bytes, expected at most 16", extraMember, ratio)
+		}
 	}
-	testkit.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueRecordingPointersCostsMoreThanDecoding(t *testing.T) {
+func TestRecordPointersDoesNotAllocatePerPointer(t *testing.T) {
 	data, err := FromJSON([]byte("[" + strings.Repeat(`{"N":1},`, 1999) + `{"N":1}]`))
 	testkit.RequireNoError(t, err)
 	var value []*struct{ N int }
-	decodingCount := testing.AllocsPerRun(1, func() {
-		value = nil
-		testkit.RequireNoError(t, Unmarshal(data, &value))
-	})
-	var violation error
-	if count := testing.AllocsPerRun(1, func() { RecordPointers(&PointerOrigins{}, nil, data, value) }); count > decodingCount {
-		violation = fmt.Errorf("RecordPointers makes %v allocations, expected at most the %v of Unmarshal", count, decodingCount)
+	testkit.RequireNoError(t, Unmarshal(data, &value))
+	if count := testing.AllocsPerRun(5, func() { RecordPointers(&PointerOrigins{}, nil, data, value) }); count > 20 {
+		t.Errorf("RecordPointers makes %v allocations for %d pointers, expected at most 20", count, len(value))
 	}
-	testkit.ExpectFailure(t, violation)
 }
