@@ -359,10 +359,10 @@ func BenchmarkSkipOneDay(b *testing.B) {
 	}
 }
 
-func TestKnownIssueReleaseAbortsParentOfChildWithTimeout(t *testing.T) {
+func TestKnownIssueReleaseOfChildExecutableAbortsParent(t *testing.T) {
 	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
 		tx.Sleep(time.Hour)
-		tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text", Timeout: time.Minute})
+		tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
 		return "", nil
 	})
 	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, string) (int, error) { return 0, nil }))

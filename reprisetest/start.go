@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
@@ -74,11 +72,8 @@ func (c *Cluster) admitClientStart(id, program string, input any, options []Star
 // admitStart queues start for the log, unless its ID is known.
 func (c *Cluster) admitStart(start *enginepb.Start) error {
 	c.t.Helper()
-	hasReservation := engine.HasReservation(start)
 	x, refusal := c.checkStart(start)
-	if refusal != nil && hasReservation {
-		x, start.Step = c.newTransaction(start), engine.NewRejectedStep(refusal.Message, true)
-	} else if refusal != nil {
+	if refusal != nil {
 		return errors.New(refusal.Message)
 	}
 	if x != nil {
@@ -92,7 +87,8 @@ func (c *Cluster) admitStart(start *enginepb.Start) error {
 func (c *Cluster) checkStart(start *enginepb.Start) (*Transaction, *request.Error) {
 	c.t.Helper()
 	if existing := c.transactions[start.Id]; existing != nil {
-		return nil, deduplication.CompareStart(start, existing.original)
+		task := existing.steps[0].task
+		return nil, deduplication.CompareStart(start, deduplication.Original{Program: task.Name, Input: task.Input})
 	}
 	if start.Deployment == 0 {
 		start.Deployment = c.getHome(start.Id).state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
@@ -128,12 +124,6 @@ func (c *Cluster) newStartCheck(g *group, sequence uint64, start *enginepb.Start
 	if parent := g.state.FindParentDeployment(sequence); refusal != nil && parent != 0 {
 		start.Deployment = parent
 		_, refusal = c.checkStart(start)
-	}
-	if refusal != nil && slices.ContainsFunc(g.state.ListChildDeployments(sequence), func(deployment uint32) bool {
-		_, refusal := c.checkStart(&enginepb.Start{Id: start.Id, Program: start.Program, Input: start.Input, Deployment: deployment})
-		return refusal == nil
-	}) {
-		refusal = nil
 	}
 	if reserved := g.state.FindIDReservation(start.Id); reserved != nil {
 		original := deduplication.Original{Program: reserved.Program, Input: reserved.Input}

@@ -13,13 +13,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
-	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // Transaction is a transaction of a [Cluster], open or ended.
 type Transaction struct {
-	original           deduplication.Original
 	cluster            *Cluster
 	home               *group
 	id                 string
@@ -62,7 +60,6 @@ func (c *Cluster) newTransaction(start *enginepb.Start) *Transaction {
 	return &Transaction{
 		cluster: c, home: c.getHome(start.Id), id: start.Id, deployment: start.Deployment,
 		hasDefaultDeadline: start.Duration == 0, operations: map[uint32]*programpb.Operation{},
-		original: deduplication.Original{Program: strings.Clone(start.Program), Input: bytes.Clone(start.Input)},
 	}
 }
 

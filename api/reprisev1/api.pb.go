@@ -2301,8 +2301,10 @@ type GroupDeploymentStatus struct {
 	Number uint32 `protobuf:"varint,8,opt,name=number,proto3" json:"number,omitempty"`
 	// Orders the deployments of the group by their first activation. Zero if there was none, or before format version 4.
 	FirstActivation uint64 `protobuf:"varint,9,opt,name=first_activation,json=firstActivation,proto3" json:"first_activation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The time of the first activation since the group stored the deployment. Zero in the same cases.
+	FirstActivationTimeMicros int64 `protobuf:"varint,10,opt,name=first_activation_time_micros,json=firstActivationTimeMicros,proto3" json:"first_activation_time_micros,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *GroupDeploymentStatus) Reset() {
@@ -2394,6 +2396,13 @@ func (x *GroupDeploymentStatus) GetNumber() uint32 {
 func (x *GroupDeploymentStatus) GetFirstActivation() uint64 {
 	if x != nil {
 		return x.FirstActivation
+	}
+	return 0
+}
+
+func (x *GroupDeploymentStatus) GetFirstActivationTimeMicros() int64 {
+	if x != nil {
+		return x.FirstActivationTimeMicros
 	}
 	return 0
 }
@@ -3027,7 +3036,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x16activation_time_micros\x18\x04 \x01(\x03R\x14activationTimeMicros\x124\n" +
 	"\x16open_transaction_count\x18\x05 \x01(\x04R\x14openTransactionCount\x124\n" +
 	"\x16held_transaction_count\x18\x06 \x01(\x04R\x14heldTransactionCount\x129\n" +
-	"\x06groups\x18\a \x03(\v2!.reprise.v1.GroupDeploymentStatusR\x06groups\"\xf1\x02\n" +
+	"\x06groups\x18\a \x03(\v2!.reprise.v1.GroupDeploymentStatusR\x06groups\"\xb2\x03\n" +
 	"\x15GroupDeploymentStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x124\n" +
@@ -3037,7 +3046,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0frouted_channels\x18\x06 \x03(\tR\x0eroutedChannels\x12+\n" +
 	"\x11missing_endpoints\x18\a \x03(\tR\x10missingEndpoints\x12\x16\n" +
 	"\x06number\x18\b \x01(\rR\x06number\x12)\n" +
-	"\x10first_activation\x18\t \x01(\x04R\x0ffirstActivation\"\xbd\x01\n" +
+	"\x10first_activation\x18\t \x01(\x04R\x0ffirstActivation\x12?\n" +
+	"\x1cfirst_activation_time_micros\x18\n" +
+	" \x01(\x03R\x19firstActivationTimeMicros\"\xbd\x01\n" +
 	"\x17ChangeDeploymentRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1c.reprise.v1.DeploymentActionR\x06action\x12\x19\n" +

@@ -1940,6 +1940,11 @@ func (m *GroupDeploymentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstActivationTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstActivationTimeMicros))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.FirstActivation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstActivation))
 		i--
@@ -3170,6 +3175,9 @@ func (m *GroupDeploymentStatus) SizeVT() (n int) {
 	}
 	if m.FirstActivation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstActivation))
+	}
+	if m.FirstActivationTimeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstActivationTimeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8233,6 +8241,25 @@ func (m *GroupDeploymentStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstActivation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstActivationTimeMicros", wireType)
+			}
+			m.FirstActivationTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstActivationTimeMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14313,6 +14340,25 @@ func (m *GroupDeploymentStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstActivation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstActivationTimeMicros", wireType)
+			}
+			m.FirstActivationTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstActivationTimeMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -54,7 +54,7 @@ type DeploymentStatus struct {
 	Number                                           uint32
 	FirstActivation                                  uint64
 	IsPaused                                         bool
-	ActivationTime                                   int64
+	ActivationTime, FirstActivationTime              int64
 	OpenTransactionCount, HeldTransactionCount       uint64
 	RoutedPrograms, RoutedChannels, MissingEndpoints []string
 }
@@ -107,7 +107,7 @@ func (s *DeploymentService) isEndpointConfigured(name string) bool {
 func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) *DeploymentStatus {
 	status := &DeploymentStatus{
 		Deployment: *identifyDeployment(deployment), Group: s.self.Group, Number: deployment.Number,
-		IsPaused: deployment.Paused, ActivationTime: deployment.ActivationTime,
+		IsPaused: deployment.Paused, ActivationTime: deployment.ActivationTime, FirstActivationTime: deployment.FirstActivationTime,
 		FirstActivation:      s.machine.state.GetFirstActivation(deployment),
 		OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
 	}

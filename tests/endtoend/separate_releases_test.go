@@ -21,17 +21,16 @@ func selectProgram(t *testing.T, build versionedBuild, program string) versioned
 	return versionedBuild{path, fmt.Sprintf("%x", sha256.Sum256(content))}
 }
 
-func TestRejectedChildIsHeldUntilARollbackToAnArchivedRelease(t *testing.T) {
+func TestRollbackToAnArchivedReleaseOfAChild(t *testing.T) {
 	t.Parallel()
 	complete := buildVersion(t, "1")
 	first, second := selectProgram(t, complete, "invoice"), selectProgram(t, buildVersion(t, "2"), "invoice")
 	c := startProgramCluster(t, selectProgram(t, complete, "parent").path, localcluster.Config{GroupCount: 2})
 	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
 	h.requireCommand(true, first.id, "deploy", first.path)
-	local, remote, cancelled := findParentID("local", 0), findParentID("remote", 1), findParentID("cancelled", 1)
-	for _, id := range []string{local, remote, cancelled} {
-		h.startTransaction(id, "parent", "")
-	}
+	local, remote := findParentID("local", 0), findParentID("remote", 1)
+	h.startTransaction(local, "parent", "")
+	h.startTransaction(remote, "parent", "")
 	h.startTransaction("invalid", "parent", "-invalid")
 	h.requireCommand(true, second.id, "deploy", second.path)
 	h.startTransaction("later", "parent", "")
@@ -41,29 +40,16 @@ func TestRejectedChildIsHeldUntilARollbackToAnArchivedRelease(t *testing.T) {
 	}
 	finishParent("invalid", abortcode.InvalidArgument)
 	finishParent("later", abortcode.InvalidArgument)
-	finishParent(local, "")
-	finishParent(cancelled, "")
-	h.requireCommand(true, "Paused", "deployment", "pause", second.id)
-	finishParent(remote, "")
-	h.waitUntil("the three children are held", func() bool {
-		deployments, err := h.client.ListDeployments(h.ctx)
-		return err == nil && deployments[0].HeldTransactionCount == 3
-	})
-	h.requireCommand(true, "Resumed", "deployment", "resume", second.id)
-	h.requireCommand(true, "the input has another version", "tx", "describe", "invoice-"+remote)
-
-	exportPath := filepath.Join(t.TempDir(), "export.json")
-	h.requireCommand(true, "", "tx", "cancel", "invoice-"+cancelled)
-	h.requireOutcome("invoice-"+cancelled, abortcode.Cancelled)
-	h.requireCommand(true, "", "export", "invoice-"+cancelled, "--output", exportPath)
 
 	h.removeFromChildGroup(first.id)
 	h.requireDeployment(first, "archived, 0 open, 0 held")
 	h.requireCommand(true, "Activated deployment "+first.id, "deployment", "rollback")
 	h.requireDeployment(first, "active, 0 open, 0 held")
 	h.requireCommand(false, "has already replaced the later release", "deployment", "rollback")
-	h.requireCommand(true, "Migrated: 2", "deployment", "migrate", first.id)
-	h.requireVersion("invoice-"+local, "1")
-	h.requireVersion("invoice-"+remote, "1")
-	requireCommand(t, true, "", "verify", exportPath, "--executable", second.path)
+	for _, id := range []string{local, remote} {
+		finishParent(id, "")
+		h.requireVersion("invoice-"+id, "1")
+	}
+	h.requireCommand(true, second.id, "deploy", second.path)
+	h.requireCommand(true, "Activated deployment "+first.id, "deployment", "rollback")
 }

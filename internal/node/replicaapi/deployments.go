@@ -76,8 +76,8 @@ func convertDeploymentStatus(status *replica.DeploymentStatus) *reprisev1.Deploy
 			Group: uint32(status.Group), Number: status.Number, MissingEndpoints: status.MissingEndpoints,
 			OpenTransactionCount: status.OpenTransactionCount, HeldTransactionCount: status.HeldTransactionCount,
 			RoutedPrograms: status.RoutedPrograms, RoutedChannels: status.RoutedChannels,
-			FirstActivation: status.FirstActivation,
-			State:           deploy.GetState(status.IsPaused, hasRoute, status.OpenTransactionCount, status.ActivationTime),
+			FirstActivation: status.FirstActivation, FirstActivationTimeMicros: status.FirstActivationTime,
+			State: deploy.GetState(status.IsPaused, hasRoute, status.OpenTransactionCount, status.ActivationTime),
 		}},
 	}
 }

@@ -73,16 +73,15 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 	case change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_ACTIVATE:
 		activation := s.takeSequence()
 		if existing.Activation == 0 && s.HasVersion4() {
-			existing.FirstActivation = activation
+			existing.FirstActivation, existing.FirstActivationTime = activation, s.root.Time
 		} else if existing.Activation == 0 {
 			s.observeFirstActivation(existing.Number, activation)
 		}
 		existing.Activation, existing.ActivationTime, existing.StagingTime = activation, s.root.Time, 0
-		s.recordReplacements(existing)
 		s.buildRoutes()
 	case change.Action != enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE:
 		existing.Paused = change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE
-	case change.Revision == existing.Revision && !s.IsUsed(existing) && !s.isUsedByStartCheck(existing):
+	case change.Revision == existing.Revision && !s.IsUsed(existing):
 		s.root.Deployments = slices.DeleteFunc(s.root.Deployments, func(other *enginepb.Deployment) bool {
 			return other == existing
 		})

@@ -11,8 +11,7 @@ import (
 // A parent and the newest deployment in its child's group may be different releases, as after a rollback. If that
 // deployment refuses the start, the child starts on its parent's deployment, and never on any other.
 
-// addParentDeployment names the deployment of t in each start for which it is the fallback. Other starts get the
-// deployments that held_children.go needs.
+// addParentDeployment names the deployment of t in each start for which it is the fallback.
 func (s *State) addParentDeployment(t *Transaction, effects []effect) {
 	for i := range effects {
 		e := &effects[i]
@@ -21,13 +20,8 @@ func (s *State) addParentDeployment(t *Transaction, effects []effect) {
 		}
 		deployment := s.GetDeployment(t.Deployment)
 		var details programpb.Effect
-		switch {
-		case details.UnmarshalVTUnsafe(e.encoded) != nil:
-		case s.areReleasedTogether(deployment, t.Program, details.Program):
+		if details.UnmarshalVTUnsafe(e.encoded) == nil && s.areReleasedTogether(deployment, t.Program, details.Program) {
 			e.encoded = slices.Concat(e.encoded, wire.Encode(&programpb.Effect{ParentDeployment: deployment.Digest}))
-		case details.Duration <= 0: // A chosen deadline may end a held child before an operator can act.
-			digests := s.listRoutesSinceStart(t, details.Program)
-			e.encoded = slices.Concat(e.encoded, wire.Encode(&programpb.Effect{ChildDeployments: digests}))
 		}
 	}
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/limits"
@@ -45,12 +44,8 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 	s.indexes.addTransaction(t)
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++
-		failure := start.Step.Failure
-		if failure.GetCode() == codeHeldInput && s.HasVersion4() {
-			s.holdTransaction(t, strings.Clone(failure.Message))
-			return t.Number
-		}
 		// A failure of paused code must not end the transaction. InvalidArgument is the leader's refusal of the start.
+		failure := start.Step.Failure
 		if s.isPaused(deployment) && (failure == nil || s.HasVersion4() && failure.Code != abortcode.InvalidArgument) {
 			// Another transaction requested the start, or it was admitted before the pause. The step is
 			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
@@ -137,7 +132,9 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	}
 	t.CancellationDisabled = t.CancellationDisabled || step.cancellationDisabled
 	if step.held {
-		s.holdTransaction(t, string(step.diagnostic))
+		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: string(step.diagnostic)}
+		s.GetDeployment(t.Deployment).HeldTransactionCount++
+		s.result.LastHeld = t
 		return
 	}
 	if t.OperationCount == 0 && s.HasVersion4() {
@@ -169,12 +166,6 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	t.CancellationCount += uint32(len(step.cancelledOperations))
 	t.CancellationHash = extendCancellationHash(t.CancellationHash, step.cancelledOperations)
 	s.scheduleDeadlockProbe(t, firstProbeInterval)
-}
-
-func (s *State) holdTransaction(t *Transaction, diagnostic string) {
-	t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: diagnostic}
-	s.GetDeployment(t.Deployment).HeldTransactionCount++
-	s.result.LastHeld = t
 }
 
 func (s *State) isReportedRunnable(t *Transaction) bool {

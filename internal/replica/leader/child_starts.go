@@ -80,19 +80,13 @@ func (a *admission) validateChildInput(w *write) {
 // proposeStartCheck aborts a parent for its child's input unless its fallback accepts it. The parent's prepares
 // block reads, so the check waits for no operator, but only for a copy of the parent's deployment.
 func (a *admission) proposeStartCheck(w *write) {
-	if w.heldCheck != nil {
-		a.continueHeldCheck(w)
-		return
-	}
 	if w.rejection == nil || w.isDuplicate || w.conflict != nil {
 		a.queueStartCheck(w)
 		return
 	}
 	sequence := w.checkSequence
-	var childDeployments []uint32
 	queryState(a.link, func(copier *stateview.Copier) *uint32 {
 		state := copier.GetState()
-		childDeployments = state.ListChildDeployments(sequence)
 		digest, home := state.GetParentDeployment(sequence)
 		if len(digest) > 0 && !a.link.ensureDeployment(digest, home) {
 			return nil
@@ -103,9 +97,6 @@ func (a *admission) proposeStartCheck(w *write) {
 		case parentDeployment == nil:
 			w.refusal = request.NewError(request.Unavailable, "the parent's deployment is being copied")
 			a.finishWrite(w)
-		case len(childDeployments) > 0 && w.start.Deployment != 0:
-			w.heldCheck = &heldChildCheck{w.start.Deployment, w.rejection, childDeployments}
-			a.continueHeldCheck(w)
 		case *parentDeployment == 0, *parentDeployment == w.start.Deployment:
 			a.queueStartCheck(w)
 		default:
@@ -113,30 +104,6 @@ func (a *admission) proposeStartCheck(w *write) {
 			a.validateChildInput(w)
 		}
 	})
-}
-
-// heldChildCheck decides whether a child whose route rejects its input opens as held.
-type heldChildCheck struct {
-	route     uint32
-	rejection *request.Error
-	// remaining has the results of engine.State.ListChildDeployments that have not validated the input.
-	remaining []uint32
-}
-
-// continueHeldCheck accepts the start for its route once any deployment has accepted the input.
-func (a *admission) continueHeldCheck(w *write) {
-	check := w.heldCheck
-	if w.rejection != nil && len(check.remaining) > 0 {
-		w.rejection, w.start.Deployment, w.start.Step = nil, check.remaining[0], &enginepb.Step{}
-		check.remaining = check.remaining[1:]
-		a.validateChildInput(w)
-		return
-	}
-	if w.rejection != nil {
-		w.rejection = check.rejection
-	}
-	w.start.Deployment = check.route
-	a.queueStartCheck(w)
 }
 
 func (a *admission) queueStartCheck(w *write) {

@@ -3,6 +3,7 @@ package leader
 import (
 	"bytes"
 
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -183,9 +184,9 @@ func (a *admission) proposeStart(w *write) {
 		a.finishWrite(w)
 	default:
 		if w.rejection != nil {
-			// A start has no reservation if its parent has committed without a check, before format version 3.
-			isHeld := w.hasReservation && a.term.getFormatVersion() >= formatversion.Version4
-			w.start.Step = engine.NewRejectedStep(w.rejection.Message, isHeld)
+			// The parent has committed without a check, before format version 3. The outcome reports the rejection.
+			failure := &enginepb.Failure{Code: abortcode.InvalidArgument, Message: w.rejection.Message}
+			w.start.Step = &enginepb.Step{Failure: failure}
 		}
 		a.queueStart(w)
 	}

@@ -61,8 +61,6 @@ type write struct {
 	needsAudit, isAudited bool
 	// hasReservation is set for a scheduled start whose own parent has reserved the ID.
 	hasReservation bool
-	// heldCheck is set while the input of a child is validated on the deployments that its route has replaced.
-	heldCheck *heldChildCheck
 	// byteCount is the size at admission.
 	byteCount int
 	// ownsID is set while admission lists the write under its ID.

@@ -4,6 +4,7 @@ package deploy
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -121,13 +122,29 @@ func FindPrevious(deployments []*reprisev1.DeploymentStatus) (*reprisev1.Deploym
 }
 
 // isReleasedAfter orders by the first activation, or by the upload if both activations precede format version 4.
+// Groups disagree if one has removed a deployment and stored it again. Only then do their clocks decide.
 func isReleasedAfter(status, other *reprisev1.DeploymentStatus) bool {
-	return slices.ContainsFunc(status.Groups, func(group *reprisev1.GroupDeploymentStatus) bool {
-		return slices.ContainsFunc(other.Groups, func(otherGroup *reprisev1.GroupDeploymentStatus) bool {
-			return group.Group == otherGroup.Group &&
-				cmp.Or(cmp.Compare(group.FirstActivation, otherGroup.FirstActivation), cmp.Compare(group.Number, otherGroup.Number)) > 0
-		})
-	})
+	var isLater, isEarlier bool
+	for _, group := range status.Groups {
+		for _, otherGroup := range other.Groups {
+			if group.Group == otherGroup.Group {
+				order := cmp.Or(cmp.Compare(group.FirstActivation, otherGroup.FirstActivation), cmp.Compare(group.Number, otherGroup.Number))
+				isLater, isEarlier = isLater || order > 0, isEarlier || order < 0
+			}
+		}
+	}
+	return isLater && (!isEarlier || getFirstActivationTime(status) >= getFirstActivationTime(other))
+}
+
+// getFirstActivationTime returns the minimum of the groups that have activated status, which is zero before format version 4.
+func getFirstActivationTime(status *reprisev1.DeploymentStatus) int64 {
+	earliest := int64(math.MaxInt64)
+	for _, group := range status.Groups {
+		if group.State != StateStaged {
+			earliest = min(earliest, group.FirstActivationTimeMicros)
+		}
+	}
+	return earliest
 }
 
 // IsPausedInAnyGroup reports whether a group has paused the deployment.

@@ -54,6 +54,28 @@ func TestRollbackOrdersDeploymentsByFirstActivation(t *testing.T) {
 	}
 }
 
+func TestCopyOfAnArchivedDeploymentKeepsTheReleaseOrder(t *testing.T) {
+	newRelease := func(id string, firstActivationsByGroup ...int64) *reprisev1.DeploymentStatus {
+		status := newStatus(id, "buy", 1, StateInactive)
+		status.Groups = nil
+		for group, activation := range firstActivationsByGroup {
+			status.Groups = append(status.Groups, &reprisev1.GroupDeploymentStatus{
+				Group: uint32(group), FirstActivation: uint64(activation), FirstActivationTimeMicros: activation,
+			})
+		}
+		return status
+	}
+	earlier := newRelease("a", 1, 3)
+	for _, later := range []*reprisev1.DeploymentStatus{newRelease("b", 2, 2), newRelease("b", 4, 2)} {
+		if _, err := FindPrevious([]*reprisev1.DeploymentStatus{later, earlier}); err != nil {
+			t.Errorf("the rollback to the earlier release is refused: %v", err)
+		}
+		if _, err := FindPrevious([]*reprisev1.DeploymentStatus{earlier, later}); err == nil {
+			t.Error("a repeated rollback activates the later release")
+		}
+	}
+}
+
 func TestDeploymentThatAGroupHasRemovedIsListedAsArchived(t *testing.T) {
 	stored := &reprisev1.ListDeploymentsResponse{Deployments: []*reprisev1.DeploymentStatus{newStatus("a", "buy", 1, StateInactive)}}
 	for expected, otherList := range map[string]*reprisev1.ListDeploymentsResponse{"inactive": stored, "archived": {}} {

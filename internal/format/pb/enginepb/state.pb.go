@@ -685,11 +685,10 @@ type Deployment struct {
 	FirstActivation uint64 `protobuf:"varint,11,opt,name=first_activation,json=firstActivation,proto3" json:"first_activation,omitempty"`
 	// No transaction has ended on this deployment after this time. From format version 4.
 	LastOutcomeTime int64 `protobuf:"varint,12,opt,name=last_outcome_time,json=lastOutcomeTime,proto3" json:"last_outcome_time,omitempty"`
-	// For each program of the manifest, the last activation that took its route from this deployment. Empty if there was
-	// none. From format version 4.
-	Replacements  []uint64 `protobuf:"varint,13,rep,packed,name=replacements,proto3" json:"replacements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The time of first_activation, or zero if that is zero.
+	FirstActivationTime int64 `protobuf:"varint,14,opt,name=first_activation_time,json=firstActivationTime,proto3" json:"first_activation_time,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -806,11 +805,11 @@ func (x *Deployment) GetLastOutcomeTime() int64 {
 	return 0
 }
 
-func (x *Deployment) GetReplacements() []uint64 {
+func (x *Deployment) GetFirstActivationTime() int64 {
 	if x != nil {
-		return x.Replacements
+		return x.FirstActivationTime
 	}
-	return nil
+	return 0
 }
 
 // Transaction is an open transaction in its home group.
@@ -2319,7 +2318,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x15pending_barrier_clock\x18\x14 \x01(\x03R\x13pendingBarrierClock\x120\n" +
 	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12!\n" +
 	"\fhas_version4\x18\x16 \x01(\bR\vhasVersion4\x124\n" +
-	"\x16last_version3_sequence\x18< \x01(\x04R\x14lastVersion3Sequence\"\xfd\x03\n" +
+	"\x16last_version3_sequence\x18< \x01(\x04R\x14lastVersion3Sequence\"\x8d\x04\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
@@ -2336,8 +2335,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
-	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x12\"\n" +
-	"\freplacements\x18\r \x03(\x04R\freplacements\"\xb2\n" +
+	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xb2\n" +
 	"\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +

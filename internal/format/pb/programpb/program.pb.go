@@ -854,9 +854,6 @@ type Effect struct {
 	// START: the digest of the parent's deployment, if that declares the program. Workers leave it empty. From format
 	// version 4 on, the home group adds it for the participant.
 	ParentDeployment []byte `protobuf:"bytes,15,opt,name=parent_deployment,json=parentDeployment,proto3" json:"parent_deployment,omitempty"`
-	// START without parent_deployment and duration: the digests of deployments that have had the route of the program since
-	// the parent started. The home group adds them in the same way.
-	ChildDeployments [][]byte `protobuf:"bytes,16,rep,name=child_deployments,json=childDeployments,proto3" json:"child_deployments,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -964,13 +961,6 @@ func (x *Effect) GetProgram() string {
 func (x *Effect) GetParentDeployment() []byte {
 	if x != nil {
 		return x.ParentDeployment
-	}
-	return nil
-}
-
-func (x *Effect) GetChildDeployments() [][]byte {
-	if x != nil {
-		return x.ChildDeployments
 	}
 	return nil
 }
@@ -1753,7 +1743,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +
 	"\x06Record\x124\n" +
-	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\x97\x03\n" +
+	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\xea\x02\n" +
 	"\x06Effect\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.reprise.program.v1.EffectKindR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x14\n" +
@@ -1768,8 +1758,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\tconsumers\x18\t \x01(\rR\tconsumers\x12\x18\n" +
 	"\aprogram\x18\n" +
 	" \x01(\tR\aprogram\x12+\n" +
-	"\x11parent_deployment\x18\x0f \x01(\fR\x10parentDeployment\x12+\n" +
-	"\x11child_deployments\x18\x10 \x03(\fR\x10childDeployments\"\x9e\x01\n" +
+	"\x11parent_deployment\x18\x0f \x01(\fR\x10parentDeployment\"\x9e\x01\n" +
 	"\n" +
 	"Completion\x12\x1d\n" +
 	"\n" +

@@ -521,17 +521,6 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ChildDeployments) > 0 {
-		for iNdEx := len(m.ChildDeployments) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ChildDeployments[iNdEx])
-			copy(dAtA[i:], m.ChildDeployments[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChildDeployments[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0x82
-		}
-	}
 	if len(m.ParentDeployment) > 0 {
 		i -= len(m.ParentDeployment)
 		copy(dAtA[i:], m.ParentDeployment)
@@ -1537,12 +1526,6 @@ func (m *Effect) SizeVT() (n int) {
 	l = len(m.ParentDeployment)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.ChildDeployments) > 0 {
-		for _, b := range m.ChildDeployments {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3444,38 +3427,6 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 			if m.ParentDeployment == nil {
 				m.ParentDeployment = []byte{}
 			}
-			iNdEx = postIndex
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChildDeployments", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ChildDeployments = append(m.ChildDeployments, make([]byte, postIndex-iNdEx))
-			copy(m.ChildDeployments[len(m.ChildDeployments)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6905,37 +6856,6 @@ func (m *Effect) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ParentDeployment = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChildDeployments", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ChildDeployments = append(m.ChildDeployments, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

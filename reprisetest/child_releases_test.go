@@ -31,23 +31,9 @@ func startParentBetween(t *testing.T, earlierReleases, laterReleases string) (*r
 	return c, parent
 }
 
-func TestReleaseOfChildExecutableHoldsTheChild(t *testing.T) {
-	for _, releases := range [][2]string{{"a", "r"}, {"ra", "rrrrrr"}, {"", "ar"}} {
-		c, parent := startParentBetween(t, releases[0], releases[1])
-		parent.RequireCommit("")
-		child := c.GetTransaction("child")
-		requireText(t, child.DescribeWait(), "a release has rejected its input")
-		deployChildren(c, "r")
-		if child.TryMigrate() == nil {
-			t.Error("the child migrates to a release that rejects its input")
-		}
-		deployChildren(c, "a")
-		child.Migrate()
-		child.RequireCommit("text")
-	}
-	c, parent := startParentBetween(t, "a", "r")
-	parent.RequireCommit("")
-	requireText(t, c.GetTransaction("child").RequireAbort("deadline"), "held after a release has rejected its input")
+func TestWithdrawnReleaseDoesNotLetAnInvalidStartCommit(t *testing.T) {
+	_, parent := startParentBetween(t, "r", "ar")
+	parent.RequireAbort("invalid_argument")
 }
 
 func TestInputThatWasNeverValidForAParentAbortsIt(t *testing.T) {
