@@ -29,20 +29,18 @@ It is now no fallback while such an executable is stored. That also aborts the p
 **Tests:** `TestRollbackAbortsNoParent`, `TestChildStartsOnItsParentsDeploymentIfTheNewestRejectsIt`, `TestNewParentDoesNotBypassTheValidationOfItsChild`,
 `TestChildNeverStartsOnAReleaseThatWasReplacedBeforeItsParents`.
 
-## Holding the child
+## A second failed attempt: holding the child
 
-**Fix:** format version 4 records, for each program of a deployment, the activation that took its route. Activations and transaction numbers come from one sequence, so the
-home group knows without a clock which deployments have had the child's route since the parent started. If the present route rejects the input and one of those accepts it,
-the parent commits, and the child opens as held. The earlier release only validates. An operator chooses the child's code with a migration. A repeated `deploy` replaces
-nothing, and a release that was replaced before the parent's start does not count, which were the faults of the failed attempt.
+Format version 4 recorded which deployments had had the child's route since the parent started. If the present route rejected the input and one of those accepted it,
+the parent committed, and the child opened as held until a migration.
+
+An independent tester, a model, deployed a faulty release without the child's validation, and rolled it back. An open parent then committed with invalid input, in 6 of 6 runs.
+A release whose `Validate` crashed the worker also counted as accepting. The child could only abort, so the parent's commit lacked the start that it promised.
+Excluding withdrawn releases would still commit parents whose input a deliberate correction rejects. The hold was undone, because an abort is the smaller harm.
 
 Holding the parent was rejected. After its prepare that blocks reads, or needs a way to undo prepares. Before it, the home group would race with the release, and could not see
 that the child exists already.
 
-**Cost:** up to four digests per start in the prepare. A child that nobody migrates aborts after 7 days, although its parent has committed, as on a paused deployment.
+**Still open:** `TestKnownIssueReleaseOfChildExecutableAbortsParent`.
 
-**What remains:** the parent still aborts if the child has a `Timeout`, which could end it before an operator acts (`TestKnownIssueReleaseAbortsParentOfChildWithTimeout`).
-It also does if the accepting release has been removed, or was replaced before version 4.
-
-**Tests:** `TestReleaseOfChildExecutableHoldsTheChild`, `TestInputThatWasNeverValidForAParentAbortsIt`, `TestRejectedChildIsHeldUntilARollbackToAnArchivedRelease`.
-The last showed that `reprise verify` failed on a held child that was cancelled, which it now accepts.
+**Tests:** `TestWithdrawnReleaseDoesNotLetAnInvalidStartCommit`, `TestInputThatWasNeverValidForAParentAbortsIt`.

@@ -56,7 +56,7 @@ Two further independent checks, by models, found these.
 
 **Fix.** `Get` records the path of each pointer to a struct in its result. `Set` returns `ErrUndecodableValue` if such a pointer has another path or key, and would get
 an undeclared field that it did not have. That covers a copy, a changed copy, a refilled source and an exchange of numbers. It compares no declared values, so it
-refuses no update in place. Only the last `Get` of each key is remembered, because a loop of them would otherwise retain every copy. Types with their own JSON
+refuses no update in place. Types with their own JSON
 methods and embedded pointers are not followed.
 
 **Cost.** One walk of the value in each `Get` of a type with such pointers; not measured.
@@ -85,3 +85,23 @@ The addresses of the strings do not help: they are also equal in every row, and 
 An independent check, by a model, promoted a backup carrier without an IBAN over a primary one with an IBAN, and removed the backup. The new primary committed with
 the old one's IBAN. The merge looked for moves only if a removed object had undeclared fields. It now also refuses an object that becomes equal to a removed one and would keep
 its own. The cost is a second pass for each removal from a value with such fields. The cases "without fields over" of `TestUnknownFieldsAreKeptOrTheUpdateIsRefused` failed before.
+
+The same refusal meets a program that deletes one entry and changes another in place to the same declared state. As in the table above, both programs pass the same value to `Set`,
+so no result is right for both. The abort stays (`TestKnownIssueUpdateToStateOfDeletedEntryIsRefused`).
+
+## A gap and two slowdowns in those fixes
+
+An independent tester, a model, found these.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After a second `Get`, a reassigned pointer of the first committed with another object's IBAN. | Only the last result of each key was remembered. | The first and the last of each key are, and the latest 16 others. | `TestLaterGetsDoNotHideAReassignedPointer` |
+| 800 reads of 2,000 pointers aborted with `cpu_limit`. | Each `Get` formatted and sorted a path per pointer. | `Get` fills one slice from a cached layout of the type. Only a `Set` that keeps fields builds paths. | `TestRecordPointersDoesNotAllocatePerPointer` |
+| Moving 6,000 equal elements aborted with `cpu_limit`. | The second pass ran without undeclared fields, and listed all candidates for each element. | It needs such a field, and keeps one list with a cursor. | `TestMovingEqualElementsTakesLinearTime` |
+
+In one run on a shared machine, those reads took 1.17 s against 1.07 s without any recording, and the move 256 ms against 190 ms before both fixes.
+
+Recording only values with undeclared fields was rejected: a pointer from a value without any can replace an object of another key that has some.
+
+**What remains.** A result beyond that bound is forgotten (`TestKnownIssueManyRepeatedGetsHideAReassignedPointer`). Retaining all would let a loop of reads exhaust the
+worker's memory, also in programs that declare every field. Weak pointers were not tried, because each needs an allocation in every `Get`.

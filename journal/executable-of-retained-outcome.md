@@ -20,4 +20,14 @@ refused. It is now listed as `archived` (`TestDeploymentThatAGroupHasRemovedIsLi
 The new name did not fix the refusal, although `rollback` promises the most recent predecessor. The groups that lack it now copy it from one that has it, before any
 activates it. A deployment that is paused is still not copied, because the copy would run. Those groups count the rollback as the deployment's first activation, as after a second `deploy`.
 
-**Test:** `TestRejectedChildIsHeldUntilARollbackToAnArchivedRelease`.
+**Test:** `TestRollbackToAnArchivedReleaseOfAChild`.
+
+## The copy reversed the order of releases
+
+An independent tester, a model, rolled back from B to the archived A and deployed B again. The next `rollback` was refused as a repetition, because the group that had
+copied A recorded a new first activation.
+
+Refusing only if all groups agree was rejected: a repetition of the first rollback would then reactivate B. Format version 4 now also stores the time of the first
+activation, at one integer per deployment. If the groups disagree, the earliest time of each deployment decides. If both precede version 4, the rollback still needs the ID.
+
+**Test:** `TestCopyOfAnArchivedDeploymentKeepsTheReleaseOrder`.

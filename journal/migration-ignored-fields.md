@@ -46,3 +46,7 @@ both executables have, is accepted (`TestKnownIssueSwitchToExistingTypeMigratesF
 
 **Tests:** `TestChangedTagsDoNotMigrateFromProtocol1`, `TestStructTypesAreReadFromAnExecutable`, and the build with swapped tags in
 `TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade`.
+
+**A needless refusal.** An independent tester, a model, added a field to two structs whose `ID` has different tags. The migration was refused, because each old struct was
+paired with both new ones. A pair is now skipped if its source has a new version with only added fields, and its target is such a version of another struct that had those tags.
+Two types that exchange all their tags while gaining fields look the same, like the switch above. The test is `TestAddedFieldsMigrateFromProtocol1`.

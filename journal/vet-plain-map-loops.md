@@ -14,8 +14,8 @@ results or assigned constants in one loop, and an effect at each new maximum. It
 **Test.** `dependOnFirstOrLastEntry` in analyzer/testdata/faulty, whose five findings were missing before, and `ignoreOrderOfEntries` in analyzer/testdata/clean.
 
 **Hidden accumulations.** Reporting every write through a method, a local pointer or a derived index would refuse integer sums and distinct derived keys. The analyzer now
-reports only those that accumulate a float, a string or a slice (accumulations.go). An index counts as shared if it uses only a prefix, a byte, the length, a quotient, a
-remainder or some fields of the key. It reports nothing if a condition on the key, a reset or a later sort could make the order irrelevant.
+reports only those that accumulate a float or a string (accumulations.go). An index counts as shared if it uses only a prefix, a byte, the length, a quotient, a
+remainder or some fields of the key. It reports nothing if a condition on the key or a reset could make the order irrelevant.
 `accumulateInAnyOrder` in analyzer/testdata/clean has such loops.
 
 **Still open.** Overwrites by those three routes, and sends to a key that is derived from a part of the map's key (`TestKnownIssueVetMissesIndirectOverwritesAndSends`).
@@ -24,3 +24,7 @@ They are correct if that part is unique or the variable is temporary, which the 
 **Early exits.** Another independent tester, a model, found four more accepted loops. Three are now reported: two different `Errorf` results for one variable, two constants
 before `if reason != "" { break }`, and a bare `break` beside a constant return. The fourth sets one flag, and breaks on another. It is in the known issue's test, because it is
 correct whenever the second flag takes precedence after the loop.
+
+**An undone rule.** Appends through a local pointer or a part of the key were reported unless a sort followed. An independent tester, a model, sorted the groups in a helper and in
+the caller, and the report blocked the deployment of both correct programs. The analyzer cannot follow a result to every sort, so that rule is removed, and its loop is in the
+known issue's test again. A method that adds a constant to a float is accepted too. See `sortInOtherFunctions` and `addConstantThroughMethod` in analyzer/testdata/clean.

@@ -17,11 +17,6 @@ func mergeTexts[T any](t *testing.T, storedText, updatedText string) error {
 	return err
 }
 
-func TestKnownIssueUpdateToStateOfDeletedEntryIsRefused(t *testing.T) {
-	testkit.ExpectFailure(t, mergeTexts[map[string]struct{ State string }](t,
-		`{"1":{"State":"active"},"2":{"State":"planned","Note":"fragile"}}`, `{"2":{"State":"active"}}`))
-}
-
 func TestMovingEqualElementsTakesLinearTime(t *testing.T) {
 	measureAllocatedBytes := func(extraMember string, elementCount int) uint64 {
 		elements := "[" + strings.Repeat(`{"N":1},`, elementCount-1) + `{"N":1}]`

@@ -291,3 +291,8 @@ func TestKnownIssueCopiedObjectGetsTheFieldsOfItsKey(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueUpdateToStateOfDeletedEntryIsRefused(t *testing.T) {
+	testkit.ExpectFailure(t, mergeTexts[map[string]struct{ State string }](t,
+		`{"1":{"State":"active"},"2":{"State":"planned","Note":"fragile"}}`, `{"2":{"State":"active"}}`))
+}
