@@ -21,7 +21,7 @@ type PointerOrigins struct {
 	lastByKey          map[string]*decodedValue
 	intermediateValues []*decodedValue
 	// A retained value is in unindexed until CheckPointers, which most programs never reach, moves it to byPointer.
-	unindexed map[*decodedValue]bool
+	unindexed []*decodedValue
 	byPointer map[any]pointerOrigin
 }
 
@@ -31,6 +31,8 @@ type decodedValue struct {
 	data      []byte
 	pointers  pointerTree
 	isFirst   bool
+	// position is the index in PointerOrigins.unindexed, or -1.
+	position int
 }
 
 type pointerOrigin struct {
@@ -45,40 +47,45 @@ func RecordPointers[T any](origins *PointerOrigins, key, data []byte, value T) {
 		return
 	}
 	if origins.lastByKey == nil {
-		*origins = PointerOrigins{
-			lastByKey: map[string]*decodedValue{}, unindexed: map[*decodedValue]bool{}, byPointer: map[any]pointerOrigin{},
-		}
+		origins.lastByKey, origins.byPointer = map[string]*decodedValue{}, map[any]pointerOrigin{}
 	}
 	previous := origins.lastByKey[string(key)]
 	if previous != nil && !previous.isFirst {
 		origins.addIntermediateValue(previous)
 	}
-	decoded := &decodedValue{string(key), valueType, bytes.Clone(data), newPointerTree(value), previous == nil}
-	origins.lastByKey[decoded.key], origins.unindexed[decoded] = decoded, true
+	decoded := &decodedValue{string(key), valueType, bytes.Clone(data), newPointerTree(value), previous == nil, len(origins.unindexed)}
+	origins.lastByKey[decoded.key], origins.unindexed = decoded, append(origins.unindexed, decoded)
 }
 
 func (o *PointerOrigins) addIntermediateValue(value *decodedValue) {
 	if len(o.intermediateValues) == maxIntermediateValues {
-		oldest := o.intermediateValues[0]
-		if !o.unindexed[oldest] {
-			for _, pointer := range oldest.pointers.visitPointers {
-				delete(o.byPointer, pointer)
-			}
-		}
-		delete(o.unindexed, oldest)
+		o.removeValue(o.intermediateValues[0])
 		o.intermediateValues = slices.Delete(o.intermediateValues, 0, 1)
 	}
 	o.intermediateValues = append(o.intermediateValues, value)
 }
 
-// indexPointers does not depend on the iteration order, because decoding allocates each recorded pointer separately.
+func (o *PointerOrigins) removeValue(value *decodedValue) {
+	if value.position < 0 {
+		for _, pointer := range value.pointers.visitPointers {
+			delete(o.byPointer, pointer)
+		}
+		return
+	}
+	lastIndex := len(o.unindexed) - 1
+	last := o.unindexed[lastIndex]
+	o.unindexed[value.position], last.position = last, value.position
+	o.unindexed = o.unindexed[:lastIndex]
+}
+
 func (o *PointerOrigins) indexPointers() {
-	for value := range o.unindexed {
+	for _, value := range o.unindexed {
+		value.position = -1
 		for nodeIndex, pointer := range value.pointers.visitPointers {
 			o.byPointer[pointer] = pointerOrigin{value, nodeIndex}
 		}
 	}
-	clear(o.unindexed)
+	o.unindexed = nil
 }
 
 // CheckPointers returns an error if merged, the result of KeepUnknownFields for value at key, gives the object of a

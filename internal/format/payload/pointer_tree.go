@@ -92,7 +92,8 @@ func (p *pointerTree) addNode(node pointerNode, value reflect.Value, layout *poi
 		*p = slices.Grow(*p, value.Len())
 		key := reflect.New(value.Type().Key()).Elem()
 		for entries := value.MapRange(); entries.Next(); {
-			switch key.SetIterKey(entries); {
+			key.SetIterKey(entries)
+			switch {
 			case key.CanInt():
 				child.memberName = strconv.FormatInt(key.Int(), 10)
 			case key.CanUint():
