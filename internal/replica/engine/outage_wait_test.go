@@ -56,3 +56,15 @@ func TestKnownIssueLockOfAReportedCommitCausesATimeout(t *testing.T) {
 	c.endOutageAfter(2 * time.Second)
 	testkit.ExpectFailure(t, c.checkCommit(id))
 }
+
+func TestKnownIssueEachNewUndecidedCreditDelaysAReservation(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	key := c.findKey("fees", 1)
+	var id string
+	for _, maxDelay := range []time.Duration{2 * time.Second, 500 * time.Millisecond} {
+		c.startUndecidedCredit(1, key, 10)
+		id = c.runBody(1, newReservationBody(key, 10, reprise.ErrInsufficientFunds))
+		c.advanceTime(maxDelay)
+	}
+	testkit.ExpectFailure(t, c.checkCommit(id))
+}
