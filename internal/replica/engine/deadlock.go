@@ -232,6 +232,12 @@ func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *eng
 	if lock.HasContinuation {
 		return // h may be waiting only for the work budget.
 	}
+	if s.HasVersion4() && h.position >= nonHolderPosition && s.isLockHolder(waiter, h.address) {
+		// A grant under format version 3 has left h behind the waiters that its own transaction blocks.
+		s.promoteLockWaiters(s.modifyParticipation(waiter), h.address)
+		s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), nil)
+		return
+	}
 	if p, first := s.findBlockingWaiter(&lock, h); first != nil && p.getReference() != waiter {
 		s.sendMessage(p.home,
 			&groupMessage{kind: kindProbeHolder, transaction: p.number, operationID: first.id + 1, probe: probe})

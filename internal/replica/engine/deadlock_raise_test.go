@@ -6,11 +6,10 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// Only a grant promotes the other requests of its transaction, and this one precedes the raise.
-func TestKnownIssueRaiseLeavesAHolderBehindAnotherWaiter(t *testing.T) {
+// A grant before the raise does not promote the other requests of its transaction.
+func TestProbePromotesAHolderThatWaitsBehindAnotherWaiter(t *testing.T) {
 	c := newPlacementCluster(t, 1)
 	c.formatVersions[0] = formatversion.Version4 - 1
 	c.runBody(0, newLockerBody(time.Hour, 3*time.Second, "key"))
@@ -19,9 +18,11 @@ func TestKnownIssueRaiseLeavesAHolderBehindAnotherWaiter(t *testing.T) {
 		tx.Sleep(time.Second)
 		return lockKey(tx, "key", time.Hour)
 	})
-	c.runBody(0, newLockerBody(time.Hour, 0, "key"))
+	other := c.runBody(0, newLockerBody(time.Hour, 0, "key"))
 	c.advanceTime(5 * time.Second)
 	c.setFormatVersion(formatversion.Version4)
 	c.advanceTime(10 * time.Minute)
-	testkit.ExpectFailure(t, c.checkCommit(id))
+	c.requireOutcome(id, "committed")
+	c.requireOutcome(other, "committed")
+	c.requireNoLeak()
 }

@@ -165,9 +165,11 @@ func TestKnownIssueLongCycleTimesOutBeforeItsDetection(t *testing.T) {
 		c.queueLockPair(index, fmt.Sprint(index), fmt.Sprint((index+1)%count), time.Second)
 	}
 	c.runWithLatency(2*time.Second - time.Millisecond)
+	victimCount := c.countOutcomes("lock_timeout")
+	c.runWithLatency(time.Second)
 	var err error
-	if timeoutCount := c.countOutcomes("lock_timeout"); timeoutCount != 1 {
-		err = fmt.Errorf("%d of %d transactions got lock_timeout before the first timeout, expected 1", timeoutCount, count)
+	if timeoutCount := c.countOutcomes("lock_timeout"); victimCount == 0 && timeoutCount > count/2 {
+		err = fmt.Errorf("the cycle had no victim before the first timeout, and %d of %d transactions got lock_timeout", timeoutCount, count)
 	}
 	testkit.ExpectFailure(t, err)
 }

@@ -156,7 +156,9 @@ func (c *invariantChecker) checkAccounts() {
 }
 
 func (c *invariantChecker) addGrant(p *participation, h *hold) {
-	if h.isWithdrawable() {
+	if h.defersTimeouts() {
+		c.requireCondition(containsItem(&c.actual.timers, newTimer(h.amount, timerDeferral, h.id, p.getReference())),
+			"the grant of message %d to reference %#x defers timeouts, but has no timer", h.message, p.getReference())
 		c.withdrawableHolders[h.message] = append(c.withdrawableHolders[h.message], p.getReference())
 	}
 	switch {

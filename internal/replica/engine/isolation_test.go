@@ -174,7 +174,7 @@ func TestUndecidedCreditOfAnyHomeDelaysOnlyReservationsThatItCovers(t *testing.T
 		c.startUndecidedCredit(home, key, 10)
 		dependent := c.runBody(1, newReservationBody(key, 10, nil))
 		excessive := c.runBody(1, newReservationBody(key, 11, reprise.ErrInsufficientFunds))
-		c.advanceTime(maxUndecidedWait / 2)
+		c.advanceTime(500 * time.Millisecond)
 		c.requireOutcome(excessive, "committed")
 		c.requireOutcome(dependent, "")
 		c.isCutOff[2] = false

@@ -128,7 +128,7 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 			p.removeHold(h)
 		} else {
 			s.tryLock(p, h)
-			if s.promoteLockWaiters(p, c.address) {
+			if s.HasVersion4() && p.sumGrants(c.address).lockCount == 1 && s.promoteLockWaiters(p, c.address) {
 				item.Rank = 0
 			}
 		}
@@ -148,11 +148,8 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 	}
 }
 
-// promoteLockWaiters gives the other waiters of a new holder the positions of upgrades, and reports whether it has any.
+// promoteLockWaiters gives the waiters of a holder the positions of upgrades, and reports whether it has any.
 func (s *State) promoteLockWaiters(p *participation, address []byte) (hasPromoted bool) {
-	if !s.HasVersion4() || p.sumGrants(address).lockCount != 1 {
-		return false
-	}
 	for _, h := range p.listLockWaiters(address) {
 		s.lockWaiters.Delete(s.newWaiterItem(p, h))
 		p.moveWaiter(h, h.position&^nonHolderPosition)

@@ -57,14 +57,20 @@ func TestKnownIssueLockOfAReportedCommitCausesATimeout(t *testing.T) {
 	testkit.ExpectFailure(t, c.checkCommit(id))
 }
 
-func TestKnownIssueEachNewUndecidedCreditDelaysAReservation(t *testing.T) {
-	c := newPlacementCluster(t, 3)
-	key := c.findKey("fees", 1)
-	var id string
-	for _, maxDelay := range []time.Duration{2 * time.Second, 500 * time.Millisecond} {
-		c.startUndecidedCredit(1, key, 10)
-		id = c.runBody(1, newReservationBody(key, 10, reprise.ErrInsufficientFunds))
-		c.advanceTime(maxDelay)
-	}
-	testkit.ExpectFailure(t, c.checkCommit(id))
+func TestFurtherUndecidedCreditsDelayNoReservation(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("fees", 1)
+		for _, maxDelay := range []time.Duration{2 * time.Second, 500 * time.Millisecond} {
+			c.startUndecidedCredit(home, key, 10)
+			id := c.runBody(1, newReservationBody(key, 10, reprise.ErrInsufficientFunds))
+			c.advanceTime(maxDelay)
+			c.requireOutcome(id, "committed")
+		}
+		// Reservations wait again once those credits are decided.
+		c.endOutageAfter(0)
+		c.startUndecidedCredit(home, key, 10)
+		id := c.runBody(1, newReservationBody(key, 30, nil))
+		c.endOutageAfter(500 * time.Millisecond)
+		c.requireOutcome(id, "committed")
+	})
 }

@@ -26,6 +26,7 @@ const (
 
 	timerUndecidedWait timerKind = 60 // The end of a reservation's wait for undecided transactions, by reference.
 	timerHeldMessage   timerKind = 61 // The next renewal of the receipt of a granted message, by reference.
+	timerDeferral      timerKind = 62 // The end of the time in which a withdrawable grant defers timeouts, by reference.
 
 	// The remaining kinds are continuations.
 	timerOutcome           timerKind = 7  // The local part of a transaction's commit or abort.
@@ -183,6 +184,9 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.expireUndecidedWait(s.findParticipation(subject), uint32(timer.Rank))
 	case timerHeldMessage:
 		s.renewHeldMessage(s.modifyParticipation(subject), uint32(timer.Rank))
+	case timerDeferral:
+		p := s.modifyParticipation(subject)
+		s.endDeferral(p, p.findHold(uint32(timer.Rank)))
 	case timerPrepares:
 		s.visitPrepares()
 	case timerAllBlockedWaiters:

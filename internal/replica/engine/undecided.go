@@ -13,7 +13,8 @@ import (
 // does not depend on the home of such a transaction.
 //
 // An unreachable participant can keep a transaction undecided. It had not committed at the time of the request, so a
-// refusal is correct too, and follows after maxUndecidedWait. Later reservations ignore the marks that are that old.
+// refusal is correct too, and follows after maxUndecidedWait. While a counter has a mark that is that old, its later
+// reservations wait for no mark, because each new one may belong to the same outage.
 
 const (
 	// noBlockingTimestamp is the blockingTimestamp of a reservation that waits only for marks. It is in
@@ -129,11 +130,11 @@ func (s *State) awaitsUndecided(h *hold, missingAmount int64) bool {
 	if s.getMarkSum(key) < missingAmount {
 		return false
 	}
-	var firstSequence uint64
-	if h.blockingTimestamp != noBlockingTimestamp {
-		firstSequence = s.root.FirstAwaitedMark // Any other waiter has its own timer.
+	mark, exists := s.undecidedAccounts.SeekKey(key, 0)
+	// A waiter with noBlockingTimestamp has its own timer.
+	if h.blockingTimestamp != noBlockingTimestamp && mark.Rank < s.root.FirstAwaitedMark {
+		return false
 	}
-	mark, exists := s.undecidedAccounts.SeekKey(key, firstSequence)
 	for count := 1; exists && (h.position == 0 || mark.Rank < h.position); count++ {
 		missingAmount -= int64(mark.Value)
 		if missingAmount <= 0 || count == maxSummedMarks {

@@ -11,17 +11,19 @@ import (
 // format version 4 on, the grant to such a wait is withdrawable until the home group confirms that the program receives it.
 //
 // Unlike a fence, it stays unlisted and delays no other grant. It only defers the timeouts of the waiters that could
-// receive the message. State.withdrawableGrants holds (address hash or term, message sequence, reference).
+// receive the message, and only for maxTimeoutDeferral, because the grantee's group or step may be delayed without limit.
+// During that time State.withdrawableGrants holds (address hash or term, message sequence, reference).
 
 const (
-	// withdrawableAmount is the amount of a SELECT that a step may cancel, until the confirmation of its grant.
+	// withdrawableAmount is the amount of a SELECT that a step may cancel, until the confirmation of its grant. While the
+	// grant defers timeouts, the amount is the due time of its timerDeferral instead.
 	withdrawableAmount = 1
 	// withdrawableAnswer is the flag in the operation ID of an ANSWER whose owner awaits CONFIRM_RECEIPT.
 	withdrawableAnswer = 2
 	// maxWithdrawableSeeks limits the search for one case. A case that exceeds it counts as a match.
 	maxWithdrawableSeeks = 128
-	// A deferred timeout is retried after a quarter of its delay so far, but within maxDeferredTimeoutInterval.
-	maxDeferredTimeoutInterval = time.Second
+	// maxTimeoutDeferral counts both from the grant and from the timeout.
+	maxTimeoutDeferral = time.Second
 )
 
 // markWithdrawableWaits precedes the operations of a step. No step can cancel the sole operation of a transaction.
@@ -34,8 +36,10 @@ func (s *State) markWithdrawableWaits(t *Transaction, operations []operation) {
 }
 
 func (r *request) isWithdrawable() bool {
-	return r.kind == operationSelect && r.amount == withdrawableAmount
+	return r.kind == operationSelect && r.amount >= withdrawableAmount
 }
+
+func (h *hold) defersTimeouts() bool { return h.isWithdrawable() && h.amount != withdrawableAmount }
 
 // updateWithdrawableGrant inserts or deletes the items for the grant of m to holder.
 func (s *State) updateWithdrawableGrant(holder reference, m *storedMessage, update func(*memory.Set, memory.Item)) {
@@ -49,6 +53,8 @@ func (s *State) updateWithdrawableGrant(holder reference, m *storedMessage, upda
 // addWithdrawableGrant is called for each grant of a channel message.
 func (s *State) addWithdrawableGrant(p *participation, h *hold, m *storedMessage) {
 	if h.isWithdrawable() && s.HasVersion4() {
+		h.amount = s.root.Time + maxTimeoutDeferral.Microseconds()
+		s.timers.Insert(newTimer(h.amount, timerDeferral, h.id, p.getReference()))
 		s.updateWithdrawableGrant(p.getReference(), m, (*memory.Set).Insert)
 	} else if h.isWithdrawable() {
 		h.amount = 0
@@ -60,10 +66,18 @@ func (s *State) removeWithdrawableGrant(p *participation, h *hold) *storedMessag
 	if h == nil || !h.isWithdrawable() || h.message == 0 {
 		return nil
 	}
-	m := s.messages.modifyRecord(h.message)
-	s.updateWithdrawableGrant(p.getReference(), m, (*memory.Set).Delete)
+	s.endDeferral(p, h)
 	h.amount, p.record.modified = 0, true
-	return m
+	return s.messages.modifyRecord(h.message)
+}
+
+// endDeferral leaves the grant of h withdrawable, so that the remaining waiters can still get its message after the TTL.
+func (s *State) endDeferral(p *participation, h *hold) {
+	if h != nil && h.defersTimeouts() {
+		s.timers.Delete(newTimer(h.amount, timerDeferral, h.id, p.getReference()))
+		s.updateWithdrawableGrant(p.getReference(), s.messages.findRecord(h.message), (*memory.Set).Delete)
+		h.amount, p.record.modified = withdrawableAmount, true
+	}
 }
 
 // confirmReceipt handles CONFIRM_RECEIPT. p may be nil.
@@ -75,9 +89,10 @@ func (s *State) confirmReceipt(p *participation, operationID uint32) {
 }
 
 // scheduleReceipt follows the recording of a withdrawable grant from owner. A program always receives the first choice
-// since its last step, but that may make it cancel the waits of the later ones.
+// since its last step, but that may make it cancel the waits of the later ones. The owner does not wait for the step of a
+// held transaction or of a paused deployment.
 func (s *State) scheduleReceipt(t *Transaction, owner int, operationID uint32, isFirstChoice bool) {
-	if isFirstChoice {
+	if isFirstChoice || t.IsHeld() || s.IsPaused(t.Deployment) {
 		s.sendOperationMessage(owner, kindConfirmReceipt, t.Number, operationID)
 	} else {
 		t.UnconfirmedReceipts = append(t.UnconfirmedReceipts, &enginepb.UnconfirmedReceipt{Operation: operationID, Owner: uint32(owner)})
@@ -93,16 +108,16 @@ func (s *State) sendReceipts(t *Transaction) {
 }
 
 // deferTimeout reports whether a withdrawal could still give the expired waiter h a message, and then schedules the next
-// call of confirmExpiry.
+// call of confirmExpiry. The intervals double, so a waiter has at most eight such calls.
 func (s *State) deferTimeout(p *participation, h *hold) bool {
-	if s.withdrawableGrants.GetCount() == 0 {
+	endTime := h.timeoutTime + maxTimeoutDeferral.Microseconds()
+	if s.withdrawableGrants.GetCount() == 0 || s.root.Time >= endTime {
 		return false
 	}
 	for c := range h.visitCases {
 		if !isTopic(c.address) && s.matchesWithdrawableGrant(p, h, &c) {
-			interval := min(max(confirmationRetryInterval.Microseconds(), (s.root.Time-h.timeoutTime)/4),
-				maxDeferredTimeoutInterval.Microseconds())
-			s.timers.Insert(newTimer(s.root.Time+interval, timerConfirmation, h.id, p.getReference()))
+			interval := max(confirmationRetryInterval.Microseconds(), s.root.Time-h.timeoutTime)
+			s.timers.Insert(newTimer(min(s.root.Time+interval, endTime), timerConfirmation, h.id, p.getReference()))
 			h.blockingTimestamp, p.record.modified = h.blockingTimestamp&^waiterIsExpiring, true
 			return true
 		}

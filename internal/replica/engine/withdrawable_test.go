@@ -11,14 +11,19 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// cutOffBranch lets a branch of group 0 wait on key until its program ends after duration. It then cuts that group off,
-// and advances the time by 2 s.
-func (c placementCluster) cutOffBranch(key string, duration time.Duration) {
-	c.runBody(0, func(tx *reprise.Tx) error {
+// newBranchReceiverBody returns a program that ends after duration, while its branch waits on key.
+func newBranchReceiverBody(key string, duration time.Duration) func(*reprise.Tx) error {
+	return func(tx *reprise.Tx) error {
 		tx.Go(func() error { return newReceiverBody(keyspace.Channel, key, time.Hour, "sender")(tx) })
 		tx.Sleep(duration)
 		return nil
-	})
+	}
+}
+
+// cutOffBranch lets a branch of group 0 wait on key until its program ends after duration. It then cuts that group off,
+// and advances the time by 2 s.
+func (c placementCluster) cutOffBranch(key string, duration time.Duration) {
+	c.runBody(0, newBranchReceiverBody(key, duration))
 	c.isCutOff[0] = true
 	c.advanceTime(2 * time.Second)
 }
@@ -37,8 +42,8 @@ func TestCancelledWaitHidesNoMessage(t *testing.T) {
 			key := c.findKey("key", 1)
 			c.cutOffBranch(key, time.Second)
 			c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "sender", ttl)
-			id := c.runBody(home, newReceiverBody(keyspace.Channel, key, time.Second, "sender"))
-			c.endOutageAfter(2 * time.Second)
+			id := c.runBody(home, newReceiverBody(keyspace.Channel, key, 600*time.Millisecond, "sender"))
+			c.endOutageAfter(900 * time.Millisecond)
 			c.requireOutcome(id, "committed")
 			c.requireNoLeak()
 		}
@@ -100,8 +105,8 @@ func TestCancelledSelectAcrossGroupsHidesNoMessage(t *testing.T) {
 	c.isCutOff[0] = true
 	c.sendOrder(keyspace.Channel, endKey, "sender")
 	c.sendOrder(keyspace.Channel, key, "sender")
-	receiver := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "sender"))
-	c.endOutageAfter(2 * time.Second)
+	receiver := c.runBody(1, newReceiverBody(keyspace.Channel, key, 600*time.Millisecond, "sender"))
+	c.endOutageAfter(900 * time.Millisecond)
 	c.requireOutcome(receiver, "committed")
 	c.requireNoLeak()
 }
