@@ -21,12 +21,18 @@ Those occur in plain use, whereas the bug needs a race and resembles a receiver'
 The owner only defers the timeout of a waiter that could receive the message, and a withdrawal returns the message to it even after its TTL. The home group confirms the first
 choice since the last step at once, because the program always receives that. It confirms a later one after the next step.
 
-**Cost.** A matching receiver without another message misses its timeout during an outage of the grantee's group, or while the grantee's step is paused or held.
-The owner retries it at intervals that grow to 1 s. Each such grant costs an index item per filter term, and one message.
-A timeout is also deferred if 128 seeks cannot exclude a match. It is not deferred if the waiter's last search exceeds the budget of an entry.
+**Cost.** The timeout of a matching receiver without another message is up to 1 s late. At first that had [no limit](deferred-timeouts-never-fire.md).
+Each such grant costs an index item per filter term, and one message.
+A timeout is also deferred if 128 seeks cannot exclude a match.
 
 **Tests of the fix.** `TestCancelledWaitHidesNoMessage`, `TestRecordedAnswerOfACancelledWaitHidesNoMessage`, `TestCancelledSelectAcrossGroupsHidesNoMessage` and
 `TestDeferredTimeoutFiresOnceTheBranchHasReceived` failed before. `TestWithdrawableGrantsDelayNoTimeoutOfAnotherFilter` and `TestGrantToASoleWaitDelaysNoTimeout` limit the cost.
 
 **Still open.** A later message can overtake the withdrawn one (`TestKnownIssueCancelledWaitReordersItsMessage`); preventing that was the reverted fix.
 A rejection hides a message in the same way (`TestKnownIssueRejectingReceiverHidesItsMessage`). Covering it would make every grant withdrawable until the next step, and was not attempted.
+
+A withdrawal over 1 s after the grant, or after a pause or a hold, still hides the message (`TestKnownIssueLateWithdrawalHidesItsMessage`). The owner cannot know whether the grantee
+will cancel its wait. Granting the message again could deliver it twice, and waiting for the answer aborted unrelated transactions.
+
+A timeout is not deferred if the waiter's last search exceeds the budget of an entry (`TestKnownIssueLongSearchIgnoresAWithdrawableGrant`).
+Each retry would repeat that search, which delays all later receivers of the key. No fix was attempted.
