@@ -185,7 +185,7 @@ var bugs = []bug{
 	{"unbounded-history-block", "replica/engine/continuation.go", " + s.getAuditWork(t))", ")"},
 	{"unfenced-prepared-message", "replica/engine/prepare.go", "s.prepareMessages(p)", ""},
 	{"unfenced-tentative-grant", "replica/engine/message.go", "s.addTentativeGrant(p, h, m)", ""},
-	{"keep-holder-behind-waiter", "replica/engine/lock.go", "if s.promoteLockWaiters(p, c.address) {", "if false {"},
+	{"keep-holder-behind-waiter", "replica/engine/lock.go", "p.moveWaiter(h, h.position&^nonHolderPosition)", ""},
 	{"unconfirmed-timeout", "replica/engine/timeout.go", "case len(pending.Groups) == 0:", "case true:"},
 	{"unconfirmed-lock-timeout", "replica/engine/timeout.go", "case len(pending.Groups) == 0:",
 		"case len(pending.Groups) == 0 || pending.Kind == operationLock:"},
