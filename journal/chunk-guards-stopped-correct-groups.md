@@ -33,7 +33,7 @@ Under version 3, a received chunk is no longer scanned for repetitions unless it
 
 ## Limits
 
-A repeated reservation that was refused can be granted, and then holds its amount until its transaction ends. This comes from reading the code.
+Later checks found [a granted refusal](upgrade-granted-refused-reservation.md) and [a restore without the flag](restore-repeated-version-3-chunks.md).
 
 **A longer, older value.** The previous release then sealed more chunks than the replay, so the receiver is ahead. A prototype inserted one empty chunk before the outbox at the raise to version 4, which turns the gap
 into a repetition. It delivered the deposit of `TestKnownIssueUnacknowledgedAnswersWithLongerOlderValueLoseChunk` in one of four variants. In the others an acknowledgment had trimmed the chunk first: one that the old

@@ -15,3 +15,21 @@ differ from intact ones only in one record hash.
 a cancellation or deadline can replace the abort's code, unless the node's history has stored the first abort. The second case stopped the group before.
 
 **Wrong guess.** A first form let a leader repeat the failures of its own term too, which would have aborted after each of its own mispredictions.
+
+## Inherited failures
+
+**Found by** an independent check of that fix, by a model. The second case was found by the model that fixed the first, from the code.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| On intact data, a later leader inherited a failure although a step after the raise was accepted. | `reconcileRecord` returned under version 4 before it cleared the failure. | An accepted step clears it under both versions. | `TestStepAfterRaiseClearsUnverifiedFailure` |
+| On damaged data, a restart after the raise lost the failure, so a reported abort could commit. | Snapshots of version 4 had no step histories. | They keep the unverified failures. | `TestSnapshotAfterRaiseKeepsUnverifiedFailure` |
+| On intact data, the next leader repeated every mispredicted failure. | Only misreads were searched for its hash. | The replica also computes the hashes of predictions: a prefix with a choice that was recorded later, and a grant after one stale step. | `TestFailureOnPredictedRecordIsNotInherited` |
+
+Still not derived are a predicted message that the transaction never got, a chain of several predictions, and a grant whose stale step precedes the loaded snapshot.
+
+| Alternative, not built | Why not |
+|---|---|
+| Run the step again | If a misread caused the failure, the step succeeds on the repaired values, and a reported abort commits. |
+| Take the outcome from the history | The history is written after the report, and a new follower of an old leader never has that abort. Its absence proves nothing, and `Apply` would differ between replicas. |
+| Give a cancellation the code of the unverified failure | That changes the reported outcome in an intact log. |

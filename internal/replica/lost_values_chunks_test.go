@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -87,11 +89,10 @@ func (c *lossyCluster) deliverFrame(source, target, maxChunkCount int) {
 	entry := &enginepb.Entry{Acknowledgments: []*enginepb.Acknowledgment{
 		{Group: uint32(source), Sequence: min(outgoing.LastReceived, incoming.LastSent)},
 	}}
-	for sequence := incoming.LastReceived + 1; sequence <= outgoing.LastSent && len(entry.Chunks) < maxChunkCount; sequence++ {
-		content := bytes.Clone(sender.GetChunk(target, sequence))
-		entry.Chunks = append(entry.Chunks, &enginepb.Chunk{
-			Group: uint32(source), Sequence: sequence, Content: content, MayRepeat: sender.MayRepeatMessages(target),
-		})
+	chunks := stateview.NewCopier(sender, len(c.groups)).CopyChunks(target, incoming.LastReceived+1, math.MaxInt)
+	entry.Chunks = chunks[:min(len(chunks), maxChunkCount)]
+	for _, chunk := range entry.Chunks {
+		chunk.Group, chunk.MayRepeat = uint32(source), sender.MayRepeatMessages(target)
 	}
 	c.groups[target].applyEntry(entry)
 }

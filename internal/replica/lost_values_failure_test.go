@@ -6,9 +6,13 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -100,4 +104,82 @@ func TestKnownIssueUnverifiedFailureGetsWrongAbort(t *testing.T) {
 		g.applyEntry(&enginepb.Entry{Cancellations: []string{id}})
 		testkit.ExpectFailure(t, g.compareOutcomes(g.loadReplica("").state, 0))
 	})
+}
+
+// The log is intact. One leader logs the mispredicted failure, the raise and the step that proves the misprediction.
+func TestStepAfterRaiseClearsUnverifiedFailure(t *testing.T) {
+	g := newLossyGroup(t)
+	number := g.logMispredictedFailure()
+	g.state, g.version = g.requireReplay().state, formatversion.Version4
+	g.applyEntry(&enginepb.Entry{})
+	g.logLastStep(number, newLockRecord(29))
+	if g.state.GetUnverifiedFailures()[number] == nil {
+		t.Fatal("the raise or a void step has cleared the unverified failure")
+	}
+	g.finishTransaction(number)
+	if !g.state.FindTransaction(number).NeedsDecision() {
+		t.Fatal("the step after the raise was void")
+	}
+	if failure := g.state.GetUnverifiedFailures()[number]; failure != nil {
+		t.Errorf("the next leader inherits the failure %s, although a later step was accepted", failure.Code)
+	}
+}
+
+func TestSummaryOfNewLeaderHasUnverifiedFailure(t *testing.T) {
+	g := newLossyGroup(t)
+	number, _ := g.logUnderivableFailure()
+	summary := stateview.NewCopier(g.requireReplay().state, 1).GetSummary()
+	if failure := summary.InheritedFailures[number]; failure.GetCode() != abortcode.WorkerCrash {
+		t.Errorf("the inherited failure is %v, expected %s", failure, abortcode.WorkerCrash)
+	}
+}
+
+// A prediction is a prefix of the record and one more choice. A misread in that prefix leaves the failure unverified.
+func TestFailureOnPredictedRecordIsNotInherited(t *testing.T) {
+	const keyCount, prefixCount = 30, 20
+	for name, logPrediction := range map[string]func(g *lossyGroup, number uint64, prefix []byte){
+		"reordered answer": func(g *lossyGroup, number uint64, prefix []byte) {
+			g.logFailure(number, append(prefix, newLockRecord(keyCount)[len(newLockRecord(keyCount-1)):]...))
+		},
+		"grant after a stale step": func(g *lossyGroup, number uint64, prefix []byte) {
+			reservation := &programpb.Operation{
+				Id: keyCount, Kind: programpb.OperationKind_OPERATION_KIND_RESERVE, Amount: 1, Digest: 7,
+				Address: keyspace.NewAddress(keyspace.Counter, "orders", "account"),
+			}
+			granted := engine.AppendChoice(prefix, &programpb.Choice{Operation: keyCount, Kind: reservation.Kind, Digest: 7})
+			g.applyEntry(&enginepb.Entry{Steps: []*enginepb.Step{{
+				Transaction: number, RecordHash: g.state.FindTransaction(number).HashRecord(prefix),
+				Progress: wire.Encode(&programpb.Step{Operations: []*programpb.Operation{reservation}}),
+			}, {
+				Transaction: number, RecordHash: engine.HashTask(&programpb.Task{Record: granted, KnownOperationCount: keyCount + 1}),
+				Failure: &enginepb.Failure{Code: abortcode.WorkerCrash},
+			}}})
+		},
+	} {
+		for _, lostIndexes := range [][]int{nil, {0, 7, 15}} {
+			g := newLossyGroup(t)
+			number := g.startReader(g.regrowValues(keyCount, lostIndexes...))
+			logPrediction(g, number, newLockRecord(prefixCount, lostIndexes...))
+			if failure := g.requireReplay().state.GetUnverifiedFailures()[number]; (failure == nil) != (lostIndexes == nil) {
+				t.Errorf("%s: with lostIndexes=%v the unverified failure is %v", name, lostIndexes, failure)
+			}
+		}
+	}
+}
+
+// A paused deployment delays the repetition of the failure beyond the raise.
+func TestSnapshotAfterRaiseKeepsUnverifiedFailure(t *testing.T) {
+	g := newLossyGroup(t)
+	number, _ := g.logUnderivableFailure()
+	machine := g.requireReplay()
+	g.state, g.version = machine.state, formatversion.Version4
+	g.applyEntry(&enginepb.Entry{})
+	g.state = g.loadReplica(g.writeSnapshot(machine.state, machine.data)).state
+	if failure := g.state.GetUnverifiedFailures()[number]; failure.GetCode() != abortcode.WorkerCrash {
+		t.Fatalf("the unverified failure is %v, expected %s", failure, abortcode.WorkerCrash)
+	}
+	g.logFailure(number, newLockRecord(30))
+	if encoded := g.state.EncodeStepHistories(); encoded != nil {
+		t.Errorf("the step histories have %d bytes after the abort, expected none", len(encoded))
+	}
 }

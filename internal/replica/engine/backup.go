@@ -49,6 +49,9 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 // version 3 lacks the rules that make a restore safe.
 func (s *State) MarkRestored(backupID string) {
 	predecessors, hadVersion4 := s.ListRestorations(), s.HasVersion4()
+	if !hadVersion4 {
+		s.markVersion3Chunks()
+	}
 	s.raiseFormatVersion(formatversion.Version4)
 	s.beginRestoration(backupID)
 	s.root.Restoration.Predecessors = predecessors

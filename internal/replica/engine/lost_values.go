@@ -75,6 +75,8 @@ type lostValueTracker struct {
 	term          uint64
 	// unverifiedFailures is the result of GetUnverifiedFailures. Under format version 3, stepHistories has its keys.
 	unverifiedFailures map[uint64]*enginepb.Failure
+	// successorHashes maps a transaction number to the record hash of the predicted successor of its last stale step.
+	successorHashes map[uint64]uint64
 	// outboxes is indexed by group.
 	outboxes []outboxReplay
 }
@@ -84,7 +86,7 @@ func (s *State) TrackLostValues(handler LostValueHandler) {
 	s.accounts.lostValues = &lostValueTracker{
 		state: s, handler: handler, suspectCounters: map[string]bool{},
 		stepHistories: map[uint64]*stepHistory{}, unverifiedFailures: map[uint64]*enginepb.Failure{},
-		outboxes: make([]outboxReplay, s.groupCount),
+		successorHashes: map[uint64]uint64{}, outboxes: make([]outboxReplay, s.groupCount),
 	}
 }
 
@@ -118,11 +120,7 @@ func (s *State) resetHashesAtVersion4(entry *enginepb.Entry) {
 		return
 	}
 	s.root.OutputHash = 0
-	for _, stream := range s.root.Streams {
-		if stream.LastAcknowledged < stream.LastSent {
-			stream.LastVersion3Sequence = stream.LastSent
-		}
-	}
+	s.markVersion3Chunks()
 	if tracker := s.accounts.lostValues; tracker != nil {
 		tracker.handler.ResetDataHash()
 		*tracker = lostValueTracker{state: s, handler: tracker.handler, unverifiedFailures: tracker.unverifiedFailures}

@@ -12,7 +12,7 @@ import (
 
 // The step histories are stored beside a dump, whose format the previous release fixes. The encoding has the
 // outboxReplay of each group, and then a sequence of transaction numbers, each followed by the fields in the order of
-// lostValueTracker.visitTransaction. Integers are varints.
+// lostValueTracker.visitTransaction. Integers are varints. From format version 4 on, only unverified failures remain.
 
 // historyCodec appends the fields that it visits to data, or consumes them from it if isDecoding is set.
 type historyCodec struct {
@@ -90,7 +90,9 @@ func (h *stepHistory) visitFields(c *historyCodec) {
 }
 
 func (l *lostValueTracker) visitTransaction(c *historyCodec, number uint64) {
-	l.findOrCreateHistory(number).visitFields(c)
+	if !l.state.HasVersion4() {
+		l.findOrCreateHistory(number).visitFields(c)
+	}
 	failure := l.unverifiedFailures[number]
 	code, message := []byte(failure.GetCode()), []byte(failure.GetMessage())
 	c.visitBytes(&code)
@@ -101,6 +103,9 @@ func (l *lostValueTracker) visitTransaction(c *historyCodec, number uint64) {
 }
 
 func (l *lostValueTracker) visitOutboxes(c *historyCodec) {
+	if l.state.HasVersion4() {
+		return
+	}
 	for group := range l.outboxes {
 		o := &l.outboxes[group]
 		visitInteger(c, &o.maxOffset)
@@ -110,19 +115,25 @@ func (l *lostValueTracker) visitOutboxes(c *historyCodec) {
 }
 
 // EncodeStepHistories returns what a replica needs beyond a dump to recognize the repetition of an accepted step. The
-// result is empty from format version 4 on, and unless an open transaction or the outbox has a value that may have
-// been lost.
+// result is empty unless an open transaction or the outbox has a value that may have been lost.
 func (s *State) EncodeStepHistories() []byte {
-	tracker := s.getLostValueTracker()
+	tracker := s.accounts.lostValues
+	if tracker == nil {
+		return nil
+	}
+	numbers := slices.Sorted(maps.Keys(tracker.stepHistories))
+	if s.HasVersion4() {
+		numbers = slices.Sorted(maps.Keys(tracker.unverifiedFailures))
+	}
 	hasOffset := func(o outboxReplay) bool { return o.maxOffset > 0 }
-	if tracker == nil || len(tracker.stepHistories) == 0 && !slices.ContainsFunc(tracker.outboxes, hasOffset) {
+	if len(numbers) == 0 && !slices.ContainsFunc(tracker.outboxes, hasOffset) {
 		return nil
 	}
 	c := &historyCodec{}
 	c.visitFlag(&tracker.isSuspect)
 	c.visitFlag(&tracker.isDamaged)
 	tracker.visitOutboxes(c)
-	for _, number := range slices.Sorted(maps.Keys(tracker.stepHistories)) {
+	for _, number := range numbers {
 		visitInteger(c, &number)
 		tracker.visitTransaction(c, number)
 	}

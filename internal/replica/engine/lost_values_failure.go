@@ -4,13 +4,19 @@ import (
 	"maps"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
 // A step with a Failure aborts its transaction without a Decision. If it is void here, and the variants of its record
 // exceed the search, it was either mispredicted or has aborted the transaction on the other release. A further step
 // from that release proves the misprediction. A leader of this release has no such knowledge, so it logs the same
-// Failure again.
+// Failure again, unless the hash of the step is that of a prediction.
+
+// minHashCostBytes is the least that isMispredictedStep counts for one hash, since it copies a hasher.
+const minHashCostBytes = 1 << 10
 
 // GetUnverifiedFailures maps the number of each transaction that the other release may have aborted to the Failure that
 // the next leader must log.
@@ -38,4 +44,35 @@ func (s *State) checkUnverifiedFailure(number uint64) {
 			"has read; restore a backup, and %s", number, LostMapValuesRemedy)
 	}
 	delete(tracker.unverifiedFailures, number)
+}
+
+// observeStaleStep is called for a void step that ran on prefix, which is a prefix of the record of t.
+func (l *lostValueTracker) observeStaleStep(t *Transaction, prefix, encodedStep []byte) {
+	if granted, _ := NewStepInspector(l.state.GetShardMap(), l.state.group).InspectStep(prefix, encodedStep); granted != nil {
+		l.successorHashes[t.Number] = hashRecord(granted, t.OperationCount+1, t.CancellationCount)
+	}
+}
+
+// isMispredictedStep reports whether the hash of a void step proves that it was void on the other release too. It is then
+// that of the successor of a stale step, or of a prefix of the record of t with a choice that was recorded later.
+func (l *lostValueTracker) isMispredictedStep(t *Transaction, step *acceptedStep) bool {
+	if hash, exists := l.successorHashes[t.Number]; exists && hash == step.id.RecordHash {
+		return true
+	}
+	var prefixHasher xxh3.Hasher
+	_, _ = prefixHasher.Write(t.Record[:step.start]) // Write cannot fail.
+	choices, expectedHash, remainingBytes := t.Record[step.start:], step.removeCounts(step.id.RecordHash), maxSingleVariantBytes
+	for next := wire.NewReader(choices); next.Next(); {
+		laterChoices := choices[next.End:]
+		for later := wire.NewReader(laterChoices); remainingBytes > 0 && later.Next(); {
+			hasher := prefixHasher
+			_, _ = hasher.Write(laterChoices[later.Start:later.End])
+			if hasher.Sum64() == expectedHash {
+				return true
+			}
+			remainingBytes -= max(later.End-later.Start, minHashCostBytes)
+		}
+		_, _ = prefixHasher.Write(choices[next.Start:next.End])
+	}
+	return false
 }

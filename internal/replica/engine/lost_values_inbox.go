@@ -10,9 +10,9 @@ import (
 // with MayRepeat, whose sender may repeat the end of its stream under higher numbers; see outboxReplay. It reads only
 // replicated state, so the result does not depend on the snapshot that a replica has loaded.
 //
-// Any other repeated message is equivalent to a delayed one. A REQUEST without a hold was a read, was refused, or is
-// followed by its RELEASE or ABORT, and its home ignores the second ANSWER. The sender erases a PREPARE and all earlier
-// messages before it sends the COMMIT, so no repeated message leads to one.
+// Any other repeated message is equivalent to a delayed one. A REQUEST without a hold was a read, is followed by its
+// RELEASE or ABORT, or was refused (see CopyChunkContent), and its home ignores the second ANSWER. The sender erases a
+// PREPARE and all earlier messages before it sends the COMMIT, so no repeated message leads to one.
 func (s *State) isRepeatedMessage(source int, message *groupMessage) bool {
 	switch message.kind {
 	case kindRequest, kindPrepare, kindCommit:

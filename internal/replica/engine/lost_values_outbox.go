@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
@@ -272,4 +274,53 @@ func (s *State) MayRepeatMessages(group int) bool {
 	}
 	stream := s.root.Streams[group]
 	return stream.LastAcknowledged < stream.LastVersion3Sequence
+}
+
+// markVersion3Chunks is called when a raise or a restore ends format version 3. MayRepeatMessages is then true until the
+// present outbox is acknowledged, because maxOffset is neither replicated nor part of a backup.
+func (s *State) markVersion3Chunks() {
+	for _, stream := range s.root.Streams {
+		if stream.LastAcknowledged < stream.LastSent {
+			stream.LastVersion3Sequence = stream.LastSent
+		}
+	}
+}
+
+// CopyChunkContent returns the content that a leader sends for an unacknowledged chunk. If the chunk may repeat
+// messages, it omits each RESERVE whose refusal is recorded: the receiver keeps no hold for it, and could grant it now.
+// With correct chunk numbers there is none, because the acknowledgment of a request precedes its answer.
+func (s *State) CopyChunkContent(group int, sequence uint64) []byte {
+	content := s.GetChunk(group, sequence)
+	if !s.MayRepeatMessages(group) {
+		return bytes.Clone(content)
+	}
+	copied, refusals := make([]byte, 0, len(content)), map[uint64]map[uint32]bool{}
+	for reader := wire.NewReader(content); reader.Next(); {
+		var message enginepb.GroupMessage
+		if reader.Tag == chunkMessagesTag && message.UnmarshalVTUnsafe(reader.Bytes) == nil &&
+			message.Kind == kindRequest && message.Operation.GetKind() == operationReserve {
+			if refusals[message.Transaction] == nil {
+				refusals[message.Transaction] = s.findRefusedReservations(message.Transaction)
+			}
+			if refusals[message.Transaction][message.Operation.Id] {
+				continue
+			}
+		}
+		copied = append(copied, content[reader.Start:reader.End]...)
+	}
+	return copied
+}
+
+// findRefusedReservations returns the set of operation IDs of a transaction that were refused and are not pending again.
+func (s *State) findRefusedReservations(number uint64) map[uint32]bool {
+	operationIDs := map[uint32]bool{}
+	if t := s.FindTransaction(number); t != nil {
+		for reader := wire.NewReader(t.Record); reader.Next(); {
+			choice := decodeChoice(&reader)
+			if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_INSUFFICIENT_FUNDS && t.FindPending(choice.Operation) == nil {
+				operationIDs[choice.Operation] = true
+			}
+		}
+	}
+	return operationIDs
 }

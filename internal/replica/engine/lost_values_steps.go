@@ -79,6 +79,9 @@ func (l *lostValueTracker) findOrCreateHistory(number uint64) *stepHistory {
 // checkAbortedTransactions need.
 func (s *State) deleteStepHistory(number uint64) {
 	s.checkUnverifiedFailure(number)
+	if tracker := s.getLostValueTracker(); tracker != nil {
+		delete(tracker.successorHashes, number)
+	}
 	history := s.findStepHistory(number)
 	if history != nil && !history.isContradicted && history.abortedOperationCount == 0 {
 		delete(s.accounts.lostValues.stepHistories, number)
@@ -98,6 +101,10 @@ func (s *State) observeReservation(p *participation, h *hold) {
 func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted bool) {
 	tracker, isMatch := s.getLostValueTracker(), step.RecordHash == t.HashRecord(t.Record)
 	if tracker == nil {
+		// The step of applyMigration has no Transaction. A leader that has inherited the failure can log a migration.
+		if l := s.accounts.lostValues; l != nil && isMatch && step.Transaction == t.Number {
+			delete(l.unverifiedFailures, t.Number)
+		}
 		return isMatch
 	}
 	accepted := acceptedStep{
@@ -120,10 +127,17 @@ func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted
 		delete(tracker.unverifiedFailures, t.Number)
 	}
 	isSuspect := tracker.hasSuspectChoice(t.Record[accepted.start:], reservationIDs)
-	// Most void steps ran before the latest answers.
-	if !isMatch && (!isSuspect && !tracker.isSuspect ||
-		findRecordPrefix(t.Record, accepted.start, accepted.removeCounts(step.RecordHash)) > 0) {
-		return false
+	if !isMatch {
+		if !isSuspect && !tracker.isSuspect {
+			return false
+		}
+		// Most void steps ran before the latest answers.
+		if length := findRecordPrefix(t.Record, accepted.start, accepted.removeCounts(step.RecordHash)); length > 0 {
+			if isSuspect {
+				tracker.observeStaleStep(t, t.Record[:length], step.Progress)
+			}
+			return false
+		}
 	}
 	if !isMatch && (!isSuspect || !tracker.adoptMisreadRecord(t, &accepted, reservationIDs, step.Failure)) {
 		tracker.findOrCreateHistory(t.Number).hasUnexplainedStep = true
@@ -171,7 +185,7 @@ func (l *lostValueTracker) adoptMisreadRecord(
 	if hasRefusal {
 		l.failForOverwrittenCounter(t)
 	}
-	if isTruncated && failure != nil && l.isSuspect {
+	if isTruncated && failure != nil && l.isSuspect && !l.isMispredictedStep(t, step) {
 		l.addUnverifiedFailure(t.Number, failure.Code, failure.Message)
 	}
 	if variant == nil || hasRefusal {

@@ -1,7 +1,6 @@
 package stateview
 
 import (
-	"bytes"
 	"strings"
 	"unsafe"
 
@@ -219,7 +218,7 @@ func (c *Copier) CopyChunks(group int, firstSequence uint64, maxBytes int) (chun
 }
 
 func (c *Copier) copyChunk(group int, sequence uint64) *enginepb.Chunk {
-	content := bytes.Clone(c.state.GetChunk(group, sequence))
+	content := c.state.CopyChunkContent(group, sequence)
 	return &enginepb.Chunk{Group: uint32(group), Sequence: sequence, Content: content}
 }
 
