@@ -115,3 +115,13 @@ func TestResumeStartsNoTimersWhileOverdueTransactionsMayWaitForAnother(t *testin
 		}
 	}
 }
+
+// The overdue transaction sleeps, and an unrelated one always has a pending request.
+func TestKnownIssueResumeRefusesWhileAProgramPolls(t *testing.T) {
+	const policy = reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND
+	flags := resumeFlags{isSourceStopped: true, abortsOverdue: true}
+	testkit.ExpectFailure(t, flags.checkDecisions(newRestoreStatusOutput([]*reprisev1.RestoreStatus{{
+		HoldsTimers: true, UncertainKeyPolicy: policy, HasLeaderWork: true, OverdueTimeoutCount: 1,
+		EndpointPolicies: []*reprisev1.EndpointPolicy{{Endpoint: "feed", Policy: policy}},
+	}})))
+}
