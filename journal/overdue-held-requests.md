@@ -21,3 +21,4 @@ therefore gives the source refusals only if the endpoint is held. `send` is unsa
 and its waiters were overdue but not active. Now all overdue transactions count as active while any group has work for its leader. No group has such work while a release travels between
 groups, which a rerun showed, so `resume` also requires equal numbers of open transactions in two statuses a second apart. A longer stall between two groups can pass that check. The cost is that clients must pause before
 the timers start. See `TestResumeStartsNoTimersWhileOverdueTransactionsMayWaitForAnother`.
+That check was [later replaced](waits-during-a-restore.md).

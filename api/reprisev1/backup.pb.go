@@ -863,16 +863,14 @@ type RestoreStatus struct {
 	EndpointPolicies []*EndpointPolicy `protobuf:"bytes,18,rep,name=endpoint_policies,json=endpointPolicies,proto3" json:"endpoint_policies,omitempty"`
 	// An endpoint is idempotent, and a key or all further keys of a transaction have become uncertain since the restore.
 	HasUncertainKeys bool `protobuf:"varint,19,opt,name=has_uncertain_keys,json=hasUncertainKeys,proto3" json:"has_uncertain_keys,omitempty"`
-	// The transactions past a deadline or a timeout that wait for a request, a step or their commit. It is zero unless
+	// The transactions past a deadline or a timeout that wait for a request, a step or their commit, and those past a
+	// deadline that wait for a lock. It is zero unless
 	// the restore may have held requests. Keep the timers held until it is zero, or these transactions can abort although
 	// a service has processed their requests.
 	OverdueActiveCount  uint64   `protobuf:"varint,20,opt,name=overdue_active_count,json=overdueActiveCount,proto3" json:"overdue_active_count,omitempty"`
 	IdempotentEndpoints []string `protobuf:"bytes,21,rep,name=idempotent_endpoints,json=idempotentEndpoints,proto3" json:"idempotent_endpoints,omitempty"`
-	// While holds_timers is set: a transaction waits for a request, a step or a decision, or a start is scheduled. An overdue
-	// transaction of any group may wait for its lock or message.
-	HasLeaderWork bool `protobuf:"varint,22,opt,name=has_leader_work,json=hasLeaderWork,proto3" json:"has_leader_work,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -1050,13 +1048,6 @@ func (x *RestoreStatus) GetIdempotentEndpoints() []string {
 		return x.IdempotentEndpoints
 	}
 	return nil
-}
-
-func (x *RestoreStatus) GetHasLeaderWork() bool {
-	if x != nil {
-		return x.HasLeaderWork
-	}
-	return false
 }
 
 type ResumeRestoreRequest struct {
@@ -1288,7 +1279,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x18ReleaseCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x1b\n" +
 	"\x19ReleaseCheckpointResponse\"\x19\n" +
-	"\x17GetRestoreStatusRequest\"\xba\b\n" +
+	"\x17GetRestoreStatusRequest\"\x92\b\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12,\n" +
@@ -1311,8 +1302,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x11endpoint_policies\x18\x12 \x03(\v2\x1a.reprise.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
 	"\x12has_uncertain_keys\x18\x13 \x01(\bR\x10hasUncertainKeys\x120\n" +
 	"\x14overdue_active_count\x18\x14 \x01(\x04R\x12overdueActiveCount\x121\n" +
-	"\x14idempotent_endpoints\x18\x15 \x03(\tR\x13idempotentEndpoints\x12&\n" +
-	"\x0fhas_leader_work\x18\x16 \x01(\bR\rhasLeaderWork\"\xa2\x02\n" +
+	"\x14idempotent_endpoints\x18\x15 \x03(\tR\x13idempotentEndpoints\"\xa2\x02\n" +
 	"\x14ResumeRestoreRequest\x12\x1f\n" +
 	"\vhold_timers\x18\x01 \x01(\bR\n" +
 	"holdTimers\x12'\n" +

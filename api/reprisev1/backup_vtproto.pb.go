@@ -706,18 +706,6 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasLeaderWork {
-		i--
-		if m.HasLeaderWork {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
 	if len(m.IdempotentEndpoints) > 0 {
 		for iNdEx := len(m.IdempotentEndpoints) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.IdempotentEndpoints[iNdEx])
@@ -1372,9 +1360,6 @@ func (m *RestoreStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.HasLeaderWork {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3313,26 +3298,6 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IdempotentEndpoints = append(m.IdempotentEndpoints, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLeaderWork", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasLeaderWork = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5579,26 +5544,6 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IdempotentEndpoints = append(m.IdempotentEndpoints, stringValue)
 			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLeaderWork", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasLeaderWork = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,8 +21,6 @@ import (
 const (
 	defaultRestoreTimeout = time.Minute
 	maxPrintedOverdueIDs  = 10
-	// idleCheckInterval allows for the messages between groups, during which no group has leader work.
-	idleCheckInterval = time.Second
 )
 
 // The values of restoredGroup.State.
@@ -132,27 +130,6 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 	return newRestoreStatusOutput(statuses), err
 }
 
-// hasOverdueTransactionsAfterHold reports whether a transaction may be overdue only because a request was held.
-func (s restoreStatusOutput) hasOverdueTransactionsAfterHold() bool {
-	hasEndpointPolicy := slices.ContainsFunc(s.Groups, func(group restoredGroup) bool { return len(group.EndpointRequests) > 0 })
-	return s.OverdueTransactionCount+s.OverdueTimeoutCount > 0 && (s.HasUncertainKeys || hasEndpointPolicy)
-}
-
-// countAllOverdueAsActive is for a cluster that is not idle: an overdue transaction can wait for the lock or the message
-// of any other.
-func (s *restoreStatusOutput) countAllOverdueAsActive() {
-	if s.hasOverdueTransactionsAfterHold() {
-		s.OverdueActiveCount = s.OverdueTransactionCount + s.OverdueTimeoutCount
-	}
-}
-
-// compareWithEarlier treats the cluster as not idle if a transaction has started or ended since earlier.
-func (s *restoreStatusOutput) compareWithEarlier(earlier restoreStatusOutput) {
-	if !slices.EqualFunc(s.Groups, earlier.Groups, func(a, b restoredGroup) bool { return a.OpenTransactionCount == b.OpenTransactionCount }) {
-		s.countAllOverdueAsActive()
-	}
-}
-
 func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus) restoreStatusOutput {
 	output := restoreStatusOutput{IdempotentEndpoints: []string{}, NonIdempotentEndpoints: []string{}, KeyRetentionEndpoints: []string{}}
 	for _, status := range statuses {
@@ -194,8 +171,9 @@ func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus) restoreStatusOu
 	output.NonIdempotentEndpoints = slices.Compact(output.NonIdempotentEndpoints)
 	slices.Sort(output.KeyRetentionEndpoints)
 	output.KeyRetentionEndpoints = slices.Compact(output.KeyRetentionEndpoints)
-	if slices.ContainsFunc(statuses, (*reprisev1.RestoreStatus).GetHasLeaderWork) {
-		output.countAllOverdueAsActive()
+	if output.HeldRequestCount > 0 {
+		// An overdue transaction of any group may wait for the lock or the message of one whose request is held.
+		output.OverdueActiveCount = output.OverdueTransactionCount + output.OverdueTimeoutCount
 	}
 	return output
 }
@@ -242,7 +220,7 @@ func explainOverdueTimers(output io.Writer, status restoreStatusOutput) {
 	}
 	if len(timeoutIDs) > 0 {
 		fmt.Fprintf(output, "\nTransactions past a timeout or sleep: %d, among them %q. "+
-			"It fires when the timers run, unless their message is repeated before.\n",
+			"It fires when the timers run, unless their message is repeated before. A wait for a lock or a message can get more time.\n",
 			status.OverdueTimeoutCount, timeoutIDs[:min(len(timeoutIDs), maxPrintedOverdueIDs)])
 	}
 	if status.OverdueActiveCount > 0 {
@@ -296,18 +274,6 @@ func (f *resumeFlags) newRequest() (request *reprisev1.ResumeRestoreRequest, err
 		request.UncertainKeyPolicy, err = parseKeyPolicy("--uncertain-keys", f.uncertainKeys)
 	}
 	return request, err
-}
-
-// getStatusForDecisions reads the status twice if the resumption depends on an idle cluster.
-func (f *resumeFlags) getStatusForDecisions(ctx context.Context, cluster *client.Client) (restoreStatusOutput, error) {
-	earlier, err := getRestoreStatus(ctx, cluster)
-	if err != nil || f.holdsTimers || earlier.OverdueActiveCount > 0 || !earlier.hasOverdueTransactionsAfterHold() {
-		return earlier, err
-	}
-	time.Sleep(idleCheckInterval)
-	status, err := getRestoreStatus(ctx, cluster)
-	status.compareWithEarlier(earlier)
-	return status, err
 }
 
 // completeRequest adds the parts of request that depend on status.
@@ -377,7 +343,7 @@ overdue transactions can still commit.`,
 				return err
 			}
 			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-				status, err := options.getStatusForDecisions(ctx, cluster)
+				status, err := getRestoreStatus(ctx, cluster)
 				if err != nil {
 					return err
 				}
@@ -457,8 +423,8 @@ func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 	if status.OverdueActiveCount > 0 && !f.holdsTimers && !strings.EqualFold(f.uncertainKeys, requestsHold) {
 		// The timers would fire before a released request has its reply.
 		err = errors.Join(err, fmt.Errorf("- %d overdue transactions may wait for a pending request, step or commit, and %d requests are held; "+
-			"pass --hold-timers with %s or %s in --uncertain-keys and for each held endpoint, and repeat this command when the cluster and its clients are idle; "+
-			"--uncertain-keys=%s fires their timers now, although a service may have processed their requests",
+			"pass --hold-timers with %s or %s in --uncertain-keys and for each held endpoint, and repeat this command when those transactions have continued; "+
+			"--uncertain-keys=%s sets that policy and starts the timers now, although a service may have processed their requests",
 			status.OverdueActiveCount, status.HeldRequestCount, requestsSend, requestsUnknown, requestsHold))
 	} else if (status.HasUncertainKeys || status.HeldRequestCount > 0) && isUndecided && f.uncertainKeys == "" && !f.holdsTimers {
 		err = errors.Join(err, fmt.Errorf("- transactions have uncertain idempotency keys; %d requests are held, and more can follow; "+

@@ -96,32 +96,17 @@ func TestKnownIssueResumeOfThePreviousReleaseImpliesSend(t *testing.T) {
 	testkit.ExpectFailure(t, violation)
 }
 
-// The holder of a lock is not overdue, and has another home than its overdue waiters.
-func TestResumeStartsNoTimersWhileOverdueTransactionsMayWaitForAnother(t *testing.T) {
-	newStatus := func(hasLeaderWork bool, openCount uint64) restoreStatusOutput {
-		const policy = reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND
-		return newRestoreStatusOutput([]*reprisev1.RestoreStatus{
-			{HoldsTimers: true, UncertainKeyPolicy: policy, HasUncertainKeys: true, HasLeaderWork: hasLeaderWork, OpenTransactionCount: openCount},
-			{HoldsTimers: true, UncertainKeyPolicy: policy, OverdueTimeoutCount: 49},
-		})
-	}
-	for name, status := range map[string]restoreStatusOutput{
-		"pending request": newStatus(true, 1), "release in flight": newStatus(false, 0), "idle": newStatus(false, 1),
-	} {
-		status.compareWithEarlier(newStatus(false, 1))
+// The transaction with the request is not overdue, and has another home than the overdue ones.
+func TestOnlyAHeldRequestOfAnotherTransactionBlocksTheTimers(t *testing.T) {
+	const policy = reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND
+	for heldCount := range uint64(2) {
 		flags := resumeFlags{isSourceStopped: true, abortsOverdue: true}
-		if err := flags.checkDecisions(status); (err == nil) != (name == "idle") {
-			t.Errorf("%s: the error is %v, expected a refusal unless the cluster is idle", name, err)
+		err := flags.checkDecisions(newRestoreStatusOutput([]*reprisev1.RestoreStatus{
+			{HoldsTimers: true, UncertainKeyPolicy: policy, HasUncertainKeys: true, HeldRequestCount: heldCount, OpenTransactionCount: 1},
+			{HoldsTimers: true, UncertainKeyPolicy: policy, OverdueTimeoutCount: 49},
+		}))
+		if (err != nil) != (heldCount > 0) {
+			t.Errorf("with %d held requests the error is %v, expected a refusal only if a request is held", heldCount, err)
 		}
 	}
-}
-
-// The overdue transaction sleeps, and an unrelated one always has a pending request.
-func TestKnownIssueResumeRefusesWhileAProgramPolls(t *testing.T) {
-	const policy = reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND
-	flags := resumeFlags{isSourceStopped: true, abortsOverdue: true}
-	testkit.ExpectFailure(t, flags.checkDecisions(newRestoreStatusOutput([]*reprisev1.RestoreStatus{{
-		HoldsTimers: true, UncertainKeyPolicy: policy, HasLeaderWork: true, OverdueTimeoutCount: 1,
-		EndpointPolicies: []*reprisev1.EndpointPolicy{{Endpoint: "feed", Policy: policy}},
-	}})))
 }

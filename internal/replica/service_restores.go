@@ -47,9 +47,8 @@ type RestoreStatus struct {
 	HeldRequestCount       int
 	EndpointPolicies       []*enginepb.EndpointPolicy
 	HasUncertainKeys       bool
-	// HasLeaderWork and Overdue are zero unless HoldsTimers is set.
-	HasLeaderWork bool
-	Overdue       engine.OverdueScan
+	// Overdue is zero unless HoldsTimers is set.
+	Overdue engine.OverdueScan
 }
 
 // GetRestoreStatus returns the pause of this group, as of some moment after the call.
@@ -66,7 +65,6 @@ func (s *RestoreService) GetRestoreStatus(done func(*RestoreStatus, *request.Err
 			HasUncertainKeys: restoration.GetHasUncertainKeys() && len(s.listIdempotentEndpoints()) > 0,
 		}
 		if status.HoldsTimers {
-			status.HasLeaderWork = state.HasLeaderWork()
 			status.Overdue = *state.BeginOverdueScan(s.clock.GetTime())
 		}
 		s.completeStatus(status, done)

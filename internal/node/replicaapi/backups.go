@@ -75,7 +75,7 @@ func GetRestoreStatus(r *replica.Replica, done Callback[*reprisev1.RestoreStatus
 			OpenTransactionCount: uint64(status.OpenTransactionCount), OverdueMessageCount: overdue.MessageCount,
 			OverdueTransactionCount: overdue.PastDeadline.Count, OverdueTransactionIds: overdue.PastDeadline.IDs,
 			OverdueTimeoutCount: overdue.PastTimeout.Count, OverdueTimeoutIds: overdue.PastTimeout.IDs,
-			OverdueActiveCount: overdue.ActiveCount, HasLeaderWork: status.HasLeaderWork,
+			OverdueActiveCount:     overdue.ActiveCount,
 			IdempotentEndpoints:    status.IdempotentEndpoints,
 			NonIdempotentEndpoints: status.NonIdempotentEndpoints,
 			KeyRetentionEndpoints:  status.KeyRetentionEndpoints, RepeatsRequests: status.RepeatsRequests,

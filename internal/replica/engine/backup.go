@@ -56,6 +56,7 @@ func (s *State) MarkRestored(backupID string) {
 	s.beginRestoration(backupID)
 	s.root.Restoration.Predecessors = predecessors
 	s.beginKeyChecks(hadVersion4)
+	s.suspendRestoredWaits()
 	s.rescheduleProbes()
 }
 

@@ -27,6 +27,7 @@ const (
 	pendingHasUncertainKey
 	pendingHasFetchTimeout
 	pendingHasPermittingRestore
+	pendingHasResumedTimeout
 )
 
 // appendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
@@ -114,7 +115,7 @@ func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 	buffer = append(buffer, encodeFlag(pendingIsClaimed, pending.Claimed)|encodeFlag(pendingHasRequest, hasRequest)|
 		encodeFlag(pendingHasFetchState, pending.Fetch != nil)|encodeFlag(pendingHasFetchID, pending.FetchId != 0)|
 		encodeFlag(pendingHasUncertainKey, pending.HasUncertainKey)|encodeFlag(pendingHasFetchTimeout, pending.FetchTimeout != 0)|
-		encodeFlag(pendingHasPermittingRestore, pending.PermittingRestore != 0))
+		encodeFlag(pendingHasPermittingRestore, pending.PermittingRestore != 0)|encodeFlag(pendingHasResumedTimeout, pending.ResumedTimeout != 0))
 	buffer = appendWord(appendNumber(appendNumber(buffer, pending.Id), pending.Kind), pending.Digest)
 	buffer = appendNumber(buffer, pending.TimeoutTime)
 	buffer = appendNumbers(appendNumbers(buffer, pending.Groups), pending.UnconfirmedGroups)
@@ -132,6 +133,9 @@ func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 	}
 	if pending.PermittingRestore != 0 {
 		buffer = appendNumber(buffer, pending.PermittingRestore)
+	}
+	if pending.ResumedTimeout != 0 {
+		buffer = appendNumber(buffer, pending.ResumedTimeout)
 	}
 	return buffer
 }
@@ -156,5 +160,8 @@ func readPending(r *cellReader, pending *enginepb.PendingOperation) {
 	}
 	if flags&pendingHasPermittingRestore != 0 {
 		pending.PermittingRestore = r.readUint32()
+	}
+	if flags&pendingHasResumedTimeout != 0 {
+		pending.ResumedTimeout = r.readInt64()
 	}
 }

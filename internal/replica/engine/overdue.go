@@ -67,7 +67,7 @@ func (s *State) countOverdueTimer(scan *OverdueScan, timer memory.Item) {
 	isFirstVisit := func(ordinaryTime int64) bool { return timer.Key < monotonicKeyBase || ordinaryTime > scan.time }
 	addOverdue := func(overdue *OverdueTransactions, t *Transaction) {
 		overdue.addTransaction(t.Id)
-		if s.mayBeDelayedByHold(t) {
+		if s.mayBeDelayedByHold(t, overdue == &scan.PastDeadline) {
 			scan.ActiveCount++
 		}
 	}
@@ -109,18 +109,17 @@ func (s *State) isOverdue(scan *OverdueScan, timer memory.Item) bool {
 	return int64(timer.Key) <= scan.time || (hasMargin && int64(dueTime) <= scan.monotonicTime)
 }
 
-// mayBeDelayedByHold reports whether the restore may have held requests, and t waits for a request, a step or its commit.
-func (s *State) mayBeDelayedByHold(t *Transaction) bool {
+func (s *State) mayHaveHeldRequests() bool {
 	restoration := s.root.Restoration
-	hasUncertainKeys := restoration.GetHasUncertainKeys() &&
+	return len(restoration.GetEndpointPolicies()) > 0 || restoration.GetHasUncertainKeys() &&
 		slices.ContainsFunc(s.GetConfiguration().GetEndpoints(), (*enginepb.EndpointDeclaration).GetIdempotent)
-	return (hasUncertainKeys || len(restoration.GetEndpointPolicies()) > 0) &&
-		(t.Runnable || len(t.Pending) == 0 || slices.ContainsFunc(t.Pending, IsFetch))
 }
 
-// HasLeaderWork reports whether a transaction waits for a step, a fetch or a decision, or a start waits for the leader.
-func (s *State) HasLeaderWork() bool {
-	s.transactions.flushRecords()
-	_, exists := s.leaderWork.Seek(memory.Item{})
-	return exists
+// mayBeDelayedByHold reports whether the restore may have held requests, and t waits for a request, a step or its commit.
+// A wait for a lock counts only if isPastDeadline is set, because the resumption postpones its timeout.
+func (s *State) mayBeDelayedByHold(t *Transaction, isPastDeadline bool) bool {
+	return s.mayHaveHeldRequests() &&
+		(t.Runnable || len(t.Pending) == 0 || slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+			return IsFetch(pending) || isPastDeadline && pending.Kind == operationLock
+		}))
 }

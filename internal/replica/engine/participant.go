@@ -84,6 +84,10 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 func (s *State) handleRequest(
 	p *participation, requested *request, cases []selectCase, timeoutTime, startTime int64, isBackdated bool,
 ) {
+	// The request may have been in its sender's outbox at the backup.
+	if s.isTimeoutSuspended(timeoutTime) {
+		timeoutTime = 0
+	}
 	h := p.allocateHold()
 	h.request, h.timeoutTime = *requested, timeoutTime
 	if isBackdated && s.HasVersion4() {

@@ -77,7 +77,7 @@ func (s *State) sendRequest(
 ) {
 	t.addParticipant(group)
 	pending.Groups = append(pending.Groups, uint32(group))
-	timeoutTime := s.getRequestTimeoutTime(pending, group)
+	timeoutTime := s.getRequestTimeoutTime(t, pending, group)
 	if group == s.group {
 		s.handleRequest(&t.local, requested, cases, timeoutTime, 0, s.isBackdatedWait(t, requested))
 		return

@@ -1,38 +1,33 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func TestKnownIssueLockTimeoutElapsesWhileTheHoldersSleepIsHeld(t *testing.T) {
-	var violation error
-	c := newPaymentCluster(t, 4, func(tx *reprise.Tx) {
-		if _, _, err := restoredEntries.GetForUpdate(tx, "carrier"); err != nil {
-			violation = fmt.Errorf("GetForUpdate failed although the holder sleeps for 1 s: %w", err)
-		}
-		tx.Sleep(time.Second)
-	})
-	c.runEvents("restore start")
-	c.startTransaction("first-waiter", "program", 0, 0)
-	c.startTransaction("second-waiter", "program", 0, 0)
-	c.runUntilIdle()
-	c.advanceTime(2 * time.Minute)
-	c.runEvents("resume")
-	testkit.ExpectFailure(t, violation)
+// A message that is not repeated cannot reach another receiver when its receiver in the source is cancelled.
+func TestCancellationPaysOnceIfTheProcessedMessageIsNotRepeated(t *testing.T) {
+	bank := cancelRestoredReceiver(t, "restore bank=hold b")
+	testkit.RequireNoError(t, bank.checkPayments())
+	if len(bank) != 2 {
+		t.Errorf("the payments are %v, expected one to a and one to b", bank)
+	}
 }
 
 func TestKnownIssueMessageOfACancelledTransactionIsPaidAgain(t *testing.T) {
+	testkit.ExpectFailure(t, cancelRestoredReceiver(t, "restore bank=hold a").checkPayments())
+}
+
+// cancelRestoredReceiver cancels the transaction that has paid a in the source, after script. Another waits on its key.
+func cancelRestoredReceiver(t *testing.T, script string) mockBank {
 	bank, paySender := mockBank{}, func(tx *reprise.Tx) { payPayee(tx, receiveSender(tx)) }
 	newBankCluster(t, 4, paySender, bank).runEvents("start a")
 	c := newBankCluster(t, 4, paySender, bank).runEvents("start")
 	c.startTransaction("other", "program", 0, 0)
-	c.runEvents("restore bank=hold a")
+	c.runEvents(script)
 	c.next[0].Cancellations, c.heldIDs = []string{"t"}, nil
 	c.runUntilIdle()
 	c.runEvents("bank=send")
@@ -42,5 +37,5 @@ func TestKnownIssueMessageOfACancelledTransactionIsPaidAgain(t *testing.T) {
 			bank[signing.NewIdempotencyKey("cluster", "other", pending.Id, pending.FetchId)] = pending.Body[1]
 		}
 	}
-	testkit.ExpectFailure(t, bank.checkPayments())
+	return bank
 }

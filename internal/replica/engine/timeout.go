@@ -56,11 +56,14 @@ func (s *State) getStartTime() int64 {
 }
 
 // getRequestTimeoutTime returns the Hold.timeout_time of a request to group.
-func (s *State) getRequestTimeoutTime(pending *enginepb.PendingOperation, group int) int64 {
+func (s *State) getRequestTimeoutTime(t *Transaction, pending *enginepb.PendingOperation, group int) int64 {
 	if pending.TimeoutTime == 0 {
 		return 0
 	}
-	return pending.TimeoutTime + s.getClockSkewMargin(group)
+	if timeoutTime := s.getTimeoutTime(t, pending); timeoutTime != 0 {
+		return timeoutTime + s.getClockSkewMargin(group)
+	}
+	return 0
 }
 
 // isTooLate lets a new hold take what may have preceded its wait, if this group's clock is ahead. The home group then
@@ -75,7 +78,7 @@ func (h *hold) isPermittedBySkew(acceptTime int64) bool {
 
 // getAnswerTime returns acceptTime for a waiting hold that may not know its timeout time, and for a grant that only
 // skewedStartTime permits. It returns zero for any other. recordTimedAnswer then applies rule 1 instead.
-// The timeout time is missing if the home group had format version 2
+// The timeout time is missing if a restore has suspended it, or if the home group had format version 2
 // when it sent the request, which may be after this group's raise.
 func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 	if h.isPermittedBySkew(acceptTime) {
@@ -91,7 +94,7 @@ func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 // recordTimedAnswer is recordAnswer with a result of getAnswerTime, and with the flags of an ANSWER.
 func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.Choice, answerTime int64, flags uint32) {
 	if t != nil && answerTime != 0 {
-		timeoutTime := t.FindPending(choice.Operation).GetTimeoutTime()
+		timeoutTime := s.getTimeoutTime(t, t.FindPending(choice.Operation))
 		// The event has certainly preceded the arrival of its answer, whatever the owner's clock says.
 		isChecked := timeoutTime != 0 && s.HasVersion4()
 		if isChecked {
@@ -137,9 +140,13 @@ func (s *State) startOperationTimer(t *Transaction, pending *enginepb.PendingOpe
 	index, isStopped := t.searchStoppedTimers(issued.continuedOperation - 1)
 	if issued.continuedOperation == 0 || !isStopped {
 		pending.TimeoutTime = s.root.Time + s.addMargin(issued.timeout, timerOperation, pending.Id, t.Number)
+		pending.ResumedTimeout = 0
+		if s.suspendsWaits() && !IsFetch(pending) {
+			pending.ResumedTimeout = pending.TimeoutTime - s.root.Time - s.timerMargin
+		}
 	} else {
 		stopped := t.StoppedTimers[index]
-		pending.TimeoutTime = stopped.TimeoutTime
+		pending.TimeoutTime, pending.ResumedTimeout = stopped.TimeoutTime, stopped.ResumedTimeout
 		if stopped.MonotonicTime != 0 {
 			s.insertMonotonicTimer(newTimer(0, timerOperation, pending.Id, t.Number),
 				stopped.MonotonicTime-s.root.MonotonicTime)
@@ -151,7 +158,7 @@ func (s *State) startOperationTimer(t *Transaction, pending *enginepb.PendingOpe
 // saveOperationTimer keeps the timers of an answered SELECT until the next step, which may reject the message.
 func (s *State) saveOperationTimer(t *Transaction, pending *enginepb.PendingOperation) {
 	monotonicTime, exists := s.findMonotonicTimer(newTimer(0, timerOperation, pending.Id, t.Number))
-	stopped := &enginepb.StoppedTimer{Operation: pending.Id, TimeoutTime: pending.TimeoutTime}
+	stopped := &enginepb.StoppedTimer{Operation: pending.Id, TimeoutTime: pending.TimeoutTime, ResumedTimeout: pending.ResumedTimeout}
 	if exists {
 		stopped.MonotonicTime = int64(monotonicTime)
 	} else if len(pending.UnconfirmedGroups) > 0 && pending.TimeoutTime > s.root.Time {
@@ -166,7 +173,7 @@ func (s *State) saveOperationTimer(t *Transaction, pending *enginepb.PendingOper
 func (s *State) expireOperation(number uint64, operationID uint32) {
 	t, pending := s.expireOrModifyPending(number, operationID)
 	switch {
-	case pending == nil, s.cancelAtTimeout(t, pending):
+	case pending == nil, s.postponeTimeout(t, pending), s.cancelAtTimeout(t, pending):
 	case IsFetch(pending):
 		s.expireFetch(t, pending)
 	case len(pending.Groups) == 0:

@@ -1204,8 +1204,10 @@ type StoppedTimer struct {
 	TimeoutTime int64                  `protobuf:"varint,2,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
 	// The due time of the monotonic timer, or zero.
 	MonotonicTime int64 `protobuf:"varint,3,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in PendingOperation.
+	ResumedTimeout int64 `protobuf:"varint,4,opt,name=resumed_timeout,json=resumedTimeout,proto3" json:"resumed_timeout,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoppedTimer) Reset() {
@@ -1255,6 +1257,13 @@ func (x *StoppedTimer) GetTimeoutTime() int64 {
 func (x *StoppedTimer) GetMonotonicTime() int64 {
 	if x != nil {
 		return x.MonotonicTime
+	}
+	return 0
+}
+
+func (x *StoppedTimer) GetResumedTimeout() int64 {
+	if x != nil {
+		return x.ResumedTimeout
 	}
 	return 0
 }
@@ -1514,8 +1523,10 @@ type PendingOperation struct {
 	FetchTimeout int64 `protobuf:"varint,17,opt,name=fetch_timeout,json=fetchTimeout,proto3" json:"fetch_timeout,omitempty"`
 	// The number, from 1, of the restore whose operator has permitted sending this fetch. From format version 4.
 	PermittingRestore uint32 `protobuf:"varint,18,opt,name=permitting_restore,json=permittingRestore,proto3" json:"permitting_restore,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The part of the timeout, in microseconds, that was left when a restore held the timers. From format version 4.
+	ResumedTimeout int64 `protobuf:"varint,19,opt,name=resumed_timeout,json=resumedTimeout,proto3" json:"resumed_timeout,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PendingOperation) Reset() {
@@ -1642,6 +1653,13 @@ func (x *PendingOperation) GetFetchTimeout() int64 {
 func (x *PendingOperation) GetPermittingRestore() uint32 {
 	if x != nil {
 		return x.PermittingRestore
+	}
+	return 0
+}
+
+func (x *PendingOperation) GetResumedTimeout() int64 {
+	if x != nil {
+		return x.ResumedTimeout
 	}
 	return 0
 }
@@ -2376,11 +2394,12 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\"\\\n" +
 	"\x11DeadlineExtension\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
-	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"v\n" +
+	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"\x9f\x01\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xbe\x01\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\x12'\n" +
+	"\x0fresumed_timeout\x18\x04 \x01(\x03R\x0eresumedTimeout\"\xbe\x01\n" +
 	"\rDeadlockCheck\x12\x19\n" +
 	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1b\n" +
@@ -2405,7 +2424,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
-	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xf5\x03\n" +
+	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\x9e\x04\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2421,7 +2440,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\x12*\n" +
 	"\x11has_uncertain_key\x18\x10 \x01(\bR\x0fhasUncertainKey\x12#\n" +
 	"\rfetch_timeout\x18\x11 \x01(\x03R\ffetchTimeout\x12-\n" +
-	"\x12permitting_restore\x18\x12 \x01(\rR\x11permittingRestore\"\xa1\x01\n" +
+	"\x12permitting_restore\x18\x12 \x01(\rR\x11permittingRestore\x12'\n" +
+	"\x0fresumed_timeout\x18\x13 \x01(\x03R\x0eresumedTimeout\"\xa1\x01\n" +
 	"\rParticipation\x12-\n" +
 	"\x05holds\x18\x01 \x03(\v2\x17.reprise.engine.v1.HoldR\x05holds\x12+\n" +
 	"\x11prepare_timestamp\x18\x02 \x01(\x03R\x10prepareTimestamp\x124\n" +

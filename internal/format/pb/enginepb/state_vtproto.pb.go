@@ -1088,6 +1088,11 @@ func (m *StoppedTimer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumedTimeout != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedTimeout))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MonotonicTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MonotonicTime))
 		i--
@@ -1350,6 +1355,13 @@ func (m *PendingOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumedTimeout != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedTimeout))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.PermittingRestore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PermittingRestore))
@@ -2532,6 +2544,9 @@ func (m *StoppedTimer) SizeVT() (n int) {
 	if m.MonotonicTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MonotonicTime))
 	}
+	if m.ResumedTimeout != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumedTimeout))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2680,6 +2695,9 @@ func (m *PendingOperation) SizeVT() (n int) {
 	}
 	if m.PermittingRestore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PermittingRestore))
+	}
+	if m.ResumedTimeout != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumedTimeout))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5714,6 +5732,25 @@ func (m *StoppedTimer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedTimeout", wireType)
+			}
+			m.ResumedTimeout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedTimeout |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6790,6 +6827,25 @@ func (m *PendingOperation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PermittingRestore |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedTimeout", wireType)
+			}
+			m.ResumedTimeout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedTimeout |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10855,6 +10911,25 @@ func (m *StoppedTimer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedTimeout", wireType)
+			}
+			m.ResumedTimeout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedTimeout |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11930,6 +12005,25 @@ func (m *PendingOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PermittingRestore |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedTimeout", wireType)
+			}
+			m.ResumedTimeout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedTimeout |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

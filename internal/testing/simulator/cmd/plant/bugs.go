@@ -36,6 +36,7 @@ var scriptedTests = map[string]scriptedTest{
 	"unverified-record-index":           {schedules, "TestDamagedIndexOfTheLeaderHidesNoRecord"},
 	"unverified-cache-index":            {schedules, "TestDamagedIndexOfTheDataCacheHidesNoValue"},
 	"skip-colliding-publication":        {"replica/engine", "TestEqualAddressHashesHideNoPublication"},
+	"timeout-wins-after-restore":        {"replica/engine", "TestMessageThatAHeldOwnerAcceptsPrecedesAnOverdueTimeout"},
 	"drop-refused-proposal":             {"consensus", "TestProposalsThatMeetAFailedTransferLeaveNoGap"},
 	"unverified-request":                {schedules, "TestDamagedRequestIsNotRetried"},
 	"unverified-record":                 {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},

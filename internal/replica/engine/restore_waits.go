@@ -1,0 +1,108 @@
+package engine
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// A restore delays the holder of a lock and the sender of a message, because it holds their sleeps and requests. A wait
+// for a lock or a message therefore has a ResumedTimeout, which counts from the resumption of the timers.
+//
+// The owner of the key cannot know that time in advance, so its hold has no timeout time, and recordTimedAnswer decides
+// whether an answer is too late. The timer keeps its key until it fires, so that the resumption takes constant work.
+
+// maxResumedMessageTimeout limits the ResumedTimeout of a wait for a message that began before the backup. Most senders are
+// clients, and a timeout of days must not be postponed by the age of the backup.
+const maxResumedMessageTimeout = time.Minute
+
+// suspendsWaits is false below format version 4, because a restore that sets ChecksKeys also raises the version.
+func (s *State) suspendsWaits() bool {
+	return s.root.Restoration.GetHoldsTimers() && s.root.Restoration.ChecksKeys
+}
+
+// isTimeoutSuspended excludes a timeoutTime that had passed at the backup, or that handleExpire had set then.
+func (s *State) isTimeoutSuspended(timeoutTime int64) bool {
+	return s.suspendsWaits() && timeoutTime > s.root.Restoration.BackupTime+1
+}
+
+// suspendRestoredWaits sets the ResumedTimeout of the waits in a backup, and clears the timeout times of its holds.
+func (s *State) suspendRestoredWaits() {
+	var transactions []reference
+	s.transactions.scanRecords(func(t *Transaction) { transactions = append(transactions, newReference(s.group, t.Number)) })
+	s.participations.scanRecords(func(p *remoteParticipation) { transactions = append(transactions, p.Number) })
+	slices.Sort(transactions)
+	for _, transaction := range transactions {
+		p := s.modifyParticipation(transaction)
+		for _, h := range p.holds {
+			if s.isTimeoutSuspended(h.timeoutTime) {
+				s.updateLockWaitTimer(p, h, (*memory.Set).Delete)
+				h.timeoutTime = 0
+			}
+		}
+		if t := p.transaction; t != nil {
+			s.setResumedTimeouts(t)
+		}
+		s.releaseRecords()
+		s.transactions.reuseRecords()
+	}
+	s.flushRecords()
+}
+
+func (s *State) setResumedTimeouts(t *Transaction) {
+	backupTime := s.root.Restoration.BackupTime
+	for _, pending := range t.Pending {
+		if len(pending.Groups) > 0 && len(pending.UnconfirmedGroups) == 0 {
+			pending.ResumedTimeout = cmp.Or(pending.ResumedTimeout, max(0, pending.TimeoutTime-backupTime))
+		}
+	}
+	for _, stopped := range t.StoppedTimers {
+		stopped.ResumedTimeout = cmp.Or(stopped.ResumedTimeout, max(0, stopped.TimeoutTime-backupTime))
+	}
+}
+
+// getResumedTimeoutTime returns the time before which pending must not time out, or zero. It returns math.MaxInt64 if
+// that time is not yet known.
+func (s *State) getResumedTimeoutTime(t *Transaction, pending *enginepb.PendingOperation) int64 {
+	restoration, timeout := s.root.Restoration, pending.ResumedTimeout
+	switch {
+	case timeout == 0 || len(pending.Groups) == 0: // A sleep has no groups.
+		return 0
+	case restoration.HoldsTimers:
+		return math.MaxInt64
+	case pending.Kind == operationSelect && timeout > maxResumedMessageTimeout.Microseconds() &&
+		pending.TimeoutTime-timeout <= restoration.BackupTime:
+		if !s.mayHaveHeldRequests() {
+			return 0
+		}
+		timeout = maxResumedMessageTimeout.Microseconds()
+	}
+	// The program needs time to handle the timeout before its deadline.
+	return restoration.ResumptionTime + min(timeout, (t.getDeadline()-restoration.ResumptionTime)/2)
+}
+
+// getTimeoutTime returns the time with which an answer to pending is compared, or zero if none is too late.
+func (s *State) getTimeoutTime(t *Transaction, pending *enginepb.PendingOperation) int64 {
+	if pending == nil {
+		return 0
+	}
+	if timeoutTime := max(pending.TimeoutTime, s.getResumedTimeoutTime(t, pending)); timeoutTime != math.MaxInt64 {
+		return timeoutTime
+	}
+	return 0
+}
+
+// postponeTimeout is called when the timer of pending has fired. It reports whether it has started another.
+func (s *State) postponeTimeout(t *Transaction, pending *enginepb.PendingOperation) bool {
+	remainingTime := min(s.getResumedTimeoutTime(t, pending)-s.root.Time, pending.ResumedTimeout)
+	if remainingTime > 0 {
+		s.startOperationTimer(t, pending, &operation{timeout: remainingTime})
+		return true
+	}
+	pending.TimeoutTime, pending.ResumedTimeout = s.getTimeoutTime(t, pending), 0
+	return false
+}
