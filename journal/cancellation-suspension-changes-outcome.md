@@ -24,3 +24,20 @@ Under format version 3, nothing may complete a refused attempt, so a suspension 
 
 **Still open.** Under format version 3, whose `Apply` is fixed, a sleep or the deadline can still win against a suspended request
 (`TestKnownIssueRefusedCancellationOfVersion3DecidesRace`).
+
+## Races that remained
+
+Found by an independent check of that fix, by a model.
+
+**Symptom.** A suspended request lost a race against a reply, or against a sleep after an earlier message, and that result committed.
+A program that disabled cancellation during a suspension aborted half paid, because its credit left late.
+
+**Cause.** `Apply` listed the ways to observe the delay, and the list was incomplete. It also [guessed which fetches were suspended](cancellation-overtakes-requests-in-flight.md).
+
+**Fix.** `DisableCancellation` completes the request whenever a fetch is suspended, since anything later could observe the delay. Replies and locks count like timers.
+Cancelling at every withdrawal was rejected: a cancellation would overtake a message that races against a failing endpoint (`TestMessageBeforeCancellationWinsRaceAgainstFailingRequest`).
+
+**Cost.** A program that issues a request and disables cancellation in a later step is now cancelled even if the delay would have been harmless.
+One case of `TestDisableCancellationEndsSuspension` expected a commit there, and now expects `cancelled` with the request unsent.
+
+**Tests.** `TestSuspendedRequestLosesNoRace` and `TestDisableCancellationDuringSuspensionCompletesRequest` failed before.

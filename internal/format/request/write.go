@@ -21,7 +21,7 @@ const (
 // Write is one start, send, publication or cancellation. A batch is a []Write, and its results are a []WriteResult
 // with the same indexes. proto/reprise/v1/api.proto documents the defaults that zero values select.
 type Write struct {
-	// ID identifies the transaction or the message. A cancellation has only ID and Kind.
+	// ID identifies the transaction or the message. A cancellation has only ID, Kind and NeedsFinalResult.
 	ID string
 	// Name is the program, channel or topic.
 	Name string
@@ -37,6 +37,9 @@ type Write struct {
 	Consumers  uint32
 
 	Kind WriteKind
+	// NeedsFinalResult is set for a cancellation whose client reports any refusal after an OutcomeUnknown as
+	// OutcomeUnknown. It is not encoded.
+	NeedsFinalResult bool
 }
 
 // IsMessage reports whether w is a send or a publication.

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"connectrpc.com/connect"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -42,10 +44,16 @@ func (s *service) performWrites(ctx context.Context, batch *submission) ([]reque
 			err = validation.CheckWrite(&writes[index])
 		}
 		results[index].Error = rpc.FromAPIError(err)
+		writes[index].NeedsFinalResult = writes[index].Kind == request.Cancellation && isLegacyGoClient(ctx)
 	}
 	s.selectRouter(ctx).Submit(ctx, writes, results)
 	origin.filterWriteResults(results)
 	return results, nil
+}
+
+func isLegacyGoClient(ctx context.Context) bool {
+	call, isCall := connect.CallInfoForHandlerContext(ctx)
+	return isCall && rpc.IsLegacyGoClient(call.RequestHeader())
 }
 
 func (s *service) Start(ctx context.Context, start *reprisev1.StartRequest) (*reprisev1.WriteResult, error) {

@@ -117,6 +117,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// Messages, chunks, wake-ups and fetch replies extend choice records. They precede the steps, because the leader
 	// executes a step on the predicted record, and a step is void unless that is the present record.
 	applyPrefetched(s, entry.Messages, s.PrefetchMatches, s.acceptClientMessage)
+	applyEach(s, entry.ExemptFetches, s.exemptFetch)
 	applyEach(s, entry.CancellationRequests, s.requestCancellation)
 	applyEach(s, entry.Cancellations, s.cancelTransaction)
 	applyEach(s, entry.Chunks, s.receiveChunk)

@@ -61,21 +61,16 @@ const (
 )
 
 // GetMessagePhase returns the MessagePhase at the end of record. It ignores sleeps and timeouts, which may belong to
-// another branch than the message, and the messages from late on.
-func GetMessagePhase(record []byte, late LateMessage) (phase MessagePhase) {
+// another branch than the message.
+func GetMessagePhase(record []byte) (phase MessagePhase) {
 	var choice programpb.Choice
-	isLate := false
 	for reader := wire.NewReader(record); reader.Next(); {
 		choice = programpb.Choice{}
-		if choice.UnmarshalVTUnsafe(reader.Bytes) != nil {
-			return NoMessage // A damaged record exempts no request.
-		}
 		switch {
-		case choice.Kind == operationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK:
-			isLate = isLate || late.exists && choice.Operation == late.operation
-			if !isLate {
-				phase = BeforeFirstReply
-			}
+		case choice.UnmarshalVTUnsafe(reader.Bytes) != nil:
+			return NoMessage // A damaged record exempts no request.
+		case isMessageChoice(&choice):
+			phase = BeforeFirstReply
 		case choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH:
 			phase = min(phase, AfterFirstReply)
 		}
@@ -83,13 +78,8 @@ func GetMessagePhase(record []byte, late LateMessage) (phase MessagePhase) {
 	return phase
 }
 
-// LimitPhase returns the phase of the fetch operationID in a record with recordPhase. The record does not name branches,
-// so the late message may have caused any fetch that follows it.
-func (m LateMessage) LimitPhase(recordPhase MessagePhase, operationID uint32) MessagePhase {
-	if m.exists && operationID >= m.operationCount {
-		return min(recordPhase, AfterFirstReply)
-	}
-	return recordPhase
+func isMessageChoice(choice *programpb.Choice) bool {
+	return choice.Kind == operationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK
 }
 
 // GetAbortTime returns when t has aborted, or zero.

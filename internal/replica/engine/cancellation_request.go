@@ -17,10 +17,10 @@ import (
 // State.cancellationRequests holds (transaction number, time of the request, time of the last barrier that found a fence),
 // and the items of the tags below.
 const (
-	// lateMessageTag has (transaction number, LateMessage.operation, LateMessage.operationCount).
+	// lateMessageTag has (transaction number, 0, 0) once the transaction was granted a late message.
 	lateMessageTag = 1 << 62
-	// firedTimerTag has (transaction number, 0, 0) once the timer of an operation has fired after the request.
-	firedTimerTag = 2 << 62
+	// competingChoiceTag has (transaction number, 0, 0) once the reply to a suspended fetch could have preceded a choice.
+	competingChoiceTag = 2 << 62
 	// unlistedFenceTag has (owner, earliest time of the prepare, time of the barrier) for the last report that omitted waiters.
 	unlistedFenceTag = 3 << 62
 
@@ -65,7 +65,7 @@ func (s *State) deleteCancellationRequest(number uint64) {
 		return
 	}
 	s.deleteRequestItem(lateMessageTag | number)
-	s.deleteRequestItem(firedTimerTag | number)
+	s.deleteRequestItem(competingChoiceTag | number)
 	if !s.hasCancellationRequests() {
 		for owner := range uint64(s.groupCount) {
 			s.deleteRequestItem(unlistedFenceTag | owner)

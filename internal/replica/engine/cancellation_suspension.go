@@ -8,27 +8,37 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// While a cancellation request waits, the leader suspends most fetches of its transaction. The program must not reach
-// an outcome because of that delay, so Apply completes the request instead of:
-//
-//   - a timeout of such a fetch, or the deadline while one is pending;
-//   - a step that disables cancellation while the timeout of such a fetch runs;
-//   - a step that withdraws such a fetch, ends the program or disables cancellation, after a timer or a late message
-//     that the reply could have preceded.
+// While a cancellation request waits, the leader suspends the fetches of its transaction that are neither claimed nor
+// exempt. That delay must not affect an outcome. So while a fetch is suspended, Apply completes the request instead of
+// the fetch's timeout, the deadline, or a step that disables cancellation, withdraws the fetch or ends the program.
+// An earlier message may lead to the last two, until a timeout, a reply, a lock or a late message overtakes the fetch.
 //
 // A message is late if its owner has accepted it after the request.
 
-// LateMessage describes the first late message of a transaction. The zero value means that there is none.
-type LateMessage struct {
-	exists bool
-	// operationCount is that of the transaction when operation was answered.
-	operation, operationCount uint32
+// followsEarlierMessage reports whether the new fetch issued is between a message and the next reply or late message.
+// The record does not name branches, so that message may have caused it.
+func (s *State) followsEarlierMessage(t *Transaction, issued *enginepb.PendingOperation) bool {
+	for _, other := range slices.Backward(t.Pending) {
+		if other.Id < t.OperationCount {
+			break
+		}
+		if other != issued && other.Fetch != nil {
+			return other.Fetch.IsExemptFromSuspension // A step scans its record once.
+		}
+	}
+	return !s.hasLateMessage(t) && GetMessagePhase(t.Record) == BeforeFirstReply
 }
 
-// GetLateMessage returns the LateMessage of t.
-func (s *State) GetLateMessage(t *Transaction) LateMessage {
-	item, exists := s.findRequestItem(lateMessageTag | t.Number)
-	return LateMessage{exists, uint32(item.Rank), uint32(item.Value)}
+// exemptFetch applies an element of Entry.exempt_fetches.
+func (s *State) exemptFetch(fetch *enginepb.FetchClaim) {
+	if _, pending := s.expireOrModifyPending(fetch.Transaction, fetch.Operation); pending.GetFetch() != nil {
+		pending.Fetch.IsExemptFromSuspension = true
+	}
+}
+
+func (s *State) hasLateMessage(t *Transaction) bool {
+	_, exists := s.findRequestItem(lateMessageTag | t.Number)
+	return exists
 }
 
 func (s *State) awaitsCancellation(t *Transaction) bool {
@@ -40,8 +50,8 @@ func (s *State) abortCancelled(t *Transaction) {
 	s.abortTransaction(t, abortcode.Cancelled, "a client cancelled the transaction")
 }
 
-// observeGrantedMessage is called when m answers h. It returns the accept time that the answer must carry, or zero.
-func (s *State) observeGrantedMessage(p *participation, h *hold, m *storedMessage) (acceptTime int64) {
+// observeGrantedMessage is called when m answers a wait of p. It returns the accept time that the answer must carry, or zero.
+func (s *State) observeGrantedMessage(p *participation, m *storedMessage) (acceptTime int64) {
 	switch {
 	case !s.HasVersion4():
 	case p.transaction == nil:
@@ -49,14 +59,14 @@ func (s *State) observeGrantedMessage(p *participation, h *hold, m *storedMessag
 	case s.awaitsCancellation(p.transaction):
 		// The accept time of a publication's copy is reduced by the margin.
 		owner := s.getOwner(m.Content.Address)
-		s.checkLateMessage(p.transaction, h.id, owner, m.AcceptTime+s.getClockSkewMargin(owner))
+		s.checkLateMessage(p.transaction, owner, m.AcceptTime+s.getClockSkewMargin(owner))
 	}
 	return 0
 }
 
 // checkLateMessage records the first late message of t. acceptTime is from the clock of owner.
-func (s *State) checkLateMessage(t *Transaction, operationID uint32, owner int, acceptTime int64) {
-	if t == nil || !s.awaitsCancellation(t) || s.GetLateMessage(t).exists {
+func (s *State) checkLateMessage(t *Transaction, owner int, acceptTime int64) {
+	if t == nil || !s.awaitsCancellation(t) || s.hasLateMessage(t) {
 		return
 	}
 	request, _ := s.findRequestItem(t.Number)
@@ -65,51 +75,46 @@ func (s *State) checkLateMessage(t *Transaction, operationID uint32, owner int, 
 		requestTime += s.getClockSkewMargin(owner) // The message may have been in transit.
 	}
 	if acceptTime > requestTime {
-		s.cancellationRequests.Insert(
-			memory.Item{Key: lateMessageTag | t.Number, Rank: uint64(operationID), Value: uint64(t.OperationCount)})
+		s.cancellationRequests.Insert(memory.Item{Key: lateMessageTag | t.Number})
+	}
+}
+
+// isSuspendable reports whether a cancellation request suspends pending.
+func (s *State) isSuspendable(pending *enginepb.PendingOperation) bool {
+	return IsFetch(pending) && !pending.Claimed && (!pending.Fetch.GetIsExemptFromSuspension() || !s.isIdempotent(pending.Endpoint))
+}
+
+func (s *State) hasSuspendedFetch(t *Transaction) bool {
+	return s.awaitsCancellation(t) && slices.ContainsFunc(t.Pending, s.isSuspendable)
+}
+
+// observeCompetingChoice is called for each timeout, fetch reply and answer to a lock.
+func (s *State) observeCompetingChoice(t *Transaction) {
+	if s.hasSuspendedFetch(t) && !hasKey(&s.cancellationRequests, competingChoiceTag|t.Number) {
+		s.cancellationRequests.Insert(memory.Item{Key: competingChoiceTag | t.Number})
 	}
 }
 
 // cancelAtTimeout is called when the timer of pending has fired. It reports whether it has aborted t.
 func (s *State) cancelAtTimeout(t *Transaction, pending *enginepb.PendingOperation) bool {
-	switch {
-	case !s.awaitsCancellation(t):
-	case IsFetch(pending) && !pending.Claimed:
+	isSuspended := s.awaitsCancellation(t) && s.isSuspendable(pending)
+	if isSuspended {
 		s.abortCancelled(t)
-		return true
-	case !hasKey(&s.cancellationRequests, firedTimerTag|t.Number):
-		s.cancellationRequests.Insert(memory.Item{Key: firedTimerTag | t.Number})
+	} else {
+		s.observeCompetingChoice(t)
 	}
-	return false
-}
-
-// listSuspendedFetches returns the fetches of t that the leader may have suspended. The log does not show whether an
-// idempotent one was sent before the request.
-func (s *State) listSuspendedFetches(t *Transaction) (fetches []*enginepb.PendingOperation) {
-	if !s.awaitsCancellation(t) {
-		return nil
-	}
-	late := s.GetLateMessage(t)
-	phase := GetMessagePhase(t.Record, late)
-	for _, pending := range t.Pending {
-		if IsFetch(pending) && !pending.Claimed &&
-			(!s.isIdempotent(pending.Endpoint) || late.LimitPhase(phase, pending.Id) != BeforeFirstReply) {
-			fetches = append(fetches, pending)
-		}
-	}
-	return fetches
+	return isSuspended
 }
 
 // mayDependOnSuspension reports whether the cancellation request of t must replace step.
 func (s *State) mayDependOnSuspension(t *Transaction, step *decodedStep) bool {
-	for _, fetch := range s.listSuspendedFetches(t) {
-		if step.cancellationDisabled && fetch.TimeoutTime != 0 {
-			return true
-		}
-		if (step.cancellationDisabled || len(step.completion) > 0 || slices.Contains(step.cancelledOperations, fetch.Id)) &&
-			(s.GetLateMessage(t).exists || hasKey(&s.cancellationRequests, firedTimerTag|t.Number)) {
-			return true
-		}
+	if !s.hasSuspendedFetch(t) {
+		return false
 	}
-	return false
+	endsFetch := len(step.completion) > 0 || slices.ContainsFunc(step.cancelledOperations, func(id uint32) bool {
+		pending := t.FindPending(id)
+		return pending != nil && s.isSuspendable(pending)
+	})
+	return step.cancellationDisabled ||
+		endsFetch && (s.hasLateMessage(t) || hasKey(&s.cancellationRequests, competingChoiceTag|t.Number))
 }

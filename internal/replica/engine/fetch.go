@@ -27,6 +27,7 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 		pending.Fetch = s.fetchStates.New()
 		if s.HasVersion4() {
 			pending.Fetch.DecodesReply = issued.decodesReply
+			pending.Fetch.IsExemptFromSuspension = s.followsEarlierMessage(t, pending)
 		}
 		needsClaim := s.requiresFetchClaims && !s.mayHaveRunInSourceCluster(t.Number)
 		if !needsClaim && s.isIdempotent(pending.Endpoint) && !s.IsRequestHeld(t, pending) {
@@ -79,6 +80,7 @@ func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
 	if t := s.expireOrModifyTransaction(reply.Transaction); t != nil {
 		s.checkFetchIssued(t, reply.Choice.GetOperation())
 		s.setBodyRule(t, reply.Choice)
+		s.observeCompetingChoice(t)
 		s.recordAnswer(noGroup, t, reply.Choice)
 	}
 }

@@ -156,7 +156,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.handleOutcome(source, message)
 	case kindAnswer:
 		t := s.expireOrModifyTransaction(message.transaction)
-		s.checkLateMessage(t, message.choice.Operation, source, message.startTime)
+		s.checkLateMessage(t, source, message.startTime)
 		s.recordTimedAnswer(source, t, message.choice, message.timestamp, message.operationID)
 	case kindPrepared:
 		s.handlePrepared(source, message)

@@ -109,6 +109,9 @@ func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.
 	}
 	needsConfirmation := flags != 0 && t != nil && t.FindPending(choice.Operation) != nil
 	isFirstChoice := needsConfirmation && !t.Runnable && t.Phase == phaseRunning
+	if t != nil && s.awaitsCancellation(t) && t.FindPending(choice.Operation).GetKind() == operationLock {
+		s.observeCompetingChoice(t)
+	}
 	s.recordAnswer(source, t, choice)
 	if !needsConfirmation || t.Phase == phaseAborting {
 		return

@@ -169,7 +169,7 @@ func (s *State) expireTransaction(t *Transaction) *Transaction {
 		s.removeDeadlineMargin(t)
 	}
 	if s.getExpiryTime() >= t.getDeadline() {
-		if len(s.listSuspendedFetches(t)) > 0 {
+		if s.hasSuspendedFetch(t) {
 			s.abortCancelled(t)
 			return nil
 		}

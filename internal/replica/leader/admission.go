@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -55,7 +56,7 @@ type admissionConfig struct {
 	// checkCongestion returns the refusal of a start with the given first step, or nil.
 	checkCongestion func(firstStep *enginepb.Step) *request.Error
 	// gateCancellation is cancellationGate.addCancellation.
-	gateCancellation func(id string, onRequest func(), done func(isAdmitted, endsRequest bool))
+	gateCancellation func(id string, onRequest func() time.Duration, done func(isAdmitted, endsRequest bool))
 }
 
 // admission decides which writes enter the log, and answers them. This file follows a message through the stages:

@@ -54,7 +54,7 @@ type cancellationGateConfig struct {
 // cancellationGate decides when a cancellation enters the log. Its rules, in order of precedence:
 //
 //  1. While a cancellation waits, its transaction sends no new request, except idempotent ones that it has issued
-//     between an earlier message and the next reply or engine.LateMessage. DisableCancellation ends this rule.
+//     between an earlier message and the next reply or later message. DisableCancellation ends this rule.
 //  2. The wait ends. All attempts share maxStepsBeforeCancellation and maxRequestWait, and a transaction whose own code
 //     is slow or paused is cancelled at once.
 //  3. The cancellation follows the work that was enabled before its first attempt: what this group has queued, requests
@@ -102,8 +102,9 @@ type targetProgress struct {
 type gatedCancellation struct {
 	id        string
 	startTime time.Duration
-	// onRequest is called if this attempt proposes the request of its transaction.
-	onRequest func()
+	maxDelay  time.Duration
+	// onRequest is called if this attempt proposes the request of its transaction. It returns the new maxDelay.
+	onRequest func() time.Duration
 	// done is nil if the gate itself continues a request.
 	done func(isAdmitted, endsRequest bool)
 }
@@ -122,9 +123,8 @@ type cancellationTarget struct {
 	participants []barrierStream
 	// awaitsAnswer is set if another group owes the answer to a prepare, a reservation or a read.
 	awaitsAnswer bool
-	// messagePhase and lateMessage are set only together with fetches.
+	// messagePhase is set only together with fetches.
 	messagePhase engine.MessagePhase
-	lateMessage  engine.LateMessage
 	// fenceSequence and lastSequence are the results of engine.State.FindAwaitedFence.
 	fenceSequence, lastSequence uint64
 	// logTime is that of the last applied entry. abortTime is zero unless the transaction waits for its releases.
@@ -143,13 +143,15 @@ type barrierStream struct {
 
 // addCancellation calls done once the cancellation of id may be proposed, or with false after maxCancellationDelay.
 // It calls done with false at once if the transaction has aborted, and has waited that long for its releases.
-func (g *cancellationGate) addCancellation(id string, onRequest func(), done func(isAdmitted, endsRequest bool)) {
+func (g *cancellationGate) addCancellation(id string, onRequest func() time.Duration, done func(isAdmitted, endsRequest bool)) {
 	if logged := g.requests.byID[id]; logged != nil {
 		logged.dueTime = g.getNow() + claimSuspension
 	} else {
 		g.fetches.suspendClaims(id, g.getNow()+claimSuspension)
 	}
-	g.unchecked = append(g.unchecked, &gatedCancellation{id: id, startTime: g.getNow(), onRequest: onRequest, done: done})
+	g.unchecked = append(g.unchecked, &gatedCancellation{
+		id: id, startTime: g.getNow(), maxDelay: maxCancellationDelay, onRequest: onRequest, done: done,
+	})
 }
 
 func (g *cancellationGate) handleTick() {
@@ -238,10 +240,10 @@ func (g *cancellationGate) continueAttempt(c *gatedCancellation, t *cancellation
 		return
 	}
 	if g.requests.byID[c.id] == nil && g.term.getFormatVersion() >= formatversion.Version4 {
-		g.proposeRequest(c.id)
-		c.onRequest()
+		g.proposeRequest(c.id, t.fetches)
+		c.maxDelay = c.onRequest()
 	}
-	if g.getNow()-c.startTime >= maxCancellationDelay {
+	if g.getNow()-c.startTime >= c.maxDelay {
 		c.done(false, false)
 	} else {
 		g.delayed = append(g.delayed, c)
@@ -345,8 +347,7 @@ func copyCancellationTarget(
 		}
 	}
 	if len(target.fetches) > 0 {
-		target.lateMessage = state.GetLateMessage(t)
-		target.messagePhase = engine.GetMessagePhase(t.Record, target.lateMessage)
+		target.messagePhase = engine.GetMessagePhase(t.Record)
 	}
 	target.fenceSequence, target.lastSequence = state.FindAwaitedFence(t)
 	return target
@@ -363,7 +364,7 @@ func (g *cancellationGate) isStopped(t *cancellationTarget) bool {
 func (g *cancellationGate) updateMessagePhases(t *cancellationTarget) {
 	for _, key := range t.fetches {
 		if job := g.fetches.findJob(key); job != nil && (job.Transaction.IsPartial || job.isSent) {
-			job.messagePhase = max(job.messagePhase, t.lateMessage.LimitPhase(t.messagePhase, key.Operation))
+			job.messagePhase = max(job.messagePhase, t.messagePhase)
 		}
 	}
 }
@@ -393,7 +394,7 @@ func (g *cancellationGate) isFetchStopped(job *fetchJob) bool {
 	if !g.fetches.getEndpoint(job.queue.name).Idempotent {
 		return !job.IsClaimed
 	}
-	return !job.isSent && job.getMessagePhase() != engine.BeforeFirstReply
+	return !job.isSent && !g.fetches.isExempt(job)
 }
 
 // hasRequestInFlight reports whether t waits for another group, or for a fetch that follows a message and is not

@@ -5,7 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // cancellationRequests mirrors the proposed and the logged elements of Entry.cancellation_requests. Rule 1 of the
@@ -25,9 +27,21 @@ type cancellationRequest struct {
 	dueTime time.Duration
 }
 
-func (g *cancellationGate) proposeRequest(id string) {
+func (g *cancellationGate) proposeRequest(id string, fetches []stateview.FetchKey) {
 	id = strings.Clone(id)
-	entry := g.proposals.reserveEntry(len(id))
+	var exemptFetches []*enginepb.FetchClaim
+	byteCount := len(id)
+	for _, key := range fetches {
+		job := g.fetches.findJob(key)
+		// The reply of a sent job without a retry is on its way into the log.
+		if job != nil && !job.IsClaimed && !g.fetches.isExempt(job) && (job.attempt != nil || job.isSent && job.retry == nil) {
+			job.suspension.isExemptionProposed = true
+			fetch := &enginepb.FetchClaim{Transaction: key.Transaction, Operation: key.Operation}
+			exemptFetches, byteCount = append(exemptFetches, fetch), byteCount+fetch.SizeVT()
+		}
+	}
+	entry := g.proposals.reserveEntry(byteCount)
+	entry.ExemptFetches = append(entry.ExemptFetches, exemptFetches...)
 	entry.CancellationRequests = append(entry.CancellationRequests, id)
 	g.addRequest(id)
 }

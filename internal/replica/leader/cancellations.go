@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"time"
+
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -13,13 +15,24 @@ import (
 // maxEntryCancellations bounds the work of an entry: Apply decodes the whole record of each cancelled transaction.
 const maxEntryCancellations = 64
 
+// maxFinalResultDelay replaces maxCancellationDelay for an attempt with NeedsFinalResult that has logged the request.
+// Together with extendedAbortWait, it is below the 10 s for which those clients wait.
+const maxFinalResultDelay = 4 * time.Second
+
 // admitCancellation lets w wait for an admitted start with the same ID, so that w cannot overtake that start.
 func (a *admission) admitCancellation(w *write) {
 	if start := a.starts.Get(w.idHash, w.cancelledID); start != nil {
 		start.successors = append(start.successors, w)
 		return
 	}
-	a.gateCancellation(w.cancelledID, func() { w.isProposed = true }, func(isAdmitted, endsRequest bool) {
+	onRequest := func() time.Duration {
+		w.isProposed = true
+		if w.source.NeedsFinalResult {
+			return maxFinalResultDelay
+		}
+		return maxCancellationDelay
+	}
+	a.gateCancellation(w.cancelledID, onRequest, func(isAdmitted, endsRequest bool) {
 		if isAdmitted {
 			w.endsRequest = endsRequest
 			a.proposeCancellation(w)

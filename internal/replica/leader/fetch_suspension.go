@@ -16,13 +16,23 @@ type jobSuspension struct {
 	maxEndTime time.Duration
 	// isQueued is set while the job is in fetchScheduler.suspendedJobs.
 	isQueued bool
+	// isExemptionProposed is set once the job is in Entry.exempt_fetches.
+	isExemptionProposed bool
+}
+
+// isExempt reports whether job may be sent to an idempotent endpoint while a cancellation waits.
+func (f *fetchScheduler) isExempt(job *fetchJob) bool {
+	if f.term.getFormatVersion() < formatversion.Version4 {
+		return job.getMessagePhase() == engine.BeforeFirstReply
+	}
+	return job.IsExemptFromSuspension || job.suspension.isExemptionProposed
 }
 
 // isSuspended reports whether a waiting cancellation delays the request of job.
 func (f *fetchScheduler) isSuspended(job *fetchJob, endpoint *platform.Endpoint) bool {
 	now := f.loop.Now()
 	if job.ownsClaim || job.IsCancellationDisabled || now >= f.suspendedClaims[job.Transaction.ID] ||
-		endpoint.Idempotent && job.getMessagePhase() == engine.BeforeFirstReply {
+		endpoint.Idempotent && f.isExempt(job) {
 		return false
 	}
 	if f.term.getFormatVersion() >= formatversion.Version4 {

@@ -395,14 +395,13 @@ func (f *fetchScheduler) suspendJob(job *fetchJob) {
 // since the job was created. A compacted job has no copy, and depends on cancellationGate.updateMessagePhases.
 func (j *fetchJob) getMessagePhase() engine.MessagePhase {
 	if !j.isRecordScanned {
-		phase := j.LateMessage.LimitPhase(engine.GetMessagePhase(j.Transaction.Record, j.LateMessage), j.Operation)
-		j.messagePhase, j.isRecordScanned = max(j.messagePhase, phase), true
+		j.messagePhase, j.isRecordScanned = max(j.messagePhase, engine.GetMessagePhase(j.Transaction.Record)), true
 	}
 	return j.messagePhase
 }
 
 // suspendClaims delays the requests of the transaction with id until endTime or resumeClaims, except idempotent ones
-// in engine.BeforeFirstReply.
+// for which isExempt holds.
 func (f *fetchScheduler) suspendClaims(id string, endTime time.Duration) {
 	f.suspendedClaims[strings.Clone(id)] = endTime
 }

@@ -48,7 +48,7 @@ func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOper
 		UnverifiedReply: state.GetUnverifiedReply(), SourceSendTime: r.state.GetSourceSendTime(t.Number),
 		FetchID: operation.FetchId, DecodesReply: decodesReply,
 		IsHeld: r.state.IsRequestHeld(t, operation), TimeoutTime: operation.TimeoutTime,
-		IsCancellationDisabled: t.CancellationDisabled, LateMessage: r.state.GetLateMessage(t),
+		IsCancellationDisabled: t.CancellationDisabled, IsExemptFromSuspension: state.GetIsExemptFromSuspension(),
 	}
 }
 

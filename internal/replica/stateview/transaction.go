@@ -109,8 +109,8 @@ type Fetch struct {
 	// TimeoutTime is the operation's, and IsCancellationDisabled the transaction's.
 	TimeoutTime            int64
 	IsCancellationDisabled bool
-	// LateMessage is engine.State.GetLateMessage.
-	LateMessage engine.LateMessage
+	// IsExemptFromSuspension is that of the FetchState.
+	IsExemptFromSuspension bool
 }
 
 // GetKey returns the key of the operation.

@@ -34,9 +34,11 @@ type FetchState struct {
 	// The service has asked for no attempt before this time.
 	RetryTime int64 `protobuf:"varint,3,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
 	// Operation.decodes_reply. From format version 4.
-	DecodesReply  *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
+	// A waiting cancellation does not suspend the request if its endpoint is idempotent. From format version 4.
+	IsExemptFromSuspension bool `protobuf:"varint,14,opt,name=is_exempt_from_suspension,json=isExemptFromSuspension,proto3" json:"is_exempt_from_suspension,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *FetchState) Reset() {
@@ -93,6 +95,13 @@ func (x *FetchState) GetRetryTime() int64 {
 func (x *FetchState) GetDecodesReply() bool {
 	if x != nil && x.DecodesReply != nil {
 		return *x.DecodesReply
+	}
+	return false
+}
+
+func (x *FetchState) GetIsExemptFromSuspension() bool {
+	if x != nil {
+		return x.IsExemptFromSuspension
 	}
 	return false
 }
@@ -241,14 +250,15 @@ var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xde\x01\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\x99\x02\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
 	"\x10unverified_reply\x18\x02 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
 	"retry_time\x18\x03 \x01(\x03R\tretryTime\x12(\n" +
-	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01B\x10\n" +
+	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x129\n" +
+	"\x19is_exempt_from_suspension\x18\x0e \x01(\bR\x16isExemptFromSuspensionB\x10\n" +
 	"\x0e_decodes_reply\"d\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +

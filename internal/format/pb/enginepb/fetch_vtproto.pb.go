@@ -48,6 +48,16 @@ func (m *FetchState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExemptFromSuspension {
+		i--
+		if m.IsExemptFromSuspension {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.DecodesReply != nil {
 		i--
 		if *m.DecodesReply {
@@ -218,6 +228,9 @@ func (m *FetchState) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryTime))
 	}
 	if m.DecodesReply != nil {
+		n += 2
+	}
+	if m.IsExemptFromSuspension {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -395,6 +408,26 @@ func (m *FetchState) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.DecodesReply = &b
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExemptFromSuspension", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExemptFromSuspension = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -843,6 +876,26 @@ func (m *FetchState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.DecodesReply = &b
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExemptFromSuspension", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExemptFromSuspension = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -72,6 +72,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
+	if len(m.ExemptFetches) > 0 {
+		for iNdEx := len(m.ExemptFetches) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ExemptFetches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.CancellationRequests) > 0 {
 		for iNdEx := len(m.CancellationRequests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.CancellationRequests[iNdEx])
@@ -2264,6 +2278,10 @@ func (m *Entry) ResetVT() {
 		f16 := m.Migrations[:0]
 		f17 := m.BarrierGroups[:0]
 		f18 := m.CancellationRequests[:0]
+		for _, mm := range m.ExemptFetches {
+			mm.Reset()
+		}
+		f19 := m.ExemptFetches[:0]
 		m.Reset()
 		m.DeploymentChanges = f0
 		m.Acknowledgments = f1
@@ -2284,6 +2302,7 @@ func (m *Entry) ResetVT() {
 		m.Migrations = f16
 		m.BarrierGroups = f17
 		m.CancellationRequests = f18
+		m.ExemptFetches = f19
 	}
 }
 func (m *Entry) ReturnToVTPool() {
@@ -2470,6 +2489,12 @@ func (m *Entry) SizeVT() (n int) {
 	if len(m.CancellationRequests) > 0 {
 		for _, s := range m.CancellationRequests {
 			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ExemptFetches) > 0 {
+		for _, e := range m.ExemptFetches {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4471,6 +4496,47 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CancellationRequests = append(m.CancellationRequests, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 76:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExemptFetches", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.ExemptFetches) == cap(m.ExemptFetches) {
+				m.ExemptFetches = append(m.ExemptFetches, &FetchClaim{})
+			} else {
+				m.ExemptFetches = m.ExemptFetches[:len(m.ExemptFetches)+1]
+				if m.ExemptFetches[len(m.ExemptFetches)-1] == nil {
+					m.ExemptFetches[len(m.ExemptFetches)-1] = &FetchClaim{}
+				}
+			}
+			if err := m.ExemptFetches[len(m.ExemptFetches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 83:
 			if wireType != 0 {
@@ -9979,6 +10045,47 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.CancellationRequests = append(m.CancellationRequests, stringValue)
+			iNdEx = postIndex
+		case 76:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExemptFetches", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.ExemptFetches) == cap(m.ExemptFetches) {
+				m.ExemptFetches = append(m.ExemptFetches, &FetchClaim{})
+			} else {
+				m.ExemptFetches = m.ExemptFetches[:len(m.ExemptFetches)+1]
+				if m.ExemptFetches[len(m.ExemptFetches)-1] == nil {
+					m.ExemptFetches[len(m.ExemptFetches)-1] = &FetchClaim{}
+				}
+			}
+			if err := m.ExemptFetches[len(m.ExemptFetches)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 83:
 			if wireType != 0 {

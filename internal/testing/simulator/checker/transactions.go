@@ -65,6 +65,9 @@ type transaction struct {
 	hasAlteredExecution, hasAlteredLeaderExecution bool
 	failures                                       []failedTask
 
+	// hasDisabledCancellation is set once an applied step has executed a script.KindDisableCancellation.
+	hasDisableInstruction, hasDisabledCancellation bool
+
 	isCancelled, hasCancellationRequest bool
 	overdueEntryCount                   int
 }
@@ -143,6 +146,7 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart time
 	t.bindContent(startContent{start.Program, start.Input})
 	c.addOperations(t, start.Step, timerStart)
 	g.openTransactions, c.transactionIDs = append(g.openTransactions, t), append(c.transactionIDs, t.id)
+	t.hasDisableInstruction = containsDisableInstruction(t.decodeScript().Instructions)
 }
 
 // addMigrationTargets notes the targets of migrations that may turn out to be void, and returns their transactions.
@@ -194,6 +198,7 @@ func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 	for _, choice := range added.Choices {
 		c.checkChoice(t, choice, now)
 	}
+	c.updateDisabledCancellation(t)
 }
 
 func (c *Checker) checkDeadlines(g *groupLog) {
@@ -318,7 +323,7 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 			c.countEvent("deadline by monotonic time")
 		}
 	case abortcode.Cancelled:
-		isJustified = (t.isCancelled || t.mayCancelForSuspension()) && !t.disablesCancellation()
+		isJustified = (t.isCancelled || c.mayCancelForSuspension(t)) && !t.disablesCancellation()
 	case abortcode.ReplayMismatch:
 		isJustified = t.hasAlteredExecution
 	case abortcode.CPULimit, abortcode.WorkerCrash:
@@ -340,16 +345,42 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 }
 
 // mayCancelForSuspension reports whether Apply may complete a cancellation request of t without a further command.
-func (t *transaction) mayCancelForSuspension() bool {
+func (c *Checker) mayCancelForSuspension(t *transaction) bool {
 	for _, issued := range t.operations {
-		if issued.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && issued.choice == nil {
+		if issued.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && issued.choice == nil &&
+			c.getFetch(issued.Body).maySuspend(c.groups[t.home].lastProposal.term) && slices.Contains(t.fetchOperations, issued.Id) {
 			return t.hasCancellationRequest
 		}
 	}
 	return false
 }
 
-func (t *transaction) disablesCancellation() bool { return t.decodeScript().DisablesCancellation }
+func (t *transaction) disablesCancellation() bool {
+	return t.hasDisabledCancellation || t.decodeScript().DisablesCancellation
+}
+
+func containsDisableInstruction(instructions []script.Instruction) bool {
+	return slices.ContainsFunc(instructions, func(instruction script.Instruction) bool {
+		return instruction.Kind == script.KindDisableCancellation || slices.ContainsFunc(instruction.Branches, containsDisableInstruction)
+	})
+}
+
+// updateDisabledCancellation replays t if a step has been applied on its whole record.
+func (c *Checker) updateDisabledCancellation(t *transaction) {
+	if !t.hasDisableInstruction || t.hasDisabledCancellation {
+		return
+	}
+	state := c.groups[t.home].state
+	number, isOpen := state.FindTransactionNumber(t.id)
+	if !isOpen {
+		return
+	}
+	if stored := state.FindTransaction(number); !stored.Runnable && stored.Phase != enginepb.Phase_PHASE_ABORTING {
+		var step programpb.Step
+		decodeMessage(c.config.Execute([]byte(t.deployments[0]), stored.NewReplayTask()).Step, &step)
+		t.hasDisabledCancellation = step.CancellationDisabled
+	}
+}
 
 // decodeScript returns an empty script for another program or an invalid input.
 func (t *transaction) decodeScript() (input script.Script) {

@@ -2,6 +2,8 @@ package schedules
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,8 +52,12 @@ func TestDisableCancellationEndsSuspension(t *testing.T) {
 				}
 				id, requestCount := s.attemptCancellationDuringDebit(0, instructions...)
 				s.World.RunFor(time.Second)
-				s.require(*requestCount == 2, "requestCount is %d after DisableCancellation, expected 2", *requestCount)
-				s.requireOutcome(id, committed)
+				expectedCode, expectedCount := committed, 2
+				if isParallel && options.InitialFormatVersion == 0 {
+					expectedCode, expectedCount = abortcode.Cancelled, 1 // The request is already suspended.
+				}
+				s.require(*requestCount == expectedCount, "requestCount is %d after DisableCancellation, expected %d", *requestCount, expectedCount)
+				s.requireOutcome(id, expectedCode)
 			})
 		}
 	}
@@ -156,5 +162,115 @@ func TestCancellationFollowsPreparedMessageWithManyWaiters(t *testing.T) {
 		for _, id := range ids {
 			s.requireOutcome(id, committed)
 		}
+	})
+}
+
+func TestTimeoutAfterDisableCancellationCompletesNoRequest(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		id, _ := s.attemptCancellationDuringDebit(0,
+			script.Instruction{Kind: script.KindDisableCancellation}, newPayment(script.IdempotentEndpoint, time.Second))
+		s.FetchFaults.ReplyDelay = 2 * time.Second
+		s.requireOutcome(id, committed)
+	})
+}
+
+func TestRetryAfterDisableCancellationIsRefused(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		id, _ := s.attemptCancellationDuringDebit(0, script.Instruction{Kind: script.KindDisableCancellation}, newSelect(3*time.Second))
+		s.World.RunFor(time.Second)
+		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION)
+		s.requireOutcome(id, committed)
+	})
+}
+
+func TestCancellationFollowsMessageWithRequestInFlight(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = time.Second
+		id := s.startSuspended(0, newReceive("key"), script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
+			{newPayment(script.IdempotentEndpoint, 0), {Kind: script.KindDisableCancellation}},
+			{newSelect(300 * time.Millisecond), newPayment(script.IdempotentEndpoint, 8*time.Second)},
+		}})
+		s.requireProofAccepted("key")
+		s.require(s.attemptCancellation(id) != nil, "the first attempt succeeds, expected an error")
+		s.requireOutcome(id, committed)
+	})
+}
+
+func TestSuspendedRequestLosesNoRace(t *testing.T) {
+	payment := newPayment(script.IdempotentEndpoint, 0)
+	for name, otherBranch := range map[string][]script.Instruction{
+		"sleep": {newSelect(1200 * time.Millisecond), newReceive("earlier"), newSelect(2 * time.Second)},
+		"reply": {newSelect(300 * time.Millisecond), payment},
+	} {
+		runSchedule(t, name, simulator.Options{}, func(s *scenario) {
+			s.FetchFaults.ReplyDelay = time.Second
+			s.sendTo(script.Source{Key: "earlier"})
+			id := s.startSuspended(0, newReceive("key"), script.Instruction{Kind: script.KindRace, Branches: [][]script.Instruction{
+				{payment, payment}, append(slices.Clone(otherBranch), script.Instruction{Kind: script.KindFail}),
+			}})
+			s.requireProofAccepted("key")
+			s.World.RunFor(400 * time.Millisecond)
+			s.require(s.attemptCancellation(id) != nil, "the first attempt succeeds, expected an error")
+			s.FetchFaults.ReplyDelay = 0
+			s.requireOutcome(id, abortcode.Cancelled)
+		})
+	}
+}
+
+func TestDisableCancellationDuringSuspensionCompletesRequest(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = time.Second
+		payment, sleep := newPayment(script.IdempotentEndpoint, 0), newSelect(700*time.Millisecond)
+		id := s.startSuspended(0, newReceive("key"), script.Instruction{Kind: script.KindRace, Branches: [][]script.Instruction{
+			{payment, payment}, {sleep, payment, {Kind: script.KindDisableCancellation}, sleep, {Kind: script.KindFail}},
+		}})
+		s.requireProofAccepted("key")
+		s.World.RunFor(800 * time.Millisecond)
+		s.require(s.attemptCancellation(id) != nil, "the first attempt succeeds, expected an error")
+		s.requireOutcome(id, abortcode.Cancelled)
+	})
+}
+
+func TestRequestInFlightIsNotSuspended(t *testing.T) {
+	for _, c := range []struct {
+		endpoint   string
+		replyCount int
+	}{{script.OneShotEndpoint, 0}, {script.IdempotentEndpoint, 0}, {script.IdempotentEndpoint, 1}} {
+		sleep, payment := newSelect(time.Second), newPayment(c.endpoint, 0)
+		for name, instruction := range map[string]script.Instruction{
+			"timeout": newPayment(c.endpoint, time.Second),
+			"race":    {Kind: script.KindRace, Branches: [][]script.Instruction{{payment}, {sleep}}},
+			"disable": {Kind: script.KindParallel, Branches: [][]script.Instruction{{payment}, {sleep, {Kind: script.KindDisableCancellation}}}},
+		} {
+			runSchedule(t, fmt.Sprint(c, name), simulator.Options{}, func(s *scenario) {
+				requestCount := 0
+				s.FetchFaults.ReplyDelay = 1500 * time.Millisecond
+				s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+					if stage == simulator.FetchSending {
+						requestCount++
+					}
+				}
+				quotes := slices.Repeat([]script.Instruction{newPayment(script.IdempotentEndpoint, 0)}, c.replyCount)
+				id := s.startSuspended(0, append(slices.Insert(quotes, 0, newReceive("key")), instruction)...)
+				s.requireProofAccepted("key")
+				s.runUntil("the payment is sent", func() bool { return requestCount > c.replyCount })
+				s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+				s.requireOutcome(id, committed)
+			})
+		}
+	}
+}
+
+func TestMessageBeforeCancellationWinsRaceAgainstFailingRequest(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.HTTPStatus = http.StatusServiceUnavailable
+		steps := slices.Repeat([]script.Instruction{{Kind: script.KindNow}}, 8)
+		id := s.startSuspended(0, script.Instruction{Kind: script.KindRace, Branches: [][]script.Instruction{
+			{newPayment(script.IdempotentEndpoint, 0)}, slices.Insert(steps, 0, newReceive("key")),
+		}})
+		s.setTaskDuration(40 * time.Millisecond)
+		s.requireProofAccepted("key")
+		s.Cancel(id)
+		s.requireOutcome(id, committed)
 	})
 }
