@@ -22,7 +22,10 @@ Tests: `TestLockTimeoutExcludesTheTimeForWhichTimersAreHeld`, `TestMessageTimeou
   wait for a message gets at most a minute.
 - Postponing deadlines changes the meaning of `--abort-overdue`.
 
-**What remains.** A receiver can still miss the message of a delayed program if it is past its deadline, or if its wait is in the backup and had more than a minute left
+**A failed attempt.** At first, short message waits of the backup got their remaining time in every restore. That violated the promise check's claim `restore.holds-timers`, by which
+overdue timeouts fire after `resume`. They now get it only if requests may have been held.
+
+**What remains.** A receiver can still miss the message of a delayed program if it is past its deadline, or if its wait is in the backup and either no request was held or the delay exceeds a minute
 (`TestKnownIssueOverdueReceiverMissesTheMessageOfADelayedProgram`). The idle check covered the part of this in which the sender waited for a released request.
 
 **Cost.** Timeouts fire later after a restore. `restore node` rewrites each open transaction once. A suspended lock waiter has no timer at the owner, so it can get the lock after its timeout

@@ -35,6 +35,9 @@ func (s *State) applyKeyDecisions(resumption *enginepb.Resumption, now int64) {
 	if resumption.UncertainKeyPolicy != 0 {
 		restoration.UncertainKeyPolicy, restoration.DecisionTime = resumption.UncertainKeyPolicy, now
 	}
+	if cmp.Or(restoration.UncertainKeyPolicy, policyHold) == policyHold {
+		restoration.HasHeldUncertainKeys = true
+	}
 	for _, decision := range resumption.EndpointPolicies {
 		if previous := findEndpointPolicy(restoration, decision.Endpoint); previous != nil {
 			previous.Policy = decision.Policy

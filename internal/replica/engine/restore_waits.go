@@ -74,12 +74,12 @@ func (s *State) getResumedTimeoutTime(t *Transaction, pending *enginepb.PendingO
 		return 0
 	case restoration.HoldsTimers:
 		return math.MaxInt64
-	case pending.Kind == operationSelect && timeout > maxResumedMessageTimeout.Microseconds() &&
-		pending.TimeoutTime-timeout <= restoration.BackupTime:
-		if !s.mayHaveHeldRequests() {
+	case pending.Kind == operationSelect && pending.TimeoutTime-timeout <= restoration.BackupTime:
+		hadHoldPolicy := len(restoration.EndpointPolicies) > 0 || restoration.HasHeldUncertainKeys
+		if !hadHoldPolicy || !s.mayHaveHeldRequests() {
 			return 0
 		}
-		timeout = maxResumedMessageTimeout.Microseconds()
+		timeout = min(timeout, maxResumedMessageTimeout.Microseconds())
 	}
 	// The program needs time to handle the timeout before its deadline.
 	return restoration.ResumptionTime + min(timeout, (t.getDeadline()-restoration.ResumptionTime)/2)

@@ -382,9 +382,11 @@ type Restoration struct {
 	// A key or all further keys of a transaction have become uncertain since the restore.
 	HasUncertainKeys bool `protobuf:"varint,17,opt,name=has_uncertain_keys,json=hasUncertainKeys,proto3" json:"has_uncertain_keys,omitempty"`
 	// When uncertain_key_policy was last set.
-	DecisionTime  int64 `protobuf:"varint,18,opt,name=decision_time,json=decisionTime,proto3" json:"decision_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DecisionTime int64 `protobuf:"varint,18,opt,name=decision_time,json=decisionTime,proto3" json:"decision_time,omitempty"`
+	// Programs have run while uncertain_key_policy held requests.
+	HasHeldUncertainKeys bool `protobuf:"varint,19,opt,name=has_held_uncertain_keys,json=hasHeldUncertainKeys,proto3" json:"has_held_uncertain_keys,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -541,6 +543,13 @@ func (x *Restoration) GetDecisionTime() int64 {
 		return x.DecisionTime
 	}
 	return 0
+}
+
+func (x *Restoration) GetHasHeldUncertainKeys() bool {
+	if x != nil {
+		return x.HasHeldUncertainKeys
+	}
+	return false
 }
 
 // Stream is the position of the chunk streams to and from one group.
@@ -2302,7 +2311,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
 	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
 	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\x12,\n" +
-	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\xcc\x06\n" +
+	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\x83\a\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -2325,7 +2334,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x1achildren_predate_fetch_ids\x18\x0f \x01(\bR\x17childrenPredateFetchIds\x12N\n" +
 	"\x11endpoint_policies\x18\x10 \x03(\v2!.reprise.engine.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
 	"\x12has_uncertain_keys\x18\x11 \x01(\bR\x10hasUncertainKeys\x12#\n" +
-	"\rdecision_time\x18\x12 \x01(\x03R\fdecisionTime\"\xcb\x03\n" +
+	"\rdecision_time\x18\x12 \x01(\x03R\fdecisionTime\x125\n" +
+	"\x17has_held_uncertain_keys\x18\x13 \x01(\bR\x14hasHeldUncertainKeys\"\xcb\x03\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
