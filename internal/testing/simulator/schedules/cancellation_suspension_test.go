@@ -274,3 +274,16 @@ func TestMessageBeforeCancellationWinsRaceAgainstFailingRequest(t *testing.T) {
 		s.requireOutcome(id, committed)
 	})
 }
+
+func TestSuspendedRequestLosesNoRaceAgainstLock(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		update := script.Instruction{Kind: script.KindUpdate, Key: "entry", Duration: time.Minute}
+		s.startSuspended(0, update, newReceive("release"))
+		id, _ := s.attemptCancellationDuringDebit(0, script.Instruction{
+			Kind: script.KindRace, Branches: [][]script.Instruction{{newPayment(script.OneShotEndpoint, 0)}, {update}},
+		})
+		s.World.RunFor(time.Second)
+		s.sendTo(script.Source{Key: "release"})
+		s.requireOutcome(id, abortcode.Cancelled)
+	})
+}
