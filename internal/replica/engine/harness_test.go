@@ -227,8 +227,9 @@ func (c *cluster) requireBalance(account string, expected int64) {
 func (c *cluster) requireNoLeak() {
 	c.Helper()
 	// The first interval ends the transactions, the second their idle subscriptions, and the third what is retained.
-	for range 3 {
-		c.time += 30 * 24 * 3600 * 1_000_000
+	const month = 30 * 24 * 3600 * second
+	for _, interval := range []int64{month, month, second} {
+		c.time += interval
 		c.runUntilIdle()
 	}
 	for group, state := range c.states {

@@ -245,6 +245,11 @@ func checkRandomRestore(t *testing.T, seed uint64, program func(*reprise.Tx, fun
 		checkHistories(inOrder, "", inOrder+end+"send timeout").requireOutcome("t", "committed")
 		checkHistories(inOrder, "bank=hold", inOrder+end+"bank=send timeout").requireOutcome("t", "committed")
 	}
+	if isNamed && !strings.Contains(beforeBackup, "refuse") {
+		// A retry after a timeout keeps its key. Random scripts rarely have such a retry.
+		withRetries := " disconnect" + inOrder + " timeout timeout recover timeout timeout"
+		checkHistories(withRetries, "", inOrder+end).requireOutcome("t", "committed")
+	}
 }
 
 // The backup is the same if the source has done nothing after it, and the request must then be sent.

@@ -118,15 +118,17 @@ func TestRandomStepsContinueAfterImports(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			// An import leads to format version 3. Its groups raise that version before their transactions end.
-			generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 1)), initialVersion: formatversion.MinActive}
-			c := runRandomSteps(t, generator, defaultWorkBudget, func(c *cluster) {
-				if group := generator.IntN(len(c.states)); c.states[group].startReservations.GetCount() == 0 {
-					c.importAsVersion2(group)
-				}
-			})
-			c.setFormatVersion(formatversion.Latest)
-			c.requireNoLeak()
+			// An import leads to format version 3. Its groups may raise that version before their transactions end.
+			for _, finalVersion := range []uint32{formatversion.MinActive, formatversion.Latest} {
+				generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 1)), initialVersion: formatversion.MinActive}
+				c := runRandomSteps(t, generator, defaultWorkBudget, func(c *cluster) {
+					if group := generator.IntN(len(c.states)); c.states[group].startReservations.GetCount() == 0 {
+						c.importAsVersion2(group)
+					}
+				})
+				c.setFormatVersion(finalVersion)
+				c.requireNoLeak()
+			}
 		})
 	}
 }

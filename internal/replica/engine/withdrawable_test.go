@@ -36,14 +36,17 @@ func (c placementCluster) endOutageAfter(duration time.Duration) {
 }
 
 func TestCancelledWaitHidesNoMessage(t *testing.T) {
-	for _, ttl := range []int64{0, second / 2} {
+	for _, test := range []struct {
+		ttl     int64
+		timeout time.Duration
+	}{{0, time.Millisecond}, {second / 2, time.Millisecond}, {second / 2, 600 * time.Millisecond}} {
 		for _, home := range []int{1, 2} {
 			c := newPlacementCluster(t, 3)
 			key := c.findKey("key", 1)
 			c.cutOffBranch(key, time.Second)
-			c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "sender", ttl)
-			id := c.runBody(home, newReceiverBody(keyspace.Channel, key, 600*time.Millisecond, "sender"))
-			c.endOutageAfter(900 * time.Millisecond)
+			c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "sender", test.ttl)
+			id := c.runBody(home, newReceiverBody(keyspace.Channel, key, test.timeout, "sender"))
+			c.endOutageAfter(999 * time.Millisecond)
 			c.requireOutcome(id, "committed")
 			c.requireNoLeak()
 		}
@@ -105,8 +108,8 @@ func TestCancelledSelectAcrossGroupsHidesNoMessage(t *testing.T) {
 	c.isCutOff[0] = true
 	c.sendOrder(keyspace.Channel, endKey, "sender")
 	c.sendOrder(keyspace.Channel, key, "sender")
-	receiver := c.runBody(1, newReceiverBody(keyspace.Channel, key, 600*time.Millisecond, "sender"))
-	c.endOutageAfter(900 * time.Millisecond)
+	receiver := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Millisecond, "sender"))
+	c.endOutageAfter(999 * time.Millisecond)
 	c.requireOutcome(receiver, "committed")
 	c.requireNoLeak()
 }

@@ -14,7 +14,8 @@ type lockWait struct {
 	hasArrived bool
 	// arrivalTime is the owner's time of that entry.
 	arrivalTime int64
-	// followsEarlierRequest is set if a request from before its start was still queued after its arrival.
+	// followsEarlierRequest is set if a request from before its start was still queued after its arrival, or held the
+	// lock beyond its timeout.
 	followsEarlierRequest bool
 	// mustTimeOut is set if another transaction still held the lock when the owner's clock had passed the timeout.
 	mustTimeOut bool
@@ -45,7 +46,7 @@ func (c *Checker) noteLockArrival(home *groupLog, request *enginepb.GroupMessage
 	}
 	for _, wait := range c.transactions[stored.Id].locks {
 		if wait.Id == request.Operation.Id {
-			wait.hasArrived, wait.arrivalTime = true, arrivalTime
+			wait.hasArrived, wait.arrivalTime, wait.requestEntry = true, arrivalTime, c.entryCount
 		}
 	}
 }
@@ -59,7 +60,11 @@ func (c *Checker) markLostLockWaits(g *groupLog) {
 				if isQueued && wait.hasArrived && !wait.followsEarlierRequest {
 					wait.followsEarlierRequest = c.hasEarlierRequest(wait, g)
 				}
-				if isQueued && g.time.wall >= wait.latestStartTime+wait.getOwnerTimeout(g.group) {
+				isOverdue := g.time.wall >= wait.latestStartTime+wait.getOwnerTimeout(g.group)
+				if isOverdue && !isQueued && wait.choice == nil && c.getOwner(wait.Address) == g.group {
+					wait.followsEarlierRequest = wait.followsEarlierRequest || c.hasEarlierHolder(wait)
+				}
+				if isQueued && isOverdue {
 					wait.mustTimeOut = wait.mustTimeOut || c.hasConflictingHolder(wait, g.time.wall)
 				}
 			}
@@ -82,6 +87,17 @@ func (c *Checker) hasEarlierRequest(wait *issuedOperation, owner *groupLog) bool
 	})
 }
 
+// hasEarlierHolder reports whether a conflicting request that has reached the owner before the start of wait holds the lock.
+func (c *Checker) hasEarlierHolder(wait *issuedOperation) bool {
+	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
+		return cmp.Or(other.arrivalTime, other.latestStartTime) <= wait.timerStart.logTime && c.isConflictingHolder(wait, other)
+	})
+}
+
+func (c *Checker) isConflictingHolder(wait, other *issuedOperation) bool {
+	return other.choice != nil && other.mayBeGranted() && c.isConflicting(wait, other)
+}
+
 func (c *Checker) isConflicting(wait, other *issuedOperation) bool {
 	return other.transaction != wait.transaction && (other.Exclusive || wait.Exclusive) && !other.isCancelled &&
 		c.isRunning(other.transaction)
@@ -96,7 +112,7 @@ func (c *Checker) hasConflictingHolder(wait *issuedOperation, ownerTime int64) b
 		if hasOvertaken && ownerTime < wait.arrivalTime+wait.Timeout {
 			return false
 		}
-		return other.choice != nil && other.mayBeGranted() && c.isConflicting(wait, other)
+		return c.isConflictingHolder(wait, other)
 	})
 }
 
@@ -153,11 +169,19 @@ func (c *Checker) listBlockingWaits(wait *issuedOperation, firstEntry int) (bloc
 		}
 		for _, next := range holder.locks {
 			// A shared request also waits for an exclusive one that is queued before it, even if that times out later.
-			mayBlock := (next != held && held.mayBeGranted()) || (next == held && held.Exclusive && !wait.Exclusive)
+			mayBlock := (next != held && held.mayBeGranted()) || (next == held && held.Exclusive && !wait.Exclusive && held.mayPrecedeInQueue(wait))
 			if mayBlock && (next.choice == nil || next.answerEntry >= firstEntry) {
 				blocking = append(blocking, next)
 			}
 		}
 	}
 	return blocking
+}
+
+// mayPrecedeInQueue reports whether o has reached the owner no later than wait, or may be an upgrade.
+func (o *issuedOperation) mayPrecedeInQueue(wait *issuedOperation) bool {
+	isUpgrade := slices.ContainsFunc(o.transaction.locks, func(other *issuedOperation) bool {
+		return other != o && slices.Equal(other.Address, o.Address)
+	})
+	return isUpgrade || o.requestEntry <= wait.requestEntry
 }

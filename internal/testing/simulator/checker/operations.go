@@ -26,6 +26,8 @@ type issuedOperation struct {
 	// These two are values of Checker.entryCount.
 	issueEntry, answerEntry int
 	isCancelled, isRejected bool
+	// requestEntry is the Checker.entryCount of the last entry that has issued the operation or delivered its lock request.
+	requestEntry int
 	lockWait
 }
 
@@ -39,7 +41,7 @@ func (c *Checker) addOperations(t *transaction, step *enginepb.Step, start timer
 			issued = c.addOperation(t, operation, start)
 		}
 		issued.continuedOperation = max(issued.continuedOperation, operation.ContinuedOperation)
-		issued.timerStart = issued.timerStart.mergeWith(start)
+		issued.timerStart, issued.requestEntry = issued.timerStart.mergeWith(start), c.entryCount
 		issued.latestStartTime, issued.mustTimeOut = max(issued.latestStartTime, start.logTime), false
 	}
 	for _, issued := range t.operations {

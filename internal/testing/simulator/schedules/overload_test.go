@@ -222,7 +222,11 @@ func TestFailingReadsLeaveNoSessionsInOtherGroups(t *testing.T) {
 		})
 		// The number of attempts of one read depends on the seed.
 		for readCount := 0; readCount < 5 && len(sessionIDs) <= 5; readCount++ {
-			failed := s.waitForRead(s.readOnce(s.listPeers(s.WaitForLeader(0))[0], accounts...))
+			coordinator := s.listPeers(s.WaitForLeader(0))[0]
+			startTime := s.World.Now()
+			failed := s.waitForRead(s.readOnce(coordinator, accounts...))
+			duration := s.World.Now() - startTime
+			s.require(duration >= 4*time.Second, "the read fails after %v, expected attempts for 4 s", duration)
 			s.require(strings.Contains(failed.err.GetMessage(), "group 1 cannot serve"), "the read ends with %+v", failed)
 		}
 		s.require(len(sessionIDs) > 5 && peakCount <= 2, "%d of %d sessions are open at one time", peakCount, len(sessionIDs))
