@@ -35,7 +35,7 @@ type Cluster struct {
 	t      testing.TB
 	groups []*group
 	// runtimes holds the runtime of deployment number n at index n-1.
-	runtimes []*execution.Runtime
+	runtimes []unlockedRuntime
 	// time is in microseconds since the Unix epoch.
 	time           int64
 	seed           uint64
@@ -88,7 +88,7 @@ func (c *Cluster) Deploy(programs ...reprise.Program) {
 }
 
 func (c *Cluster) registerDeployment(programs ...reprise.Program) []byte {
-	runtime := execution.NewRuntime(programs...)
+	runtime := unlockedRuntime{execution.NewRuntime(programs...)}
 	c.runtimes = append(c.runtimes, runtime)
 	digest := sha256.Sum256(fmt.Append(nil, len(c.runtimes)))
 	c.queueDeploymentChange(&enginepb.DeploymentChange{Digest: digest[:], Manifest: runtime.GetManifest()})
