@@ -59,6 +59,49 @@ func TestSurplusMessagesLevelOffDuringALongTransaction(t *testing.T) {
 	c.requireOutcome("contract", "sender")
 }
 
+func TestRecipientQueriesLevelOffDuringAnOutage(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		c := newOrderingCluster(t, 2)
+		id, key := c.findKey("recipient", 0), c.findKey("key", 1)
+		c.startTransaction(id, "receive", waitInput{Keys: []string{key}, Kind: kind, Sleep: 20 * day}, (30 * day).Microseconds())
+		for index := range 500 {
+			c.sendOrder(kind, c.findKey(fmt.Sprint("surplus", index), 1), "sender")
+			c.runUntilIdle()
+			c.time += second / 10
+		}
+		c.isCutOff[0] = true
+		owner := c.states[1]
+		c.setWorkBudget(1)
+		// The queries of one entry can exceed the limit, so only a few messages expire in each.
+		c.advanceTime(7*day - time.Minute)
+		for range 4 {
+			c.advanceTime(20 * time.Second)
+		}
+		if byteCount := owner.root.Streams[0].UnacknowledgedBytes; byteCount > queryOutboxBytesPerWork+1000 {
+			t.Fatalf("the outbox has %d bytes, expected about %d", byteCount, queryOutboxBytesPerWork)
+		}
+		c.setWorkBudget(defaultWorkBudget)
+		for range 2 { // The first eviction ends the TTL.
+			c.next[1].EvictionBytes = math.MaxInt32
+			c.applyNext(1)
+			c.advanceTime(time.Minute)
+		}
+		if count := owner.indexes.messages.originals.GetCount(); count != 0 {
+			t.Fatalf("%d messages remain after the eviction, expected none", count)
+		}
+		c.setWorkBudget(1)
+		c.sendOrder(kind, key, "sender")
+		c.advanceTime(8 * day)
+		c.setWorkBudget(defaultWorkBudget)
+		c.states[1] = reloadState(t, owner)
+		c.isCutOff[0] = false
+		c.advanceTime(10 * day)
+		c.requireOutcome(id, "sender")
+		c.requireNoLeak()
+	}
+}
+
 func TestEvictionSparesUnexpiredAndRecentlyExpiredMessages(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)

@@ -23,6 +23,10 @@ import (
 // recipientQueryInterval is the time by which an open recipient extends a TTL.
 const recipientQueryInterval = 24 * time.Hour
 
+// An outbox of queryOutboxBytesPerWork times the work budget gets no query for an evictable message. Such queries outlast
+// their messages, so the message limit does not bound them. The group counts as having a recipient instead.
+const queryOutboxBytesPerWork = 8 << 10
+
 // expireMessage is called when the timer of m has fired.
 func (s *State) expireMessage(m *storedMessage) { s.queryRecipient(m, 0) }
 
@@ -33,9 +37,14 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 	}
 	if offset := int(keyPartIndex) - len(keyParts); m.HasDefaultTtl && s.HasVersion4() && offset >= 0 && offset < s.groupCount {
 		s.retained.Insert(newSurplusItem(m))
+		group := (s.group + offset) % s.groupCount
+		if int(s.root.Streams[group].UnacknowledgedBytes) >= s.workBudget*queryOutboxBytesPerWork {
+			s.extendDefaultTTL(m)
+			return
+		}
 		// AcceptTime is zero while a restore holds the timers.
 		acceptTime := cmp.Or(m.AcceptTime, s.root.Restoration.GetResumptionTime())
-		s.sendMessage((s.group+offset)%s.groupCount, &groupMessage{kind: kindQueryRecipient, recipient: &enginepb.RecipientQuery{
+		s.sendMessage(group, &groupMessage{kind: kindQueryRecipient, recipient: &enginepb.RecipientQuery{
 			Message: m.Number, KeyPartIndex: keyPartIndex, Address: m.Content.Address,
 			StartTime: acceptTime + limits.DefaultMessageTTL.Microseconds(),
 		}})
@@ -78,12 +87,16 @@ func (s *State) handleRecipientReport(report *enginepb.RecipientQuery) {
 		if _, keyParts := keyspace.SplitAddress(m.Content.Address); int(report.KeyPartIndex) < len(keyParts) {
 			s.retained.Delete(newSurplusItem(m))
 		}
-		s.setExpiryTime(m, s.root.Time+recipientQueryInterval.Microseconds())
-		if s.HasVersion4() && !m.isCopy() {
-			s.renewReceipt(m)
-		}
+		s.extendDefaultTTL(m)
 	default:
 		s.queryRecipient(m, report.KeyPartIndex+1)
+	}
+}
+
+func (s *State) extendDefaultTTL(m *storedMessage) {
+	s.setExpiryTime(m, s.root.Time+recipientQueryInterval.Microseconds())
+	if s.HasVersion4() && !m.isCopy() {
+		s.renewReceipt(m)
 	}
 }
 
