@@ -28,5 +28,8 @@ Together with the other changes of version 4, `BenchmarkApply` with 30,000 suspe
 existing data (`TestKnownIssueEntryLoadsEveryDistinctValue`). An entry that version 3 has committed must keep its result, and so its size;
 docs/recovery.md has the steps.
 
+A fix for the values was considered and not attempted. The leader cannot split one step, which may name 10,000 values of 64 KiB. Deferring the
+request does not help either, because a waiting or granted hold retains its value in memory. It needs holds without values, and entries that name the values to load for them.
+
 **Tests.** `entrybound_test.go` in the engine: before the fix, entries had 36 to 120 MB of output. The simulator's check `entry-bound`, with
 `TestShortCommandsHaveBoundedOutput` and the planted bugs `unbounded-answers` and `unbounded-history-block`.

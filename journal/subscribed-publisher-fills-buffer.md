@@ -12,4 +12,11 @@ Found by an independent check of recent fixes, by a model.
 
 **Test.** `TestSubscribedPublisherLeavesBufferCapacityForOtherSenders`.
 
-**Still open.** A waiter in another group does not exempt a publication from these limits (`TestKnownIssueFullBufferIgnoresWaiterOfOtherGroup`).
+**Second fix.** A publication is exempt from these limits if another group subscribes to its key and the key has no listed publication.
+A contract that waits on a topic key of its own thus gets its first publication during a shortage. Tests:
+`TestFullBufferAdmitsFirstPublicationForOtherGroup`, `TestOnlyFirstPublicationCountsAsAwaitedByOtherGroup`.
+
+Its cost: the buffer can exceed its limits by one publication per such key, even if the filter rejects it, and by one more per look-up that is in flight.
+
+**Still open.** Further publications on that key are not exempt (`TestKnownIssueFullBufferIgnoresWaiterOfOtherGroup`). To admit them all would
+remove the bound, and to admit the matching ones needs the filters of the other groups.

@@ -99,14 +99,25 @@ func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 		}
 		answer.usages[i] = findIDUsage(copier, id)
 	}
-	for i := 0; i < len(q.messages) && q.needsMessageUsages; i++ {
-		content := q.messages[i].Content
-		answer.messageUsages = append(answer.messageUsages, messageUsage{
-			hasMatchingWaiter: state.HasMatchingWaiter(content), senderBytes: state.GetBufferedBytes(content.Sender),
-			subscribedGroups: state.ListSubscribedGroups(content.Address),
-		})
+	if q.needsMessageUsages {
+		answer.messageUsages = listMessageUsages(state, q.messages)
 	}
 	return answer
+}
+
+func listMessageUsages(state *engine.State, messages []*enginepb.Message) []messageUsage {
+	usages, hasPublication := make([]messageUsage, len(messages)), map[string]bool{}
+	for i, message := range messages {
+		content := message.Content
+		usages[i] = messageUsage{
+			hasMatchingWaiter: state.HasMatchingWaiter(content), senderBytes: state.GetBufferedBytes(content.Sender),
+			subscribedGroups: state.ListSubscribedGroups(content.Address),
+		}
+		if !hasPublication[string(content.Address)] && state.IsFirstPublicationForOtherGroup(content.Address) {
+			usages[i].isFirstForOtherGroup, hasPublication[string(content.Address)] = true, true
+		}
+	}
+	return usages
 }
 
 func findIDUsage(copier *stateview.Copier, id string) idUsage {

@@ -38,8 +38,10 @@ type overloadStatus struct {
 // messageUsage is what the state knows about the receivers and the sender of a message.
 type messageUsage struct {
 	hasMatchingWaiter bool
-	subscribedGroups  []int
-	senderBytes       int
+	// isFirstForOtherGroup counts as a match. Like a matching waiter, it exempts one message from the buffer limits.
+	isFirstForOtherGroup bool
+	subscribedGroups     []int
+	senderBytes          int
 }
 
 // needsMessageUsage reports whether checkMessage can return an error.
@@ -54,7 +56,7 @@ func (o *overloadStatus) checkMessage(usage messageUsage) *request.Error {
 		}
 	}
 	switch {
-	case usage.hasMatchingWaiter:
+	case usage.hasMatchingWaiter, usage.isFirstForOtherGroup:
 		return nil
 	case len(usage.subscribedGroups) == 0 && usage.senderBytes >= o.maxSenderBytes:
 		return o.messageWithoutWaiter

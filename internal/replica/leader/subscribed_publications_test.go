@@ -22,11 +22,22 @@ func TestSubscribedPublisherLeavesBufferCapacityForOtherSenders(t *testing.T) {
 	}
 }
 
+func TestFullBufferAdmitsFirstPublicationForOtherGroup(t *testing.T) {
+	limits := NewMemoryLimits(512 << 20)
+	byteCount := resumptionFactor * limits.messageBytes
+	overload := measureMemoryLoad(limits, engine.Usage{MessageBytes: byteCount}, 0)
+	usage := messageUsage{subscribedGroups: []int{1}, isFirstForOtherGroup: true, senderBytes: byteCount}
+	if err := overload.checkMessage(usage); err != nil {
+		t.Errorf("the first publication for a waiter of group 1 is refused: %v", err)
+	}
+}
+
 func TestKnownIssueFullBufferIgnoresWaiterOfOtherGroup(t *testing.T) {
 	limits := NewMemoryLimits(512 << 20)
 	overload := measureMemoryLoad(limits, engine.Usage{MessageBytes: resumptionFactor * limits.messageBytes}, 0)
 	var violation error
 	// The owner of a topic key knows a waiter of another group only as a subscription, without its filter.
+	// The key already has a publication.
 	if err := overload.checkMessage(messageUsage{subscribedGroups: []int{1}}); err != nil {
 		violation = fmt.Errorf("a publication for a waiter of group 1 is refused: %v", err)
 	}
