@@ -101,7 +101,9 @@ func Open(config Config) (*Replica, error) {
 		Transfer: r.transfer, Executor: config.Executor, Logger: config.Logger,
 	})
 	r.peers = peers.New(config.Self, config.GroupCount, config.Stages[platform.StageState], r.Receive)
-	r.router = r.peers.StartRouter(peers.RouterConfig{GetReceivedBytes: config.GetReceivedBytes, Logger: config.Logger})
+	r.router = r.peers.StartRouter(peers.RouterConfig{
+		GetReceivedBytes: config.GetReceivedBytes, GetDisconnectCount: config.GetDisconnectCount, Logger: config.Logger,
+	})
 	r.scheduling = leader.NewSchedulingStage(config.Stages[platform.StageScheduling])
 	if err := r.openConsensus(); err != nil {
 		return nil, err

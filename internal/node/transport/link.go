@@ -25,6 +25,8 @@ type link struct {
 	window    receiveWindow
 	// receivedBytes counts the bytes of all connections, without their handshakes.
 	receivedBytes atomic.Uint64
+	// disconnectCount counts the connections that have ended after their handshake.
+	disconnectCount atomic.Uint64
 
 	mutex sync.Mutex
 	// There are two connections if both nodes dialed at once, or if the peer has abandoned the dialed
@@ -164,7 +166,10 @@ func (l *link) attachLocked(field **connection, added *connection) {
 		(*field).closeSocket()
 	}
 	*field, l.isDialedNewer = added, field == &l.dialed
-	l.transport.goroutines.Go(func() { l.detachConnection(added, l.readFrames(added)) })
+	l.transport.goroutines.Go(func() {
+		l.detachConnection(added, l.readFrames(added))
+		l.disconnectCount.Add(1)
+	})
 	l.transport.goroutines.Go(func() { l.watchCertificate(added) })
 }
 
@@ -182,6 +187,12 @@ func (l *link) detachConnection(failed *connection, cause error) {
 	} else {
 		l.transport.config.Logger.Debug("peer connection ended", "peer", l.peer.String(), "error", cause)
 	}
+}
+
+// GetDisconnectCount counts the ended connections with peer for the channels that are not bulk. Each may have lost
+// messages. A message that is sent after the call uses none of them.
+func (t *Transport) GetDisconnectCount(peer platform.NodeID) uint64 {
+	return t.getLink(peer, false).disconnectCount.Load()
 }
 
 // readFrames delivers messages until source fails.

@@ -21,6 +21,8 @@ func (r *payloadRecorder) Send(_ platform.NodeID, _ platform.Channel, payload []
 	r.payload = payload
 }
 
+func (*payloadRecorder) PostTo(platform.StageID, func()) {}
+
 // The previous release cannot skip repeated messages. It reads Frame.Chunks and ignores Frame.RepairedChunks.
 func TestOnlyUpgradedReceiverGetsUncertainChunksOfDamagedSender(t *testing.T) {
 	for _, test := range []struct {

@@ -37,7 +37,7 @@ type streamConfig struct {
 // streamManager carries the chunks of the outbox to the leaders of other groups, and proposes theirs.
 // The receiver accepts chunks in order only and acknowledges what it has applied. After a timeout the sender
 // asks whether a chunk is missing. The question follows the chunks on their connection, so no delay causes a duplicate.
-// After a gap or a change of leader the sender starts again behind the last acknowledgment.
+// After a gap, a disconnect or a change of leader the sender starts again behind the last acknowledgment.
 type streamManager struct {
 	streamConfig
 	// streams is indexed by group.
@@ -72,6 +72,9 @@ type stream struct {
 	// reportsGaps is set if the other group's leader of leaderTerm answers peerpb.Frame.SentSequence.
 	reportsGaps bool
 	leaderTerm  uint64
+	// hasGap is set from a gap report until the next acknowledgment. The route has lost chunks and may lose their
+	// retransmission, so up to maxBlindRetransmitBytes are repeated after each timeout.
+	hasGap bool
 
 	// lastProposed is the last incoming chunk that is applied or passed to the chunkPacer. lastReported is the
 	// last one that the sender was told about, at reportTime.
@@ -187,7 +190,8 @@ func (m *streamManager) requestGapReport(group int) {
 }
 
 func (m *streamManager) rewindIfDue(s *stream) {
-	if s.needsRewind && !s.reportsGaps && m.loop.Now() >= s.nextRewindTime {
+	awaitsGapReport := s.reportsGaps && (!s.hasGap || s.bytesInFlight > maxBlindRetransmitBytes)
+	if s.needsRewind && !awaitsGapReport && m.loop.Now() >= s.nextRewindTime {
 		m.rewindStream(s)
 	}
 }
@@ -201,12 +205,24 @@ func (m *streamManager) rewindStream(s *stream) {
 	m.hasWork = true
 }
 
+// handleDisconnect repeats the chunks and the acknowledgment at once, because the next connection may end before a gap
+// report and a retransmission have crossed it.
+func (m *streamManager) handleDisconnect(s *stream) {
+	s.lastReported = 0
+	if s.lastSent > s.lastAcknowledged && m.loop.Now() >= s.nextRewindTime {
+		m.rewindStream(s)
+	}
+}
+
 func (m *streamManager) handleTick(now time.Duration) {
 	m.isPeerRecovering = false
 	for group := range m.streams {
 		s, position := &m.streams[group], m.state.Streams[group]
 		s.recovery.handleTick(now, s.lastAcknowledged, position.LastSent)
 		m.isPeerRecovering = m.isPeerRecovering || s.recovery.isActive
+		if m.peers.PollDisconnect(group) {
+			m.handleDisconnect(s)
+		}
 		if s.lastReported < s.confirmed.LastReceived && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
@@ -232,7 +248,7 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 		}
 		s.setLastSent(max(s.lastSent, acknowledged))
 		s.lastAcknowledged, s.progressTime, s.needsRewind = acknowledged, m.loop.Now(), false
-		m.hasWork = true
+		s.hasGap, m.hasWork = false, true
 	}
 	isFromLeader := frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot
 	if leaderChanged || isFromLeader && frame.Term != s.leaderTerm {
@@ -245,6 +261,7 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 		m.sendFrame(from.Group)
 	}
 	if leaderChanged || frame.IncompleteTransmission == s.transmission {
+		s.hasGap = !leaderChanged
 		m.rewindStream(s)
 	} else if isFromLeader {
 		m.rewindIfDue(s)

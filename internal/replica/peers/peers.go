@@ -34,6 +34,8 @@ type group struct {
 	term                          uint64
 	leaderSlot                    int
 	stateFrames, schedulingFrames [platform.GroupSize]pendingFrame
+	// disconnectCounts holds the counts at the last PollDisconnect.
+	disconnectCounts [platform.GroupSize]uint64
 }
 
 type pendingFrame struct {
@@ -99,16 +101,28 @@ func (d *Directory) SendToLeader(group int, part *peerpb.Frame) bool {
 	return slot != platform.NoSlot
 }
 
+// PollDisconnect reports whether the route to the presumed leader of group is direct, and one of its connections has
+// ended since the previous call.
+func (d *Directory) PollDisconnect(group int) (hasDisconnected bool) {
+	g := &d.groups[group]
+	for slot, previousCount := range g.disconnectCounts {
+		peer := platform.NodeID{Group: group, Slot: slot}
+		g.disconnectCounts[slot] = d.router.GetDisconnectCount(peer)
+		if slot == g.leaderSlot && g.disconnectCounts[slot] != previousCount {
+			hasDisconnected = d.router.getRelay(peer) == nil
+		}
+	}
+	return hasDisconnected
+}
+
 // ProbeGroup asks every node of another group for its leader, and tells it the leader of this group. It also tests
 // the routes to and from the presumed leader.
 func (d *Directory) ProbeGroup(group int) {
 	if group == d.self.Group {
 		return
 	}
-	if slot := d.groups[group].leaderSlot; slot != platform.NoSlot {
-		leader := platform.NodeID{Group: group, Slot: slot}
-		d.stage.PostTo(platform.StageState, func() { d.router.startTest(leader).requestsTest = true })
-	}
+	leader := platform.NodeID{Group: group, Slot: d.groups[group].leaderSlot}
+	d.stage.PostTo(platform.StageState, func() { d.router.testRoutesToLeader(leader) })
 	// Any answer is accepted, because a term may have been learned from a node that later lost it.
 	d.groups[group].term = 0
 	for slot := range platform.GroupSize {

@@ -13,6 +13,8 @@ import (
 const (
 	// routeTimeoutRounds is how long a route must deliver no byte, while a relay answers, before it is replaced.
 	routeTimeoutRounds = 10
+	// leaderTimeoutRounds is how long a presumed leader must answer on no route before its whole group is tested.
+	leaderTimeoutRounds = 10
 	// testTimeoutRounds is how long a routeTest lasts without a request or an echo.
 	testTimeoutRounds = 25
 )
@@ -22,7 +24,9 @@ type RouterConfig struct {
 	// GetReceivedBytes counts the bytes that have arrived directly from a node on the channels that are not bulk,
 	// including those of an incomplete message.
 	GetReceivedBytes func(from platform.NodeID) uint64
-	Logger           *slog.Logger
+	// GetDisconnectCount counts the ended connections with a node for those channels. Any stage may call it.
+	GetDisconnectCount func(peer platform.NodeID) uint64
+	Logger             *slog.Logger
 }
 
 // Router selects the route to each node of another group: the direct link, or one relay in either of the two groups.
@@ -92,6 +96,21 @@ func (r *Router) startTest(destination platform.NodeID) *routeTest {
 	}
 	test.lastRound = r.round + testTimeoutRounds
 	return test
+}
+
+// testRoutesToLeader includes all nodes of the group if leader has platform.NoSlot or answers on no route, because a
+// probe may need a relay to reach a node that knows the present leader.
+func (r *Router) testRoutesToLeader(leader platform.NodeID) {
+	if leader.Slot != platform.NoSlot {
+		test := r.startTest(leader)
+		test.requestsTest = true
+		if r.round <= max(test.answeredRoundOfAnyRoute, test.received.round)+leaderTimeoutRounds {
+			return
+		}
+	}
+	for slot := range platform.GroupSize {
+		r.startTest(platform.NodeID{Group: leader.Group, Slot: slot}).requestsTest = true
+	}
 }
 
 func (r *Router) endTest(test *routeTest) {

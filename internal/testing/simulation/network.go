@@ -45,7 +45,8 @@ type link struct {
 	delay         time.Duration
 	bulk, regular stream
 	// receivedBytes excludes bulk messages.
-	receivedBytes uint64
+	receivedBytes   uint64
+	disconnectCount uint64
 }
 
 type stream struct {
@@ -171,6 +172,17 @@ func (m *Machine) GetReceivedBytes(from platform.NodeID) uint64 {
 // AddReceivedBytes raises the result of GetReceivedBytes. A message filter calls it for a message that arrives in parts.
 func (m *Machine) AddReceivedBytes(from platform.NodeID, byteCount int) {
 	m.world.GetMachine(from).getLink(m).receivedBytes += uint64(byteCount)
+}
+
+// GetDisconnectCount counts the calls of RecordDisconnect for this machine and peer.
+func (m *Machine) GetDisconnectCount(peer platform.NodeID) uint64 {
+	return m.getLink(m.world.GetMachine(peer)).disconnectCount
+}
+
+// RecordDisconnect tells both machines that their connection has ended. A message filter must drop its messages.
+func (w *World) RecordDisconnect(first, second platform.NodeID) {
+	w.GetMachine(first).getLink(w.GetMachine(second)).disconnectCount++
+	w.GetMachine(second).getLink(w.GetMachine(first)).disconnectCount++
 }
 
 func (m *Machine) receiveMessage(message Message) {

@@ -73,6 +73,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 	opened, err := replica.Open(replica.Config{
 		ClusterID: clusterID, Self: n.ID, GroupCount: len(c.groups), Settings: c.options.Settings,
 		Stages: stages, Loop: stages[platform.StageState], Network: network, GetReceivedBytes: n.GetReceivedBytes,
+		GetDisconnectCount: n.GetDisconnectCount,
 		Fetcher:            fetcher{n, stages[platform.StageScheduling]},
 		Executor:           newExecutor(n, platform.StageState, fileSystem),
 		SchedulingExecutor: newExecutor(n, platform.StageScheduling, fileSystem),
