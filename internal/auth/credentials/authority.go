@@ -24,9 +24,7 @@ import (
 )
 
 const (
-	// maxPortableValidity is below the 825 days between NotBefore and NotAfter that Apple's systems accept.
-	maxPortableValidity = 824 * 24 * time.Hour
-	// DefaultNodeLifetime is below maxPortableValidity.
+	// DefaultNodeLifetime is below the 825 days that Apple's systems accept.
 	DefaultNodeLifetime = 2 * 365 * 24 * time.Hour
 	authorityLifetime   = 20 * 365 * 24 * time.Hour
 	// backdating makes a new certificate valid on machines whose clocks are behind.
@@ -166,12 +164,10 @@ func newNodeTemplate(cluster *topology.Topology, id platform.NodeID, options Nod
 	if limit := time.Until(authorityExpiry).Truncate(time.Hour); lifetime < time.Second || lifetime > limit {
 		return nil, fmt.Errorf("the lifetime is %v, expected 1s to the authority's remaining %v", lifetime, limit)
 	}
-	// This machine's clock may be ahead, so the validity begins as early as every client accepts.
-	now := time.Now()
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: "Reprise node " + id.String(), SerialNumber: now.UTC().Format(time.RFC3339)},
+		Subject:   pkix.Name{CommonName: "Reprise node " + id.String()},
 		URIs:      newIdentity(nodeHost, fmt.Sprintf(nodePathFormat, id.Group, id.Slot), cluster.ClusterID),
-		NotBefore: now.Add(-max(backdating, maxPortableValidity-lifetime)), NotAfter: now.Add(lifetime),
+		NotBefore: time.Now().Add(-backdating), NotAfter: time.Now().Add(lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	clientHost, _, _ := net.SplitHostPort(cluster.GetNode(id).Client) // The topology is valid.

@@ -69,9 +69,6 @@ func (n *Node) ReloadCertificate() error {
 			now = n.getGroupTime() // The certificate in use may be the one from a fast clock.
 		}
 		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName, CurrentTime: now})
-		if lead := getIssueTime(certificate.Leaf).Sub(now); err == nil && lead > backdating {
-			err = fmt.Errorf("the certificate is not yet valid: its issue time is %v ahead, expected at most %v", lead.Round(time.Hour), backdating)
-		}
 	}
 	if err == nil {
 		err = n.CheckCertificate(certificate.Leaf)
@@ -86,11 +83,7 @@ func (n *Node) ReloadCertificate() error {
 	return nil
 }
 
-// getIssueTime reads the subject's serial number. The certificates of earlier releases have none.
 func getIssueTime(certificate *x509.Certificate) time.Time {
-	if issueTime, err := time.Parse(time.RFC3339, certificate.Subject.SerialNumber); err == nil {
-		return issueTime
-	}
 	return certificate.NotBefore.Add(backdating)
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 )
 
-// certificatePrefix starts the name of each slot's entry in the cluster registry. Its revision is the issue time less backdating, in
+// certificatePrefix starts the name of each slot's entry in the cluster registry. Its revision is the NotBefore, in
 // microseconds, of the latest certificate with which that node has run. Earlier certificates of the slot are retired.
 const certificatePrefix = "certificate/"
 
@@ -39,7 +39,7 @@ func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
 	if err != nil || registry == nil {
 		return err
 	}
-	if getIssueTime(certificate).Add(-backdating).UnixMicro() < (*registry).FindEntry(n.entryPrefix+id.String()).GetRevision() {
+	if certificate.NotBefore.UnixMicro() < (*registry).FindEntry(n.entryPrefix+id.String()).GetRevision() {
 		return fmt.Errorf("the certificate of node %v from %s %s",
 			id, getIssueTime(certificate).UTC().Format(time.RFC3339), retirementText)
 	}

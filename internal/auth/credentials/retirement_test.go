@@ -2,6 +2,7 @@ package credentials
 
 import (
 	"crypto/x509"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,28 +101,55 @@ func TestRenewalReplacesThePostdatedCertificateOfARestart(t *testing.T) {
 	}
 }
 
-// verifyPostdatedNode checks the certificate of loadPostdatedNode as a client with a correct clock does.
-func verifyPostdatedNode(t *testing.T, offset time.Duration) error {
-	node, _ := loadPostdatedNode(t, offset)
-	return runAt(t, time.Minute, func() error {
+func TestKnownIssueRestartAdoptsAPostdatedCertificate(t *testing.T) {
+	node, _ := loadPostdatedNode(t, 48*time.Hour)
+	testkit.ExpectFailure(t, runAt(t, time.Minute, func() error {
 		_, err := node.certificate.Load().Leaf.Verify(x509.VerifyOptions{Roots: node.authorities})
 		return err
+	}))
+}
+
+func TestKnownIssueAuthorityFromAFastClockIsNotYetValid(t *testing.T) {
+	verifyAuthority := func(offset time.Duration) error {
+		directory := t.TempDir()
+		var node *Node
+		testkit.RequireNoError(t, runAt(t, offset, func() error { return Create(directory, newTopology("c"), NodeOptions{}) }))
+		testkit.RequireNoError(t, runAt(t, offset, func() (err error) {
+			node, err = LoadNode(GetNodeDirectory(directory, platform.NodeID{}), "c", platform.NodeID{})
+			return err
+		}))
+		leaf := node.certificate.Load().Leaf
+		chains, err := leaf.Verify(x509.VerifyOptions{Roots: node.authorities, CurrentTime: getIssueTime(leaf)})
+		testkit.RequireNoError(t, err)
+		return runAt(t, time.Minute, func() error {
+			_, err := chains[0][1].Verify(x509.VerifyOptions{Roots: node.authorities})
+			return err
+		})
+	}
+	testkit.RequireNoError(t, verifyAuthority(23*time.Hour))
+	testkit.ExpectFailure(t, verifyAuthority(48*time.Hour))
+}
+
+// checkReplacedCertificate renews a certificate from a clock that was offset ahead, and expects the node to refuse it.
+func checkReplacedCertificate(t *testing.T, offset time.Duration) (violation error) {
+	node, renewCertificates := loadPostdatedNode(t, offset)
+	replaced := node.certificate.Load().Leaf
+	testkit.RequireNoError(t, runAt(t, 2*time.Minute, renewCertificates))
+	testkit.RequireNoError(t, runAt(t, 3*time.Minute, node.ReloadCertificate))
+	return runAt(t, 4*time.Minute, func() error {
+		node.SetRegistry(&singleEntryRegistry{node.NewCertificateEntry()})
+		if _, err := replaced.Verify(x509.VerifyOptions{Roots: node.authorities}); err == nil && node.CheckCertificate(replaced) == nil {
+			return fmt.Errorf("the replaced certificate with the offset %v is accepted", offset)
+		}
+		return nil
 	})
 }
 
-func TestClientsAcceptACertificateFromAFastClock(t *testing.T) {
-	for _, offset := range []time.Duration{48 * time.Hour, 94 * 24 * time.Hour} {
-		testkit.RequireNoError(t, verifyPostdatedNode(t, offset))
-	}
+func TestReplacedCertificateFromAFastClockIsRefused(t *testing.T) {
+	testkit.RequireNoError(t, checkReplacedCertificate(t, 30*24*time.Hour))
 }
 
-func TestKnownIssueRestartAdoptsAPostdatedCertificate(t *testing.T) {
-	testkit.ExpectFailure(t, verifyPostdatedNode(t, 95*24*time.Hour))
-}
-
-func TestIssueTimeOfACertificateFromAnEarlierRelease(t *testing.T) {
-	expected := time.Unix(1_700_000_000, 0)
-	if issueTime := getIssueTime(&x509.Certificate{NotBefore: expected.Add(-24 * time.Hour)}); !issueTime.Equal(expected) {
-		t.Errorf("the issue time is %v, expected %v", issueTime, expected)
-	}
+func TestKnownIssueRenewalDoesNotRetireAPostdatedCertificate(t *testing.T) {
+	testkit.RequireNoError(t, checkReplacedCertificate(t, 0))
+	testkit.ExpectFailure(t, checkReplacedCertificate(t, 9*time.Hour))
 }

@@ -63,7 +63,8 @@ type inFlightRequest struct {
 	deadline time.Time
 	// pendingVerifier is nil if the endpoint has no keys, and once the reply has been verified.
 	pendingVerifier *signing.Verifier
-	// mayBeTruncated and hasInvalidSignature are those of the connection. They are zero in a call of VerifyReply.
+	// The following fields are those of the connection. They are zero in a call of VerifyReply.
+	lacksLength         bool
 	mayBeTruncated      bool
 	hasInvalidSignature *atomic.Bool
 }

@@ -39,6 +39,8 @@ type connection struct {
 	hasInvalidSignature *atomic.Bool
 	// lacksLength is set if the end of the connection has ended the last body.
 	lacksLength bool
+	// hasInvalidFraming is set if the last body may contain the sizes of chunks; see peekInvalidFraming.
+	hasInvalidFraming bool
 
 	requestBuffer []byte
 	response      fasthttp.Response

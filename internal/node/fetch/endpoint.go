@@ -231,9 +231,13 @@ func (e *endpoint) receiveReply(connection *connection, call *inFlightRequest) {
 	call.result = connection.readReply()
 	call.result.IsConnectionShared = connection.requestCount > 1
 	ignoresBody := call.request.DecodesReply != nil && !*call.request.DecodesReply
-	// Only a signature distinguishes a blank body from one that was cut before its first byte.
+	// A blank body that no key verifies was cut before its first byte, or has a key that is not configured yet.
+	// It is kept only if the program can use it and no retry can replace it.
 	isSignedAndBlank := e.verifier != nil && call.result.Signature != nil && len(bytes.TrimSpace(call.result.Body)) == 0
-	call.mayBeTruncated = connection.lacksLength && (isSignedAndBlank || isJSONPrefix(call.result.Body))
+	keepsBlankBody := ignoresBody && !e.Idempotent
+	call.lacksLength = connection.lacksLength
+	call.mayBeTruncated = connection.hasInvalidFraming ||
+		call.lacksLength && (isSignedAndBlank && !keepsBlankBody || isJSONPrefix(call.result.Body))
 	if call.mayBeTruncated && !ignoresBody && e.verifier == nil && httpstatus.IsSuccess(call.result.HTTPStatus) {
 		call.result = truncatedResult
 	}

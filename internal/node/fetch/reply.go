@@ -30,7 +30,7 @@ func (c *connection) readReply() platform.FetchResult {
 	}
 	response := &c.response
 	err := c.readResponse()
-	if err != nil || response.ConnectionClose() || response.StatusCode() == http.StatusSwitchingProtocols {
+	if err != nil || c.hasInvalidFraming || response.ConnectionClose() || response.StatusCode() == http.StatusSwitchingProtocols {
 		c.closeSocket()
 	}
 	if errors.Is(err, fasthttp.ErrBodyTooLarge) || err == errHeadersTooLarge {
@@ -66,7 +66,7 @@ var errHeadersTooLarge = fmt.Errorf("reply headers exceed the limit of %d bytes"
 // The status is also valid after errHeadersTooLarge and fasthttp.ErrBodyTooLarge.
 func (c *connection) readResponse() error {
 	header := &c.response.Header
-	c.response.SkipBody, c.lacksLength = true, false
+	c.response.SkipBody, c.lacksLength, c.hasInvalidFraming = true, false, false
 	hasInvalidFraming := c.peekInvalidFraming()
 	err := c.response.Read(c.reader)
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge && c.parseBufferedStatusLine() {
@@ -79,9 +79,7 @@ func (c *connection) readResponse() error {
 	if err != nil || status < http.StatusOK || status == http.StatusNoContent || status == http.StatusNotModified {
 		return err
 	}
-	if hasInvalidFraming && httpstatus.IsSuccess(status) {
-		return errors.New("an HTTP/1.0 reply is chunked")
-	}
+	c.hasInvalidFraming = hasInvalidFraming
 	if err := c.response.ReadBody(c.reader, limits.MaxPayloadBytes); err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func verifyBatch(verifier *signing.Verifier, calls []*inFlightRequest) {
 	}
 	for index, isValid := range verifier.VerifyBatch(items) {
 		if !isValid {
-			verified[index].rejectSignature()
+			verified[index].rejectSignature(verifier)
 		}
 	}
 }
@@ -39,17 +39,24 @@ func verifyBatch(verifier *signing.Verifier, calls []*inFlightRequest) {
 // truncatedResult is that of a 2xx reply which neither its framing, its content nor a signature shows to be complete.
 var truncatedResult = platform.FetchResult{
 	Status: platform.FetchLost,
-	Detail: "no complete reply: the body may be truncated, because it has neither Content-Length nor chunks",
+	Detail: "no complete reply: the body may be truncated, because it has neither Content-Length nor chunks of HTTP/1.1",
 }
 
-func (c *inFlightRequest) rejectSignature() {
+func (c *inFlightRequest) rejectSignature(verifier *signing.Verifier) {
 	if c.hasInvalidSignature != nil {
 		c.hasInvalidSignature.Store(true)
 	}
 	c.result.Status, c.result.Detail = platform.FetchInvalidSignature, "the reply's signature matches no configured key"
-	if c.mayBeTruncated {
+	if c.mayBeTruncated || c.lacksLength && c.lacksSignedNewline(verifier) {
 		c.result = truncatedResult
 	} else if c.result.Signature == nil {
 		c.result.Detail = "the reply has no well-formed " + signing.SignatureHeader + " header"
 	}
+}
+
+// lacksSignedNewline reports whether the signature covers the body and a newline after it.
+func (c *inFlightRequest) lacksSignedNewline(verifier *signing.Verifier) bool {
+	message := signing.AppendSignedMessage(nil, c.request.IdempotencyKey, c.request.Body, c.result.Body)
+	return verifier.Verify(append(message, '\n'), c.result.Signature) ||
+		verifier.Verify(append(message, "\r\n"...), c.result.Signature)
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -80,7 +81,17 @@ func (s *State) ListConvertedMessages(cursor memory.Item, timerLimit int) Conver
 	return slice
 }
 
-// repairMessages takes a TTL that equals the default for the default.
+// maxConvertedMargin bounds the explicit TTLs that matchesDefaultTTL mistakes for the default.
+const maxConvertedMargin = time.Hour
+
+// matchesDefaultTTL reports whether the converted message m counts as one without a TTL. Version 2 stored only the sum
+// of TTL and margin. Only a message with a margin has a monotonic timer.
+func (s *State) matchesDefaultTTL(m *storedMessage) bool {
+	margin := m.ExpiryTime - m.AcceptTime - limits.DefaultMessageTTL.Microseconds()
+	_, hasMargin := s.findMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
+	return margin == 0 || hasMargin && margin > 0 && margin <= maxConvertedMargin.Microseconds()
+}
+
 func (s *State) repairMessages(repair *enginepb.MessageRepair) {
 	if repair == nil || !s.root.NeedsMessageRepair {
 		return
@@ -88,7 +99,7 @@ func (s *State) repairMessages(repair *enginepb.MessageRepair) {
 	for i, sequence := range repair.Sequences {
 		if m := s.messages.modifyRecord(sequence); m != nil && m.AcceptTime == 0 && m.Listed && !s.hasExpired(m) {
 			m.AcceptTime = repair.AcceptTimes[i]
-			m.HasDefaultTtl = m.ExpiryTime-m.AcceptTime == limits.DefaultMessageTTL.Microseconds()
+			m.HasDefaultTtl = s.matchesDefaultTTL(m)
 		}
 		s.finishCommand()
 	}

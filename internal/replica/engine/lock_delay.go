@@ -137,5 +137,6 @@ func (s *State) refuseExpiry(p *participation, h *hold) bool {
 func (s *State) restartOperationTimer(t *Transaction, pending *enginepb.PendingOperation, remainingTime int64) {
 	pending.UnconfirmedGroups = nil
 	s.startOperationTimer(t, pending, &operation{timeout: remainingTime})
+	s.extendDefaultDeadline(t, pending)
 	s.scheduleDeadlockProbe(t, firstProbeInterval)
 }
