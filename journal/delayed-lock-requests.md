@@ -26,3 +26,6 @@ if the transaction's step is delayed instead of its request, whereas one group n
 locks and its position in the queue for as long as the later holder lasted, so a writer of its other key and a reader of the contested key both got `lock_timeout`.
 On one group all of them commit. One wrong timeout thus became any number, and the change was dropped; `TestOvertakenRequestCausesNoLaterTimeout` fails with it.
 Once the later request has the lock, no answer to the delayed one reproduces the outcomes of one group. The guarantees had described the restart as a rule, and now list it as a known issue.
+
+**The default deadline.** An independent check of clocks, by a model, showed in an engine test that a restarted timeout could end after the default deadline, which aborted the wait.
+The restart now extends that deadline as the first start does (`TestRestartedLockWaitExtendsTheDefaultDeadline`).

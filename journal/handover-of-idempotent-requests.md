@@ -7,13 +7,16 @@
 **Cause.** The entry that issues an idempotent request also claims it. The next leader therefore assumes that it was processed, even if it was never sent, and cannot
 trust a later 4xx. The handover waited only for requests that are not idempotent.
 
-**Fix.** After those replies, the leader pauses idempotent requests, waits for those in flight and for confirming retries, and releases the claims of the others.
-Waiting alone cannot suffice, because steps issue requests until the term ends. So its entries now carry `requires_fetch_claims`, and their requests have no claim.
-This applies from format version 4, and so does the promise check, whose exemption is gone for that version.
+**Attempt, undone (6413590f).** After those replies, the leader paused idempotent requests, waited up to 1 s for those in flight, and released the claims of the others.
+Waiting alone cannot suffice, because steps issue requests until the term ends. So its entries carried a flag, and their requests had no claim.
+An independent check of that change, by a model, found on real processes:
 
-**Cost.** Idempotent requests wait during a handover, which takes up to 1 s longer. The limit is 250 ms while a waiting fetch has a timeout.
+- The pause lasted while the node finished its writes, and a cancellation waited for a paused request. 30 of 30 unrelated fetches with a timeout of 500 ms failed
+  (`TestCancellationDuringAHandoverDelaysNoOtherFetch`).
+- The drain released a request whose surplus 429 only that leader remembered. It was processed, and got `ErrFetchFailed`, 3 of 3 (`TestHandoverKeepsTheClaimAfterASurplusRefusal`).
+- Of a backlog of 100,000 unsent requests, 59,000 still got `ErrOutcomeUnknown`.
 
-**Still open.** A slower rejection remains uncertain (`TestKnownIssueMaintenanceMakesASlowRejectionUncertain`). Waiting for the endpoint's whole `timeout` was rejected: one
-unanswered request would stop all others for 10 s in every shutdown. A leader that leaves a slow machine waits only if it has recently claimed a request.
+Failed fetches in ordinary maintenance are worse than an unknown outcome for a rejected one. Another attempt must bound the pause independently of the node's writes.
+Waiting for the endpoint's whole `timeout` was rejected: one unanswered request would stop all others for 10 s in every shutdown.
 
-**Tests.** `TestShutdownKeepsRejectionsCertain`, `TestSlowIdempotentRequestBarelyDelaysAFetchWithATimeout`, and the defect "uncertain rejection after a handover" of the promise check.
+**Still open.** `TestKnownIssueMaintenanceMayMakeARejectionUncertain`.

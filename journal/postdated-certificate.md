@@ -16,10 +16,14 @@ The renewal has overwritten the old key, and a starting node cannot tell a postd
 A correct renewal repairs it. That failed if the clock had been ahead by more than a certificate's lifetime, because the renewal then counted as expired; the group's
 time now decides (`TestRenewalReplacesThePostdatedCertificateOfARestart`).
 
-**Narrowed from 24 hours to 94 days.** Clients need no judgment by the node if the certificate is valid anyway. Its validity now begins 824 days before its end, and at least 24 hours before
-its issue, whose time is in the subject's serial number. A running node still ignores one from more than 24 hours ahead. A longer `--lifetime` leaves fewer than 94 days. Two complete fixes were rejected without a trial:
+**A longer backdating was undone (d89f7384).** Validity began 94 days before the issue, so that clients accepted a certificate from a fast clock. An independent check of that change, by a model,
+found that a replaced certificate from a clock 30 days fast then authenticated as a node, and that no renewal retired it (`TestReplacedCertificateFromAFastClockIsRefused`). Such a certificate
+still becomes valid 24 hours before its issue time (`TestKnownIssueRenewalDoesNotRetireAPostdatedCertificate`). The authority is also backdated by only 24 hours
+(`TestKnownIssueAuthorityFromAFastClockIsNotYetValid`).
+
+Two complete fixes were rejected without a trial:
 
 - A validity that begins with the authority's would exceed, at an ordinary renewal, the 825 days that Apple's systems accept.
 - A node could keep its previous key in its data directory. Every copy of that directory would then hold a node's credential, and a node with a slow clock would choose a certificate that may have expired.
 
-**Tests:** `TestClientsAcceptACertificateFromAFastClock`, `TestCertificateFromAFastClockIsRepairedByARenewal`, `TestRetirementDoesNotOutlastItsAuthority`.
+**Tests:** `TestCertificateFromAFastClockIsRepairedByARenewal`, `TestRetirementDoesNotOutlastItsAuthority`.

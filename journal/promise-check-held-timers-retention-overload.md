@@ -10,8 +10,8 @@ backup and a restored cluster of their own. The two were inserted together and d
 keeps its group and its followers. Overload comes last, and lowers `max_backlog` so that it does not depend on the machine's capacity.
 
 `operations.no-abort` accepted an unknown outcome for every rejected idempotent request. It now needs a lost reply or a possible change
-of the group's term. That exemption was [later limited](handover-of-idempotent-requests.md) to the time before
-format version 4. The exemptions for a restored contract's fetch timeout and for the 3.5 s after
+of the group's term. A handover still waits only for claimed requests, so that exemption remains:
+`TestKnownIssueMaintenanceMayMakeARejectionUncertain`. The exemptions for a restored contract's fetch timeout and for the 3.5 s after
 the upgrade from version 2 were not examined.
 
 **Tests.** `TestDefectsAreDetected` has 15 new defects.

@@ -16,3 +16,7 @@ The exemption also applies under version 3, where the previous release stopped i
 granted during the repair stay so for good; the first has no receipt, so its time is recorded nowhere (`TestKnownIssueUnrepairedMessageWinsAgainstAnEarlierTimeout`,
 `TestKnownIssueUnrepairedMessageExpiresDespiteItsOpenRecipient`). A receipt of version 2 has no content digest (`TestKnownIssueConvertedMessageIDAcceptsOtherContent`).
 Once its message is consumed, the state is the same for every content, so a retry cannot be told from a conflict. A comparison with a message that is still stored was not attempted.
+
+**Margins.** An independent check of clocks, by a model, showed in an engine test that a message without a TTL expired if version 2 had added a margin to its expiry. Only the sum is stored. A message with a
+monotonic timer now counts as default if the sum is at most 1 h above 7 days (`TestConvertedMessageWithMarginWaitsForItsRecipient`). An explicit TTL with such a sum is extended too.
+A wider range would extend more of those, so larger margins remain (`TestKnownIssueConvertedMessageWithLargeMarginExpires`).

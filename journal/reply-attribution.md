@@ -36,23 +36,28 @@ the refusal as final if exactly one more reply followed. An independent check, b
 Ten payments in flight then had unknown outcomes. The probe was removed: a service gets only requests that a program has made (`TestRefusalIsFollowedByNoOtherRequest`).
 
 Without a further request, a genuine 4xx and a surplus one that precedes a slow real reply give the client the same bytes until the timeout. The first needs `ErrFetchFailed`,
-and the second must not get it. Three other ways were rejected:
+and the second must not get it (`TestKnownIssueUnconfirmedRefusalIsUnknown`). Three other ways were rejected:
 
 - If the client closes its half of the connection, a server may drop the real reply, and a processed payment would count as failed.
 - A connection per request for signed idempotent endpoints would put the cost below on the freight feed.
 - Signed refusals are a new protocol.
 
-## A fetch with a timeout shares no connection
+## A 401 or 429 on a shared connection proves nothing
 
 An independent check of fetches, by a model, found that a 429 which a service wrote twice gave the next request of its pipeline `ErrFetchFailed` at its
-`WithTimeout`, although that was processed (10 of 10). The 429 had released the claim. Keeping the claim would turn each genuine 429 into an unknown outcome.
+`WithTimeout`, although that was processed (10 of 10). The 429 had released the claim.
 
-This and the unconfirmed 4xx both need a timeout that precedes the retry. So each attempt of a fetch with a timeout now has a new connection, on which the first reply
-is its own (`TestFetchWithATimeoutGetsNoSurplusRefusal`). Such fetches lose pipelining and pay the handshakes under Cost, which was not measured again.
-That includes freight contracts with `quote_timeout_ms`. A [handover](handover-of-idempotent-requests.md) waits for a confirming retry.
+Two attempts were undone after another independent check, by a model:
 
-Without a timeout, the retry of a request that is still running gets 409, which counted as a certain failure. After a 401 or 429 from a shared connection, a 409 now
-means that the request may have been processed (`TestConflictAfterASurplusRefusalIsRetried`).
+- Each fetch with a timeout got its own connection (608af04b). Over HTTPS at 4,000 starts/s on busy cores, 49,005 of 100,000 then got `ErrOutcomeUnknown`, and none before.
+  The leader needed 2.5 to 4.2 times the CPU time.
+- The leader remembered such a refusal, and counted it as possibly processed only after a 409 (6413590f). A release of the claim lost that, and any other 4xx still gave `ErrFetchFailed`.
+
+The attempt now counts as possibly processed at once, like a 5xx, so its claim stays in the log. No retry can confirm it, because a rate limiter also refuses the retry of a
+processed request (`TestTimeoutAfterASurplusTemporaryRefusalIsNoFailure`, `TestRejectionAfterASurplusRefusalIsNoFailure`, `TestConflictAfterASurplusRefusalIsRetried`).
+
+A genuine 429 gives the same bytes, so it has the same effect: a later timeout or final 4xx gives `ErrOutcomeUnknown`, a 409 only after its retries, and `key_retention`
+counts from that attempt (`TestKnownIssueConflictAfterARateLimitIsUnknown`). That is more frequent than a surplus reply, but it is never false.
 
 ## Two more cut replies
 
@@ -61,6 +66,14 @@ The same check found both (`TestCutReplyIsLost`).
 - A signed reply without a length that was cut before its body was kept as one with an invalid signature, which no key could verify. It now counts as lost.
 - fasthttp drops `Transfer-Encoding` from an HTTP/1.0 reply, so a cut after the first chunk's size committed that size as the value. The client now looks at the raw
   headers of such a reply, and counts a chunked 2xx as lost.
+
+Both rules at first lost complete replies, as the next check found (`reply_truncation_test.go`):
+
+- A chunked HTTP/1.0 reply is now accepted with a valid signature, or from an unsigned endpoint with the reply type `struct{}`.
+- A blank reply may be signed with a key that is not configured yet. It is kept if the reply type is `struct{}` and the endpoint is not idempotent. Without that key, it cannot be distinguished from
+  a cut reply, which therefore still waits (`TestKnownIssueSignedReplyWithoutItsIgnoredBodyIsKept`).
+
+That check also cut a signed reply before its trailing newline, which leaves valid JSON. It now counts as lost if a key verifies the body with LF or CRLF appended.
 
 ## Rejected
 
@@ -72,10 +85,6 @@ The same check found both (`TestCutReplyIsLost`).
 
 On a shared connection, a surplus 401, 429 or 5xx after a valid reply is taken for the next request's, which is then sent again with its key. The
 body of an error without a length is passed on although it may be truncated; its status is certain.
-
-If that retry is rejected with a 4xx other than 409, as by a gateway, the program gets `ErrFetchFailed` for a processed request
-(`TestKnownIssueRejectionAfterASurplusRefusalCountsAsFailure`). A genuine 429 followed by a genuine 402 gives the same bytes, and is common, so an unknown outcome
-would be the worse rule. Only a connection per request for all fetches avoids both.
 
 A 2xx reply without a length that is cut before its first byte looks like an empty one. Its `Content-Type` does not tell them apart, because webhooks send that
 with empty bodies too. Both give the client the same bytes and then the end of the connection, so no rule is right for both

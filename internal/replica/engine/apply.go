@@ -90,7 +90,6 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.applyBackupCommands(entry)
 	s.applyConfiguration(entry)
 	s.randomSeed = entry.RandomSeed
-	s.requiresFetchClaims = entry.RequiresFetchClaims && s.HasVersion4()
 	s.root.Time = max(s.root.Time, entry.Time)
 	s.advanceMonotonicTime(entry)
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)

@@ -29,8 +29,7 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 			pending.Fetch.DecodesReply = issued.decodesReply
 			pending.Fetch.IsExemptFromSuspension = s.followsEarlierMessage(t, pending)
 		}
-		needsClaim := s.requiresFetchClaims && !s.mayHaveRunInSourceCluster(t.Number)
-		if !needsClaim && s.isIdempotent(pending.Endpoint) && !s.IsRequestHeld(t, pending) {
+		if s.isIdempotent(pending.Endpoint) && !s.IsRequestHeld(t, pending) {
 			pending.Fetch.FirstSendTime = s.getSendTime() // The first attempt then needs no claim.
 		}
 	}

@@ -105,7 +105,6 @@ type State struct {
 	// observedActivations has the first activations that this State has applied, by deployment. It is not replicated.
 	observedActivations map[uint32]uint64
 	randomSeed          []byte
-	requiresFetchClaims bool
 	timerMargin         int64
 	localQueue          localQueue
 	// acceptedStepCount counts the steps of this entry that were not void.

@@ -109,12 +109,3 @@ func (m *Map[K, V]) resizeSlots(slotCount int) {
 func (m *Map[K, V]) ContainsFunc(matches func(*V) bool) bool {
 	return slices.ContainsFunc(m.slots, func(s slot[K, V]) bool { return s.value != nil && matches(s.value) })
 }
-
-// ForEach calls visit with each value. visit must not change the map.
-func (m *Map[K, V]) ForEach(visit func(*V)) {
-	for _, s := range m.slots {
-		if s.value != nil {
-			visit(s.value)
-		}
-	}
-}

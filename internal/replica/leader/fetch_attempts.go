@@ -58,9 +58,7 @@ func (f *fetchScheduler) sendAttempt(job *fetchJob, endpoint *platform.Endpoint)
 	job.attempt = attempt
 	job.queue.usedSlotCount++
 	attempt.request = f.newRequest(job)
-	attempt.request.MaySend = attempt.maySend
-	// A timeout may precede the retry that would show whether a refusal on a shared connection was a surplus one.
-	attempt.request.NeedsOwnConnection = job.unconfirmedStatus != 0 || job.HasTimeout
+	attempt.request.MaySend, attempt.request.NeedsOwnConnection = attempt.maySend, job.unconfirmedStatus != 0
 	if f.outputs.IsConfirmed(max(job.index, f.configurationIndex)) {
 		f.fetcher.Fetch(attempt.request, attempt.done)
 	} else {

@@ -9,8 +9,7 @@ import (
 )
 
 func (f *fetchScheduler) proposeClaim(job *fetchJob) {
-	// The requests that the idempotentDrain has left without a claim need one if no peer can take over.
-	if f.isDraining && (f.idempotentDrain == nil || !f.getEndpoint(job.queue.name).Idempotent) {
+	if f.isDraining {
 		f.endJob(job) // The next leader claims it.
 		return
 	}

@@ -29,7 +29,6 @@ const (
 func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.FetchResult) {
 	job := attempt.job
 	job.compareWithUnconfirmedStatus(result)
-	job.trackSharedRefusal(attempt, result)
 	switch status := result.HTTPStatus; {
 	case job.isOperationEnded:
 		f.endJob(job)
@@ -37,6 +36,11 @@ func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.Fet
 		f.proposeResult(job, statusOK, result)
 	case result.Status == platform.FetchRevoked:
 		result.Detail = "the leader's lease had expired, or the configuration had changed"
+		f.retryFetch(job, result)
+	case httpstatus.IsTemporaryRefusal(status) && result.IsConnectionShared:
+		// It may be a surplus reply to another request. No retry confirms it, because the retry of a processed request
+		// can get the same status.
+		job.firstSendTime = cmp.Or(job.firstSendTime, attempt.sendTime)
 		f.retryFetch(job, result)
 	case job.hasUnverifiedReply(), result.Status == platform.FetchNotSent, httpstatus.IsTemporaryRefusal(status):
 		f.retryFetch(job, result)
@@ -76,16 +80,6 @@ func (j *fetchJob) compareWithUnconfirmedStatus(result platform.FetchResult) {
 		httpstatus.IsTemporaryRefusal(result.HTTPStatus)
 	if !isUnprocessed && result.HTTPStatus != j.unconfirmedStatus {
 		j.firstSendTime = cmp.Or(j.firstSendTime, j.unconfirmedSendTime)
-	}
-}
-
-// trackSharedRefusal counts an attempt with a temporary refusal from a shared connection as possibly processed once
-// the service reports a conflict. That refusal may have been a surplus reply to another request.
-func (j *fetchJob) trackSharedRefusal(attempt *fetchAttempt, result platform.FetchResult) {
-	if result.IsConnectionShared && httpstatus.IsTemporaryRefusal(result.HTTPStatus) {
-		j.sharedRefusalSendTime = cmp.Or(j.sharedRefusalSendTime, attempt.sendTime)
-	} else if result.HTTPStatus == httpstatus.Conflict {
-		j.firstSendTime = cmp.Or(j.firstSendTime, j.sharedRefusalSendTime)
 	}
 }
 

@@ -24,3 +24,12 @@ func TestRefusalHasAnUnknownOutcomeIfTheSourceClusterMayHaveSentTheRequest(t *te
 		}
 	}
 }
+
+func TestUnconfirmedRefusalKeepsTheClaim(t *testing.T) {
+	for status, expected := range map[int]bool{0: true, http.StatusNotFound: false} {
+		job := &fetchJob{ownsClaim: true, unconfirmedStatus: status}
+		if actual := new(fetchScheduler).shouldReleaseClaim(job, 0); actual != expected {
+			t.Errorf("unconfirmedStatus %d: shouldReleaseClaim returns %v, expected %v", status, actual, expected)
+		}
+	}
+}

@@ -72,8 +72,6 @@ type fetchScheduler struct {
 	lastClaimEndTime time.Duration
 	// isDraining is set by beginDrain, and isClaimingPaused by Leader.PauseClaims.
 	isDraining, isClaimingPaused bool
-	// idempotentDrain is nil unless one of them is set.
-	idempotentDrain *idempotentDrain
 	// suspendedClaims has the end time of each suspendClaims, by transaction ID.
 	suspendedClaims map[string]time.Duration
 	// suspendedJobs waits for cancellationGate.checkSuspendedJobs.
@@ -119,8 +117,6 @@ type fetchJob struct {
 	requestHash uint64
 	// isOperationEnded is set once the operation was answered or its transaction has ended.
 	isOperationEnded bool
-	// hasEnded is set by endJob. isReleasePending is set until the entry of proposeRelease is applied.
-	hasEnded, isReleasePending bool
 	// predicted, unless nil, is the transaction with the replies that are queued for the log. The jobs of one step
 	// share it. recordByteCount is its size when the job was created.
 	predicted       *stateview.Transaction
@@ -141,8 +137,6 @@ type fetchJob struct {
 	firstSendTime int64
 	// firstAttempt is this Leader's last attempt that began while no earlier one may have been processed.
 	firstAttempt attemptTimes
-	// sharedRefusalSendTime is the time of the first attempt that got a temporary refusal from a shared connection.
-	sharedRefusalSendTime int64
 	// unconfirmedStatus is a final refusal from a shared connection, and unconfirmedSendTime the time of its attempt.
 	unconfirmedStatus   int
 	unconfirmedSendTime int64
@@ -350,8 +344,6 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 	switch hasReply := job.hasUnverifiedReply(); {
 	case job.isOperationEnded:
 		f.endJob(job)
-	case f.isPausedByDrain(job):
-		f.suspendJob(job)
 	case job.IsClaimed && !job.ownsClaim && !hasReply:
 		f.proposeUnknownOutcome(job, "the leader changed while the request may have been in flight")
 	case endpoint.Problem != "":
@@ -419,7 +411,6 @@ func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {
 }
 
 func (f *fetchScheduler) endJob(job *fetchJob) {
-	job.hasEnded = true
 	f.disownClaim(job)
 	f.removeRetry(job)
 }

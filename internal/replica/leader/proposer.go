@@ -39,7 +39,6 @@ type proposerConfig struct {
 	getBusyTransactionCount func() int
 	hasFetchBacklog         func() bool
 	selectFetchAttester     func() uint32
-	requiresFetchClaims     func() bool
 }
 
 // proposer takes entries from the proposalQueue, fills in the fields that are not commands, and appends them to the
@@ -111,7 +110,7 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.backups.addCut(entry) // A cut overrides Audit and FullAudit.
-	entry.FetchAttesters, entry.RequiresFetchClaims = p.selectFetchAttester(), p.requiresFetchClaims()
+	entry.FetchAttesters = p.selectFetchAttester()
 	p.configuration.fillEntry(entry)
 	entry.Acknowledgments = p.streams.appendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]

@@ -192,7 +192,6 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		background: s.background, configuration: s.configuration, backups: s.backups, streams: s.streams,
 		getBusyTransactionCount: s.load.getBusyTransactionCount, hasFetchBacklog: s.fetches.hasBacklog,
 		selectFetchAttester: s.fetches.getGate().SelectAttester, memory: s.load.memory,
-		requiresFetchClaims: s.fetches.pausesIdempotentRequests,
 	})
 }
 

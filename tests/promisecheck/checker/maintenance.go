@@ -62,9 +62,9 @@ func checkMaintenanceAborts(x *index, e *Evaluation) {
 }
 
 // mayBeRejectedAfterHandover reports whether t's idempotent request was rejected, and its group's term may have changed
-// while t was runnable before the upgrade. A handover waits for such a request only from format version 4.
+// while t was runnable. A handover does not wait for such a request, so the next leader cannot rule out that it was processed.
 func (x *index) mayBeRejectedAfterHandover(t *transaction) bool {
-	if t.start.Input.Endpoint == schema.AtMostOnceFeed || !t.hasRejectedRequest() || x.upgraded < t.getEarliestResumption() {
+	if t.start.Input.Endpoint == schema.AtMostOnceFeed || !t.hasRejectedRequest() {
 		return false
 	}
 	resumed, termBefore := t.getEarliestResumption(), uint64(0)

@@ -324,9 +324,6 @@ type Entry struct {
 	AuditedIds []string `protobuf:"bytes,28,rep,name=audited_ids,json=auditedIds,proto3" json:"audited_ids,omitempty"`
 	// Bit i is set if the replica in slot i attests the fetches of this entry without being asked.
 	FetchAttesters uint32 `protobuf:"varint,35,opt,name=fetch_attesters,json=fetchAttesters,proto3" json:"fetch_attesters,omitempty"`
-	// The entry's new requests to idempotent endpoints need a claim, because the leader is about to hand over.
-	// From format version 4.
-	RequiresFetchClaims bool `protobuf:"varint,83,opt,name=requires_fetch_claims,json=requiresFetchClaims,proto3" json:"requires_fetch_claims,omitempty"`
 	// The groups that are sent a barrier, unless one is unanswered. From format version 4.
 	BarrierGroups []uint32 `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
 	// The IDs of transactions whose cancellation waits for earlier work. From format version 4.
@@ -605,13 +602,6 @@ func (x *Entry) GetFetchAttesters() uint32 {
 		return x.FetchAttesters
 	}
 	return 0
-}
-
-func (x *Entry) GetRequiresFetchClaims() bool {
-	if x != nil {
-		return x.RequiresFetchClaims
-	}
-	return false
 }
 
 func (x *Entry) GetBarrierGroups() []uint32 {
@@ -2528,7 +2518,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xb3\x0f\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xff\x0e\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2574,8 +2564,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\rfetch_updates\x18\x1b \x03(\v2\x1e.reprise.engine.v1.FetchUpdateR\ffetchUpdates\x12\x1f\n" +
 	"\vaudited_ids\x18\x1c \x03(\tR\n" +
 	"auditedIds\x12'\n" +
-	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\x122\n" +
-	"\x15requires_fetch_claims\x18S \x01(\bR\x13requiresFetchClaims\x12%\n" +
+	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\x12%\n" +
 	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x123\n" +
 	"\x15cancellation_requests\x18K \x03(\tR\x14cancellationRequests\x12D\n" +
 	"\x0eexempt_fetches\x18L \x03(\v2\x1d.reprise.engine.v1.FetchClaimR\rexemptFetches\x12G\n" +
