@@ -74,6 +74,20 @@ const (
 )
 
 func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
+	refuseStarts := func(startCount int) *request.Error {
+		// After an error, admission alone checks the load.
+		refusal, _ := callStage(ctx, b.node, platform.StageScheduling, notLeader,
+			func(r *replica.Replica, done func(*request.Error, *reprisev1.Error)) {
+				done(r.Writes.RefuseStarts(startCount), nil)
+			})
+		return refusal
+	}
+	return submitUnrefusedWrites(writes, refuseStarts, func(writes []request.Write) ([]request.WriteResult, error) {
+		return b.submitToReplica(ctx, writes)
+	})
+}
+
+func (b backend) submitToReplica(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
 	submitWrites := replicaapi.PrepareWrites(writes)
 	b.writes.beginWrite()
 	defer b.writes.endWrite()

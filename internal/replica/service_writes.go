@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -44,4 +45,14 @@ func (s *WriteService) SubmitWrites(batch *leader.Request, done func([]request.W
 			s.leadership.leader.Submit(batch, answer)
 		}
 	})
+}
+
+// RefuseStarts returns nil unless the load refuses starts now. Otherwise it counts startCount refusals, and returns
+// their error.
+func (s *WriteService) RefuseStarts(startCount int) *request.Error {
+	refusal := s.scheduling.CheckStartLoad()
+	if refusal != nil {
+		s.statistics.recordWriteErrors(slices.Repeat([]request.WriteResult{{Error: refusal}}, startCount))
+	}
+	return refusal
 }

@@ -61,6 +61,9 @@ type resumer struct {
 type resumptionScan struct {
 	nextNumber uint64
 	isQuerying bool
+	// fetchCount and otherCount cover the work in all slices so far. startTime is that of the first with any.
+	fetchCount, otherCount int
+	startTime              time.Duration
 }
 
 func newResumer(config resumerConfig) *resumer { return &resumer{resumerConfig: config} }
@@ -106,10 +109,26 @@ func (r *resumer) handleTick(now time.Duration) {
 
 func (r *resumer) handleSlice(scan *resumptionScan, slice *stateview.BacklogSlice) {
 	scan.isQuerying, scan.nextNumber = false, slice.NextNumber
+	if scan.fetchCount+scan.otherCount == 0 {
+		scan.startTime = r.lastSliceTime
+	}
+	scan.fetchCount += len(slice.Fetches)
+	scan.otherCount += len(slice.Runnable) + len(slice.Undecided)
 	r.startSlice(slice)
 	if slice.NextNumber == 0 && r.scan == scan {
 		r.scan = nil
 	}
+}
+
+// getStartGauge limits starts to half of wakeWindow once a scan of mostly fetches has lasted for backlogGracePeriod.
+// They would otherwise keep that window full, which leaves the scan one slice per maxResumptionDelay. Inherited steps
+// and decisions do not count, because those of one slow program would refuse the starts of all others.
+func (r *resumer) getStartGauge(now time.Duration) gauge {
+	g := gauge{name: "transactions ahead of inherited fetches", limit: wakeWindow / 2}
+	if scan := r.scan; scan != nil && scan.fetchCount > scan.otherCount && now-scan.startTime >= backlogGracePeriod {
+		g.value = r.getBusyCount()
+	}
+	return g
 }
 
 func (r *resumer) addChildStarts(checkSequences, scheduledSequences []uint64) {

@@ -72,6 +72,7 @@ type scheduler struct {
 	collector     *attestation.Collector
 	failures      *attestation.FailureGate
 	fetches       *fetchScheduler
+	excessFetches *excessFetchPacer
 	chunks        *chunkPacer
 	streams       *streamManager
 	cancellations *cancellationGate
@@ -167,11 +168,15 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		getPacedCount:   func() int { return s.chunks.queuedCount + s.resumer.getWaitingStartCount() },
 		getFetchCount:   s.fetches.jobs.Len, memory: NewMemoryLimits(c.MemoryBytes),
 	})
+	s.excessFetches = &excessFetchPacer{
+		fetches: s.fetches, maxBackgroundCount: resumptionFactor * c.Settings.MaxBacklog,
+		getFreeCapacity: s.load.getFreeCapacity,
+	}
 	s.admission = newAdmission(admissionConfig{
 		self: c.Self, term: s.term, loop: s.stage, state: s.state, link: s.link, history: history, tasks: s.tasks,
 		outputs: s.outputs, proposals: s.proposals, steps: s.steps, lookahead: s.lookahead,
 		getTime: s.clock.GetTime, predictWakeBudget: s.predictWakeBudget,
-		measureLoad: s.load.measureLoad, checkCongestion: s.congestion.checkStart,
+		measureLoad: s.measureLoad, checkCongestion: s.congestion.checkStart,
 		gateCancellation: s.cancellations.addCancellation,
 	})
 	s.repairer = &messageRepairer{state: s.state, link: s.link, history: history, proposals: s.proposals}
@@ -230,6 +235,15 @@ func (s *scheduler) requestReplay(number uint64, byteCount int) {
 	}
 }
 
+// measureLoad implements admissionConfig.measureLoad.
+func (s *scheduler) measureLoad(backlog writeBacklog) overloadStatus {
+	status := s.load.measureLoad(backlog)
+	if status.start == nil {
+		status.start = s.load.checkGauges(1, s.resumer.getStartGauge(s.stage.Now()))
+	}
+	return status
+}
+
 func (s *scheduler) submitRequest(r *Request, done func([]request.WriteResult, *request.Error)) {
 	s.admission.admitRequest(r, func(results []request.WriteResult) {
 		s.outputs.AwaitConfirmation(func(isConfirmed bool) {
@@ -255,6 +269,7 @@ func (s *scheduler) flushOutputs() {
 	s.admission.flushLookups()
 	s.steps.flushQueries()
 	s.lookahead.flushQueries()
+	s.excessFetches.grantCredit()
 	// Starting a fetch can add a task, a claim or a reply, so the tasks and the proposer follow.
 	s.fetches.startQueuedFetches()
 	s.tasks.Flush()
@@ -268,6 +283,7 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	index, stateHash := applied.Index, applied.StateHash
 	*s.state = applied.Summary
 	s.clock.ObserveEntry(s.state.Time)
+	s.excessFetches.recordResults(applied.EndedFetches)
 	// The fetches are revoked before any answer can tell that they have ended.
 	s.fetches.endOperations(applied.EndedFetches)
 	if s.state.HasVersion4 {

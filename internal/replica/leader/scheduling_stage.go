@@ -35,6 +35,14 @@ func (s *SchedulingStage) TrySubmit(r *Request, done func([]request.WriteResult,
 	return isServing
 }
 
+// CheckStartLoad returns the error with which the load refuses a start now, or nil.
+func (s *SchedulingStage) CheckStartLoad() *request.Error {
+	if s.scheduler == nil || !s.scheduler.acceptsWrites {
+		return nil
+	}
+	return s.scheduler.measureLoad(s.scheduler.admission.getBacklog()).start
+}
+
 // Receive handles a frame of platform.ChannelScheduling whose sender has this replica's shard map.
 func (s *SchedulingStage) Receive(from platform.NodeID, frame *peerpb.Frame) {
 	if s.scheduler != nil {
