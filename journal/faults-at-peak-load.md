@@ -69,4 +69,7 @@ follower, while the group admitted about 24,000 starts per second. No function d
   second. The latencies above would then include that lag.
 - In the partition case all groups share the CPUs, and the player stops sending to every group while one has 262,144 unanswered starts. Either can delay the third group.
 
+A comparison of profiles names most of the added work. At 4,000/s, the five nodes together spent 4.92 s of a 9 s profile in `Apply`, against 3.86 s at `cfa96f1`, in one run on a busy machine.
+0.96 s of that maintained the marks of undecided transactions in `undecided.go`, at about ten B-tree operations and two SHA-256 hashes per counter and contract.
+
 `TestKnownIssueFaultAtPeakLoadDelaysOtherContracts` is a small version of the partition case. No test has the size of the other cases.
