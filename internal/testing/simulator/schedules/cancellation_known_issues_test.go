@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -75,6 +76,25 @@ func TestKnownIssueLaterMessageReleasesPaymentDuringCancellationOfVersion3(t *te
 		var violation error
 		if code := s.WaitForOutcome(id).ErrorCode; *requestCount > 1 {
 			violation = fmt.Errorf("the transaction ends with %q and requestCount %d, expected 1", code, *requestCount)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+// The wait exceeds maxFinalResultDelay. After outcome_unknown, a client with NeedsFinalResult reports every refusal with
+// that code.
+func TestKnownIssueLongWaitHidesRefusalFromLegacyClient(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = 1500 * time.Millisecond
+		steps := slices.Repeat([]script.Instruction{{Kind: script.KindNow}}, 12)
+		id := s.startSuspended(0, slices.Insert(steps, 0, newReceive("key"), newPayment(script.IdempotentEndpoint, 0))...)
+		s.setTaskDuration(250 * time.Millisecond)
+		s.requireProofAccepted("key")
+		err := s.waitForResults(s.cancelWithoutTimeout(id, true))[0].Error
+		s.requireOutcome(id, committed)
+		var violation error
+		if err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+			violation = fmt.Errorf("the first attempt has the error {%v}, expected failed_precondition", err)
 		}
 		testkit.ExpectFailure(s.t, violation)
 	})
