@@ -2,10 +2,12 @@ package schedules
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
@@ -95,6 +97,43 @@ func TestKnownIssueLongWaitHidesRefusalFromLegacyClient(t *testing.T) {
 		var violation error
 		if err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
 			violation = fmt.Errorf("the first attempt has the error {%v}, expected failed_precondition", err)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+// engine.State.observeCompetingChoice counts every reply and lock, also an uncontended lock.
+func TestKnownIssueFailingRequestLetsCancellationOvertakeMessage(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.HTTPStatus = http.StatusServiceUnavailable
+		steps := slices.Repeat([]script.Instruction{{Kind: script.KindNow}}, 8)
+		steps = append(steps, script.Instruction{Kind: script.KindUpdate, Key: "entry", Duration: time.Minute})
+		id := s.startSuspended(0, script.Instruction{Kind: script.KindRace, Branches: [][]script.Instruction{
+			{newPayment(script.IdempotentEndpoint, 0)}, slices.Insert(steps, 0, newReceive("key")),
+		}})
+		s.setTaskDuration(40 * time.Millisecond)
+		s.requireProofAccepted("key")
+		s.Cancel(id)
+		var violation error
+		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
+			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+// A fetch stays exempt from the suspension after a failed attempt, although the cancellation no longer waits for it.
+func TestKnownIssueFailedRequestIsRetriedDuringCancellation(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = time.Second
+		id, requestCount := s.startPaymentSeries(script.IdempotentEndpoint)
+		s.runUntil("the second request is sent", func() bool { return *requestCount == 2 })
+		s.FetchFaults.HTTPStatus = http.StatusServiceUnavailable
+		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+		s.requireOutcome(id, abortcode.Cancelled)
+		var violation error
+		if *requestCount > 2 {
+			violation = fmt.Errorf("the cancelled transaction has requestCount %d, expected 2", *requestCount)
 		}
 		testkit.ExpectFailure(s.t, violation)
 	})
