@@ -46,6 +46,10 @@ func (tx *Tx) Wait() error { return tx.execution.Wait() }
 
 // DisableCancellation makes the cluster refuse requests to cancel the transaction from here on.
 // Its deadline still applies.
+//
+// If a cancellation is already waiting and has suspended a fetch of any branch, the transaction ends
+// with the code cancelled instead. That includes a branch that nobody waits for, and a fetch between
+// its retries. So call it before the first request that a cancellation must not follow.
 func (tx *Tx) DisableCancellation() { tx.execution.DisableCancellation() }
 
 // HoldOnPanic makes a later panic hold the transaction instead of aborting it. A held transaction

@@ -13,3 +13,14 @@ which the leader logs with the cancellation request. The leader no longer tracks
 
 **Tests.** `TestCancellationFollowsMessageWithRequestInFlight` and `TestRequestInFlightIsNotSuspended` failed before. The latter also fails if `Apply` ignores claims.
 The simulator's checker no longer accepts a sent request as the cause of `cancelled`, and follows `KindDisableCancellation`.
+
+## Still open: retries during the wait
+
+An independent check of this fix, by a model, showed its cost: a payment in flight gets a 503, the service processes the retry, and the cancellation succeeds
+(`TestKnownIssueFailedRequestIsRetriedDuringCancellation`). The outcome is the same as if the first attempt had been processed.
+
+**Failed attempt.** The leader ended the exemption at a failed attempt. That stopped the retry, but `Apply` still treated the fetch as exempt, so a sleep won against it and the program failed.
+`TestRetryOfRequestInFlightLosesNoRace` fails with that change.
+
+**Not attempted.** A correct version needs a logged revocation of the flag. It would also expose these requests to
+[the open issue of failing requests](unawaited-branch-lets-cancellation-overtake-message.md#still-open), trading a retry for a wrong abort.

@@ -11,9 +11,13 @@ import (
 // While a cancellation request waits, the leader suspends the fetches of its transaction that are neither claimed nor
 // exempt. That delay must not affect an outcome. So while a fetch is suspended, Apply completes the request instead of
 // the fetch's timeout, the deadline, or a step that disables cancellation, withdraws the fetch or ends the program.
-// An earlier message may lead to the last two, until a timeout, a reply, a lock or a late message overtakes the fetch.
+// An earlier message may lead to the last two, until a timeout, a reply, a contended lock or a late message overtakes
+// the fetch.
 //
 // A message is late if its owner has accepted it after the request.
+
+// uncontendedAnswer is the flag in the operation ID of an ANSWER that grants a lock without a wait.
+const uncontendedAnswer = 4
 
 // followsEarlierMessage reports whether the new fetch issued is between a message and the next reply or late message.
 // The record does not name branches, so that message may have caused it.
@@ -84,11 +88,15 @@ func (s *State) isSuspendable(pending *enginepb.PendingOperation) bool {
 	return IsFetch(pending) && !pending.Claimed && (!pending.Fetch.GetIsExemptFromSuspension() || !s.isIdempotent(pending.Endpoint))
 }
 
+func (s *State) isSuspendedFetch(t *Transaction, pending *enginepb.PendingOperation) bool {
+	return s.awaitsCancellation(t) && s.isSuspendable(pending)
+}
+
 func (s *State) hasSuspendedFetch(t *Transaction) bool {
 	return s.awaitsCancellation(t) && slices.ContainsFunc(t.Pending, s.isSuspendable)
 }
 
-// observeCompetingChoice is called for each timeout, fetch reply and answer to a lock.
+// observeCompetingChoice is called for each timeout, fetch reply and answer to a contended lock.
 func (s *State) observeCompetingChoice(t *Transaction) {
 	if s.hasSuspendedFetch(t) && !hasKey(&s.cancellationRequests, competingChoiceTag|t.Number) {
 		s.cancellationRequests.Insert(memory.Item{Key: competingChoiceTag | t.Number})
@@ -97,7 +105,7 @@ func (s *State) observeCompetingChoice(t *Transaction) {
 
 // cancelAtTimeout is called when the timer of pending has fired. It reports whether it has aborted t.
 func (s *State) cancelAtTimeout(t *Transaction, pending *enginepb.PendingOperation) bool {
-	isSuspended := s.awaitsCancellation(t) && s.isSuspendable(pending)
+	isSuspended := s.isSuspendedFetch(t, pending)
 	if isSuspended {
 		s.abortCancelled(t)
 	} else {

@@ -117,9 +117,10 @@ func (s *State) mayHaveHeldRequests() bool {
 
 // mayBeDelayedByHold reports whether the restore may have held requests, and t waits for a request, a step or its commit.
 // A wait for a lock counts only if isPastDeadline is set, because the resumption postpones its timeout.
+// A fetch that a cancellation request suspends does not count, because the leader completes that request only once timers run.
 func (s *State) mayBeDelayedByHold(t *Transaction, isPastDeadline bool) bool {
 	return s.mayHaveHeldRequests() &&
 		(t.Runnable || len(t.Pending) == 0 || slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
-			return IsFetch(pending) || isPastDeadline && pending.Kind == operationLock
+			return IsFetch(pending) && !s.isSuspendedFetch(t, pending) || isPastDeadline && pending.Kind == operationLock
 		}))
 }

@@ -1,12 +1,10 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestOverdueTransactionIsActiveFromItsHoldUntilItsCommit(t *testing.T) {
@@ -30,7 +28,7 @@ func TestOverdueTransactionIsActiveFromItsHoldUntilItsCommit(t *testing.T) {
 }
 
 // The leader completes the cancellation only once the timers run, and `restore resume` starts them only at ActiveCount 0.
-func TestKnownIssueSuspendedRequestBlocksResumptionOfTimers(t *testing.T) {
+func TestSuspendedRequestDoesNotBlockResumptionOfTimers(t *testing.T) {
 	run := func(tx *reprise.Tx) { payPayee(tx, "a") }
 	// mockBank ignores suspensions, so the event "disconnect" keeps the fetch pending.
 	c := newBankCluster(t, 4, run, mockBank{}).runEvents("disconnect start")
@@ -41,9 +39,7 @@ func TestKnownIssueSuspendedRequestBlocksResumptionOfTimers(t *testing.T) {
 	if !state.ContinueOverdueScan(scan, 100) || scan.PastDeadline.Count != 1 || !state.hasSuspendedFetch(c.findTransaction()) {
 		t.Fatalf("the scan is %+v, expected 1 transaction past its deadline with a suspended fetch", scan)
 	}
-	var violation error
 	if scan.ActiveCount != 0 {
-		violation = fmt.Errorf("ActiveCount is %d, expected 0", scan.ActiveCount)
+		t.Errorf("ActiveCount is %d, expected 0", scan.ActiveCount)
 	}
-	testkit.ExpectFailure(t, violation)
 }

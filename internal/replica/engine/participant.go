@@ -66,6 +66,9 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 	if s.HasVersion4() && h.message != 0 {
 		flags = uint32(encodeFlag(tentativeAnswer, h.needsConfirmation()) | encodeFlag(withdrawableAnswer, h.isWithdrawable()))
 	}
+	if s.HasVersion4() && h.kind == operationLock && h.position == 0 {
+		flags |= uncontendedAnswer
+	}
 	if p.transaction != nil && !isDeferred {
 		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime, flags})
 		return

@@ -107,9 +107,10 @@ func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.
 			return // The timeout releases the grant at the latest.
 		}
 	}
-	needsConfirmation := flags != 0 && t != nil && t.FindPending(choice.Operation) != nil
+	needsConfirmation := flags&^uncontendedAnswer != 0 && t != nil && t.FindPending(choice.Operation) != nil
 	isFirstChoice := needsConfirmation && !t.Runnable && t.Phase == phaseRunning
-	if t != nil && s.awaitsCancellation(t) && t.FindPending(choice.Operation).GetKind() == operationLock {
+	if t != nil && flags&uncontendedAnswer == 0 && s.awaitsCancellation(t) &&
+		t.FindPending(choice.Operation).GetKind() == operationLock {
 		s.observeCompetingChoice(t)
 	}
 	s.recordAnswer(source, t, choice)

@@ -1562,7 +1562,7 @@ type GroupMessage struct {
 	Operation *programpb.Operation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
 	// RELEASE, REJECT, EXPIRE, EXPIRED, CONFIRM_GRANT, PROBE_LOCK and DEADLOCK. PROBE_HOLDER: zero, or 1 plus the wait
 	// that the probe must follow. ANSWER, from format version 4 on: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
-	// awaits CONFIRM_RECEIPT.
+	// awaits CONFIRM_RECEIPT; 4 for a lock that is granted without a wait.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// PREPARE.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`

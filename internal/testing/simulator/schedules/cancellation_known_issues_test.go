@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -102,16 +104,23 @@ func TestKnownIssueLongWaitHidesRefusalFromLegacyClient(t *testing.T) {
 	})
 }
 
-// engine.State.observeCompetingChoice counts every reply and lock, also an uncontended lock.
+// engine.State.observeCompetingChoice counts every reply, because a suspended retry might have preceded it.
 func TestKnownIssueFailingRequestLetsCancellationOvertakeMessage(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		s.FetchFaults.HTTPStatus = http.StatusServiceUnavailable
-		steps := slices.Repeat([]script.Instruction{{Kind: script.KindNow}}, 8)
-		steps = append(steps, script.Instruction{Kind: script.KindUpdate, Key: "entry", Duration: time.Minute})
+		var failingKey string
+		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, request platform.FetchRequest) {
+			failingKey = cmp.Or(failingKey, request.IdempotencyKey)
+			switch {
+			case stage != simulator.FetchSending:
+			case request.IdempotencyKey == failingKey:
+				s.FetchFaults = simulator.FetchFaults{HTTPStatus: http.StatusServiceUnavailable}
+			default:
+				s.FetchFaults = simulator.FetchFaults{ReplyDelay: 700 * time.Millisecond}
+			}
+		}
 		id := s.startSuspended(0, script.Instruction{Kind: script.KindRace, Branches: [][]script.Instruction{
-			{newPayment(script.IdempotentEndpoint, 0)}, slices.Insert(steps, 0, newReceive("key")),
+			{newPayment(script.IdempotentEndpoint, 0)}, {newReceive("key"), newPayment(script.IdempotentEndpoint, 0)},
 		}})
-		s.setTaskDuration(40 * time.Millisecond)
 		s.requireProofAccepted("key")
 		s.Cancel(id)
 		var violation error
@@ -134,6 +143,26 @@ func TestKnownIssueFailedRequestIsRetriedDuringCancellation(t *testing.T) {
 		var violation error
 		if *requestCount > 2 {
 			violation = fmt.Errorf("the cancelled transaction has requestCount %d, expected 2", *requestCount)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+// The leader cannot tell a lock whose answer is in transit from a contended one, and waits for neither.
+func TestKnownIssueRemoteLockLetsCancellationOvertakeMessage(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		s.FetchFaults.ReplyDelay = 700 * time.Millisecond
+		key := s.newName("key", 0)
+		steps := []script.Instruction{newReceive(key), newPayment(script.IdempotentEndpoint, 0)}
+		for range 8 { // The leader checks once per tick.
+			steps = append(steps, script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 1), Duration: time.Minute})
+		}
+		id := s.startSuspended(0, steps...)
+		s.sendTo(script.Source{Key: key})
+		s.Cancel(id)
+		var violation error
+		if code := s.WaitForOutcome(id).ErrorCode; code == abortcode.Cancelled {
+			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
 		}
 		testkit.ExpectFailure(s.t, violation)
 	})

@@ -287,3 +287,53 @@ func TestSuspendedRequestLosesNoRaceAgainstLock(t *testing.T) {
 		s.requireOutcome(id, abortcode.Cancelled)
 	})
 }
+
+func TestCancellationFollowsMessageWithUncontendedLock(t *testing.T) {
+	for owner := range 2 {
+		runSchedule(t, fmt.Sprint("owner ", owner), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+				if stage == simulator.FetchServed {
+					s.FetchFaults.ReplyDelay += 700 * time.Millisecond
+				}
+			}
+			payment := newPayment(script.IdempotentEndpoint, 0)
+			update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", owner), Duration: time.Minute}
+			steps := []script.Instruction{payment, {Kind: script.KindRace, Branches: [][]script.Instruction{{payment}, {update}}}}
+			if owner != 0 {
+				// The cancellation does not wait for another group's lock, but it waits for the slower branch's request.
+				steps = []script.Instruction{{Kind: script.KindRace, Branches: [][]script.Instruction{steps, steps}}}
+			}
+			id := s.startSuspended(0, slices.Insert(steps, 0, newReceive(s.FindTransactionID("key", 0)))...)
+			s.sendTo(script.Source{Key: s.FindTransactionID("key", 0)})
+			s.World.RunFor(150 * time.Millisecond)
+			s.Cancel(id)
+			s.requireOutcome(id, committed)
+		})
+	}
+}
+
+// Apply treats the fetch as exempt. If the leader suspended its retry, the sleep would win.
+func TestRetryOfRequestInFlightLosesNoRace(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		requestCount := 0
+		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+			if stage != simulator.FetchSending {
+				return
+			}
+			s.FetchFaults = simulator.FetchFaults{}
+			requestCount++
+			if requestCount == 2 {
+				s.FetchFaults = simulator.FetchFaults{HTTPStatus: http.StatusServiceUnavailable, ReplyDelay: time.Second}
+			}
+		}
+		payment := newPayment(script.IdempotentEndpoint, 0)
+		id := s.startSuspended(0, newReceive("key"), payment, script.Instruction{
+			Kind:     script.KindRace,
+			Branches: [][]script.Instruction{{payment}, {newSelect(3 * time.Second), {Kind: script.KindFail}}},
+		})
+		s.requireProofAccepted("key")
+		s.runUntil("the second request is sent", func() bool { return requestCount == 2 })
+		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+		s.requireOutcome(id, committed)
+	})
+}
