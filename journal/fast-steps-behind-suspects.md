@@ -7,11 +7,10 @@
 **Cause.** The rest of such a batch is isolated as a group, which gives up one slow task, a suspect, per turn. The group and the suspects alternated,
 although a suspect's turn is 20 times as long. The last task of a group also queued among the suspects, because it was alone.
 
-**Fix.** A program's suspects skip up to 20 turns while it has a group. Only a task that has been slow or has ended a worker counts as a suspect.
+**Failed attempt (92b8d3c6).** A program's suspects skip up to 20 turns while it has a group. Only a task that has been slow or has ended a worker counts as a suspect.
 The first version lacked the second part, and the test still failed.
 
-**Cost.** While a program has a group, its slow steps start later, including those of long transactions with a retained worker.
+The fast step then took 0.9 s instead of 4.9 s. But an independent check, by a model, found that a valid step of over 50 ms now waited for all slow steps of an earlier batch.
+A contract that had committed in 4 s aborted with `deadline` after 17 s, in three of three runs. The change was undone. Serving the suspects round-robin by batch has not been tried.
 
-**Tests.** `TestFastStepOvertakesSlowStepsOfItsBatch` (4.9 s before and 0.9 s after, one run each), `TestSuspectsYieldToGroupsOfTheirProgramWithoutStarving`.
-
-**Still open.** The fast step waits for 1/20 of the limit and a worker start per slow step before it (`TestKnownIssueFastStepWaitsForOneAttemptAtEachSlowStep`).
+**Still open.** `TestKnownIssueFastStepWaitsForSlowStepsOfItsBatch`.

@@ -20,7 +20,7 @@ acknowledged proof.
 **Rejected.** Without any limit, slow steps that resume one by one would use up those batches, which stops all programs.
 
 **Limit.** As before both fixes, a fast step that follows two slow ones of its program in one batch is isolated with them; see
-[the later fix](fast-steps-behind-suspects.md).
+[a failed attempt](fast-steps-behind-suspects.md).
 
 **Cost.** Each returning batch ends up to two shared workers; not measured.
 

@@ -12,11 +12,9 @@ Found by an independent check of recent fixes, by a model.
 
 **Test.** `TestSubscribedPublisherLeavesBufferCapacityForOtherSenders`.
 
-**Second fix.** A publication is exempt from these limits if another group subscribes to its key and the key has no listed publication.
-A contract that waits on a topic key of its own thus gets its first publication during a shortage. Tests:
-`TestFullBufferAdmitsFirstPublicationForOtherGroup`, `TestOnlyFirstPublicationCountsAsAwaitedByOtherGroup`.
+**Failed attempt (cf893620).** A publication was exempt from these limits if another group subscribed to its key and the key had none yet.
+An independent check, by a model, published one unmatched message of 60 kB on each of 3,000 such keys. The buffer reached 6.1 times its limit, and both groups
+refused all starts. The change was undone; `TestUnmatchedPublicationsOfOneSenderRefuseNoStart` keeps the bound.
 
-Its cost: the buffer can exceed its limits by one publication per such key, even if the filter rejects it, and by one more per look-up that is in flight.
-
-**Still open.** Further publications on that key are not exempt (`TestKnownIssueFullBufferIgnoresWaiterOfOtherGroup`). To admit them all would
-remove the bound, and to admit the matching ones needs the filters of the other groups.
+**Still open.** A waiter in another group does not exempt a publication from these limits (`TestKnownIssueFullBufferIgnoresWaiterOfOtherGroup`).
+To admit only the matching ones needs the filters of the other groups.

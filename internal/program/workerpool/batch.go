@@ -43,8 +43,6 @@ type job struct {
 	isolated      bool
 	attemptCount  int
 	queuedAt      time.Time
-	// isSuspect is set if the job's only task is known to be slow or to have ended a worker.
-	isSuspect bool
 	// first is the first task. It is nil in the initial job of a batch.
 	first *programpb.Task
 }

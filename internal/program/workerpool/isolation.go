@@ -34,7 +34,7 @@ func (p *Pool) recoverJobLocked(j *job, exit exitReport) {
 		return
 	}
 	suspect, rest := tasks[0], tasks[1:]
-	p.isolateSuspectLocked(j, suspect)
+	p.requeueTasksLocked(j, tasks[:1], true)
 
 	// From its second suspect on, a batch's further tasks of the same program are isolated as a group.
 	// Otherwise each of many looping tasks would end a shared worker.
@@ -103,24 +103,14 @@ func (j *job) listUnansweredTasks() []unansweredTask {
 
 // requeueTasksLocked queues tasks of an interrupted job as a new, unbuffered job.
 func (p *Pool) requeueTasksLocked(interrupted *job, tasks []unansweredTask, isolated bool) {
-	if len(tasks) > 0 {
-		p.queuePartLocked(interrupted, interrupted.selectTasks(tasks, isolated))
+	if len(tasks) == 0 {
+		return
 	}
-}
-
-// isolateSuspectLocked queues one task of an interrupted job to run alone.
-func (p *Pool) isolateSuspectLocked(interrupted *job, task unansweredTask) {
-	j := interrupted.selectTasks([]unansweredTask{task}, true)
-	j.isSuspect = true
-	p.queuePartLocked(interrupted, j)
-}
-
-// queuePartLocked queues j, whose tasks were those of interrupted.
-func (p *Pool) queuePartLocked(interrupted, j *job) {
-	if j.isolated && !interrupted.isolated {
-		j.batch.sharedCount -= j.taskCount
+	e, j := interrupted.executable, interrupted.selectTasks(tasks, isolated)
+	if isolated && !interrupted.isolated {
+		j.batch.sharedCount -= len(tasks)
 	}
-	if e := j.executable; j.isolated {
+	if isolated {
 		p.isolationQueue.addJob(j, false)
 	} else {
 		e.queue = slices.Insert(e.queue, 0, j)

@@ -13,23 +13,21 @@ type isolationQueue struct{ queues []*programQueue }
 type programQueue struct {
 	key  programKey
 	jobs []*job
-	// skippedCount is the number of turns that skipTurn has skipped since the last job.
-	skippedCount int
 }
 
 // programKey keeps a program's groups, which may consist of ordinary tasks, apart from its single suspects.
 type programKey struct {
-	executable *executable
-	name       string
-	isSuspect  bool
+	executable   *executable
+	name         string
+	isSingleTask bool
 }
 
 // addJob queues j behind the jobs of its program, or before them if isNext is set.
 func (q *isolationQueue) addJob(j *job, isNext bool) {
-	key := programKey{j.executable, strings.Clone(j.first.Name), j.isSuspect}
-	switch index := q.findQueue(key); {
+	key := programKey{j.executable, strings.Clone(j.first.Name), j.isSingleTask()}
+	switch index := slices.IndexFunc(q.queues, func(queue *programQueue) bool { return queue.key == key }); {
 	case index < 0:
-		q.queues = append(q.queues, &programQueue{key: key, jobs: []*job{j}})
+		q.queues = append(q.queues, &programQueue{key, []*job{j}})
 	case isNext:
 		q.queues[index].jobs = slices.Insert(q.queues[index].jobs, 0, j)
 	default:
@@ -37,30 +35,12 @@ func (q *isolationQueue) addJob(j *job, isNext bool) {
 	}
 }
 
-// findQueue returns the index of the queue with key, or -1.
-func (q *isolationQueue) findQueue(key programKey) int {
-	return slices.IndexFunc(q.queues, func(queue *programQueue) bool { return queue.key == key })
-}
-
-// skipTurn reports whether the suspects in queue yield to the groups of their program. A suspect may run
-// sharedTimeDivisor times as long as a task of a group, so the groups get that many turns for each of theirs.
-func (q *isolationQueue) skipTurn(queue *programQueue) (isSkipped bool) {
-	groupKey := programKey{executable: queue.key.executable, name: queue.key.name}
-	if queue.key.isSuspect && queue.skippedCount < sharedTimeDivisor && q.findQueue(groupKey) >= 0 {
-		queue.skippedCount++
-		return true
-	}
-	queue.skippedCount = 0
-	return false
-}
-
 // takeJob removes jobs until filter returns one. It returns nil if the queue is then empty.
 func (q *isolationQueue) takeJob(filter func(*job) *job) (taken *job) {
 	for taken == nil && len(q.queues) > 0 {
 		queue := q.queues[0]
 		q.queues = slices.Delete(q.queues, 0, 1)
-		isSkipped := q.skipTurn(queue)
-		for !isSkipped && taken == nil && len(queue.jobs) > 0 {
+		for taken == nil && len(queue.jobs) > 0 {
 			taken = filter(queue.jobs[0])
 			queue.jobs[0] = nil
 			queue.jobs = queue.jobs[1:]

@@ -58,7 +58,7 @@ func (p *Pool) divertLongTasksLocked(j *job) *job {
 	others := slices.DeleteFunc(j.listUnansweredTasks(), func(task unansweredTask) bool {
 		hasWorker := p.findRetainedLocked(j.executable, task.header) >= 0
 		if hasWorker {
-			p.isolateSuspectLocked(j, task)
+			p.requeueTasksLocked(j, []unansweredTask{task}, true)
 		}
 		return hasWorker
 	})

@@ -45,14 +45,6 @@ func (s *State) ListSubscribedGroups(address []byte) (groups []int) {
 	return groups
 }
 
-// IsFirstPublicationForOtherGroup reports whether another group subscribes to the topic key at address, and the key has no
-// listed publication. This group does not know the filters of that group's waiters.
-func (s *State) IsFirstPublicationForOtherGroup(address []byte) bool {
-	_, hasPublication := s.indexes.messages.originals.SeekKey(s.hashAddress(address), 0)
-	return !hasPublication &&
-		slices.ContainsFunc(s.ListSubscribedGroups(address), func(group int) bool { return group != s.group })
-}
-
 // WakeUpSet holds the address hashes of the keys with an unfinished wake-up.
 type WakeUpSet map[uint64]bool
 

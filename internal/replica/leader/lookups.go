@@ -99,25 +99,14 @@ func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 		}
 		answer.usages[i] = findIDUsage(copier, id)
 	}
-	if q.needsMessageUsages {
-		answer.messageUsages = listMessageUsages(state, q.messages)
-	}
-	return answer
-}
-
-func listMessageUsages(state *engine.State, messages []*enginepb.Message) []messageUsage {
-	usages, hasPublication := make([]messageUsage, len(messages)), map[string]bool{}
-	for i, message := range messages {
-		content := message.Content
-		usages[i] = messageUsage{
+	for i := 0; i < len(q.messages) && q.needsMessageUsages; i++ {
+		content := q.messages[i].Content
+		answer.messageUsages = append(answer.messageUsages, messageUsage{
 			hasMatchingWaiter: state.HasMatchingWaiter(content), senderBytes: state.GetBufferedBytes(content.Sender),
 			subscribedGroups: state.ListSubscribedGroups(content.Address),
-		}
-		if !hasPublication[string(content.Address)] && state.IsFirstPublicationForOtherGroup(content.Address) {
-			usages[i].isFirstForOtherGroup, hasPublication[string(content.Address)] = true, true
-		}
+		})
 	}
-	return usages
+	return answer
 }
 
 func findIDUsage(copier *stateview.Copier, id string) idUsage {

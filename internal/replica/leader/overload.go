@@ -38,10 +38,8 @@ type overloadStatus struct {
 // messageUsage is what the state knows about the receivers and the sender of a message.
 type messageUsage struct {
 	hasMatchingWaiter bool
-	// isFirstForOtherGroup counts as a match. Like a matching waiter, it exempts one message from the buffer limits.
-	isFirstForOtherGroup bool
-	subscribedGroups     []int
-	senderBytes          int
+	subscribedGroups  []int
+	senderBytes       int
 }
 
 // needsMessageUsage reports whether checkMessage can return an error.
@@ -56,7 +54,7 @@ func (o *overloadStatus) checkMessage(usage messageUsage) *request.Error {
 		}
 	}
 	switch {
-	case usage.hasMatchingWaiter, usage.isFirstForOtherGroup:
+	case usage.hasMatchingWaiter:
 		return nil
 	case len(usage.subscribedGroups) == 0 && usage.senderBytes >= o.maxSenderBytes:
 		return o.messageWithoutWaiter

@@ -49,15 +49,6 @@ func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
 		}
 	}
 
-	full.message = full.messageWithoutWaiter
-	if refusal := getRefusal(0, full); refusal != nil {
-		t.Errorf("the first publication on the subscribed key has the refusal %v, expected none", refusal)
-	}
-	publication := &enginepb.Message{Content: &enginepb.MessageContent{Address: address, Id: "first"}}
-	if listMessageUsages(state, []*enginepb.Message{publication, publication})[1].isFirstForOtherGroup {
-		t.Error("the second publication of a batch counts as the first on its key")
-	}
-	state.Apply(&enginepb.Entry{Messages: []*enginepb.Message{publication}})
 	for bufferedMiB, isRefused := range map[int]bool{2047: false, 2048: true} {
 		full.messageWithoutWaiter, full.message = newLoadMeter(loadConfig{memory: NewMemoryLimits(0)}).checkMessageBuffer(bufferedMiB << 20)
 		refusal := getRefusal(0, full)
