@@ -87,6 +87,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 
 	// All commands of the entry see the same pause, configuration and time. A resumption records the sequence and the
 	// clock before this entry advances them. The margin of new timers is relative to the new Root.time.
+	wasPaused := s.root.Restoration.GetIsPaused()
 	s.applyBackupCommands(entry)
 	s.applyConfiguration(entry)
 	s.randomSeed = entry.RandomSeed
@@ -95,7 +96,9 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
 
 	s.checkAbortedTransactions(entry)
-	if hadEarlierVersion && s.HasVersion4() {
+	// MarkRestored raises the format version outside the log, so the resumption announces that raise.
+	isResumed := wasPaused && !s.root.Restoration.GetIsPaused()
+	if (hadEarlierVersion || isResumed) && s.HasVersion4() {
 		s.announceVersion4()
 	}
 

@@ -30,7 +30,7 @@ func TestSubscriptionOfVersion3KeepsTheOrderOfCommitsAfterTheRaise(t *testing.T)
 	}
 }
 
-func TestKnownIssueRestoredSubscriptionOfVersion3ReordersPublications(t *testing.T) {
+func TestRestoredSubscriptionKeepsTheOrderOfCommits(t *testing.T) {
 	receiveAfterRestore := func(backupVersion uint32) error {
 		c := newPlacementCluster(t, 3)
 		for group := range 3 {
@@ -47,5 +47,5 @@ func TestKnownIssueRestoredSubscriptionOfVersion3ReordersPublications(t *testing
 		return c.checkCommit(receiver)
 	}
 	testkit.RequireNoError(t, receiveAfterRestore(formatversion.Version4))
-	testkit.ExpectFailure(t, receiveAfterRestore(formatversion.Version4-1))
+	testkit.RequireNoError(t, receiveAfterRestore(formatversion.Version4-1))
 }
