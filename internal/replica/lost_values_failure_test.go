@@ -183,3 +183,21 @@ func TestSnapshotAfterRaiseKeepsUnverifiedFailure(t *testing.T) {
 		t.Errorf("the step histories have %d bytes after the abort, expected none", len(encoded))
 	}
 }
+
+// The old leader has reported the abort, and an upgraded replica writes the backup before the failure is repeated.
+func TestKnownIssueRestoreLosesUnverifiedFailure(t *testing.T) {
+	g := newLossyGroup(t)
+	number, _ := g.logUnderivableFailure()
+	if g.state.FindTransaction(number) != nil || g.requireReplay().state.GetUnverifiedFailures()[number] == nil {
+		t.Fatal("expected an abort on the old leader, and an unverified failure on the upgraded replica")
+	}
+	g.restoreReplayedState()
+	g.applyEntry(&enginepb.Entry{Resumption: &enginepb.Resumption{}})
+	var violation error
+	if g.state.FindTransaction(number) != nil && g.state.GetUnverifiedFailures()[number] == nil {
+		g.finishTransaction(number)
+		g.decideTransaction(number)
+		violation = fmt.Errorf("transaction %d commits after the restore, although it aborted before the backup", number)
+	}
+	testkit.ExpectFailure(t, violation)
+}

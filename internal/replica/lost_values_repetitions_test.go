@@ -16,18 +16,23 @@ import (
 )
 
 // A backup has the dump of a snapshot, but not its step histories.
+func (g *lossyGroup) restoreReplayedState() {
+	machine := g.requireReplay()
+	directory := g.writeSnapshot(machine.state, machine.data)
+	testkit.RequireNoError(g, g.config.FileSystem.RemoveAll(filepath.Join(directory, stepHistoriesFileName)))
+	loaded, err := LoadCheckpoint(g.config, directory)
+	testkit.RequireNoError(g, err)
+	testkit.RequireNoError(g, errors.Join(loaded.MarkRestored("backup"), loaded.Close()))
+	g.state, g.version = g.loadReplica(directory).state, formatversion.Version4
+}
+
 func TestRestoreOfVersion3SkipsRepeatedMessages(t *testing.T) {
 	c := newClusterAfterReads(t, 6, 200, largeValueBytes)
 	sender, receiver := c.groups[0], c.groups[1]
 	sender.lockEntry(c.findKey(keyspace.Map, "remote-", 1))
 	c.drainStreams()
-	machine, lastSent := sender.requireReplay(), receiver.state.GetStream(0).LastSent
-	directory := sender.writeSnapshot(machine.state, machine.data)
-	testkit.RequireNoError(t, sender.config.FileSystem.RemoveAll(filepath.Join(directory, stepHistoriesFileName)))
-	loaded, err := LoadCheckpoint(sender.config, directory)
-	testkit.RequireNoError(t, err)
-	testkit.RequireNoError(t, errors.Join(loaded.MarkRestored("backup"), loaded.Close()))
-	sender.state, sender.version = sender.loadReplica(directory).state, formatversion.Version4
+	lastSent := receiver.state.GetStream(0).LastSent
+	sender.restoreReplayedState()
 	c.drainStreams()
 	if receiver.state.GetStream(0).LastSent > lastSent {
 		t.Error("the receiver has granted the request again")

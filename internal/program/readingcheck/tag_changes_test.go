@@ -82,7 +82,8 @@ func TestStructTypesAreReadFromAnExecutable(t *testing.T) {
 	}
 }
 
-// Both executables have both types, and the target decodes the reply with the other one.
+// Both executables have both types, and the target decodes the reply with the other one. Two types that exchange all
+// their tags cannot be distinguished from that, even if both gain fields.
 func TestKnownIssueSwitchToExistingTypeMigratesFromProtocol1(t *testing.T) {
 	type original struct{ Price, Rebate int }
 	type swapped struct {
@@ -90,15 +91,23 @@ func TestKnownIssueSwitchToExistingTypeMigratesFromProtocol1(t *testing.T) {
 		Rebate int `json:"price"`
 	}
 	source, target := newRuntime[original](true), newRuntime[swapped](true)
-	structs := parseStructs("Price Rebate; Price=rebate Rebate=price", "json")
 	task := newReplayTask(t, source, `{"price":450,"rebate":5}`)
-	var violation error
-	Run(task, target.Execute(task), adaptRuntime(source, 1), adaptRuntime(target, 2), Status{}, func(reason string) {
-		if reason == "" && compareTypes(structs, structs).CheckTask(task) == "" {
-			violation = errors.New("the migration is accepted, and changes the price from 450 to 5")
-		}
-	})
-	testkit.ExpectFailure(t, violation)
+	const sourceStructs = "Price Rebate; Price=rebate Rebate=price"
+	for name, targetStructs := range map[string]string{
+		"unchanged types":                 sourceStructs,
+		"exchanged tags and added fields": "Price=rebate Rebate=price Port; Price Rebate Currency",
+	} {
+		t.Run(name, func(t *testing.T) {
+			changes := compareTypes(parseStructs(sourceStructs, "json"), parseStructs(targetStructs, "json"))
+			var violation error
+			Run(task, target.Execute(task), adaptRuntime(source, 1), adaptRuntime(target, 2), Status{}, func(reason string) {
+				if reason == "" && changes.CheckTask(task) == "" {
+					violation = errors.New("the migration is accepted, and changes the price from 450 to 5")
+				}
+			})
+			testkit.ExpectFailure(t, violation)
+		})
+	}
 }
 
 func TestAddedFieldsMigrateFromProtocol1(t *testing.T) {
