@@ -43,6 +43,7 @@ position-independent source. An ELF file without readable descriptors, such as a
 
 **What remains.** The descriptors do not say which type decodes a value, or what its `UnmarshalJSON` does. A target that changes that method, or switches between two types that
 both executables have, is accepted (`TestKnownIssueSwitchToExistingTypeMigratesFromProtocol1`): its descriptors and replays equal those of a rebuild. A script has no descriptors, and is only probed.
+Two types that exchange all their tags while both gain fields are accepted too, because their descriptors equal those of two types that only gain fields. The same test shows it.
 
 **Tests:** `TestChangedTagsDoNotMigrateFromProtocol1`, `TestStructTypesAreReadFromAnExecutable`, and the build with swapped tags in
 `TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade`.

@@ -33,3 +33,10 @@ Still not derived are a predicted message that the transaction never got, a chai
 | Run the step again | If a misread caused the failure, the step succeeds on the repaired values, and a reported abort commits. |
 | Take the outcome from the history | The history is written after the report, and a new follower of an old leader never has that abort. Its absence proves nothing, and `Apply` would differ between replicas. |
 | Give a cancellation the code of the unverified failure | That changes the reported outcome in an intact log. |
+
+## Open: a restore loses an unverified failure
+
+**Found by** the model that fixed the snapshots, from the code. `TestKnownIssueRestoreLosesUnverifiedFailure` shows it on one replica's state; it was not run on real processes.
+
+`checkpointer.writeFiles` writes no step histories. If an upgraded replica writes the checkpoint before the failure is repeated, the restored transaction is open and runs its step again,
+so a reported abort can commit. No fix was attempted. Adding `step-histories` to the backup would also carry mispredicted failures into the restored cluster.

@@ -25,3 +25,15 @@
 **Fix.** Each group with subscriptions or subscribers announces its raise to the others, which answer. That costs up to four small messages per pair of groups, once.
 
 **Test.** `TestSubscriptionOfVersion3KeepsTheOrderOfCommitsAfterTheRaise`, which fails without the fix.
+
+## A restore announced no raise
+
+**Found by** an independent check of that fix, by a model.
+
+**Symptom.** After the restore of a version 3 backup, the same inversion occurred 8 times in 58 restarts of a leader.
+
+**Cause.** `MarkRestored` raises the version outside the log, so `Apply` never saw a raise.
+
+**Fix.** The entry that ends the restore's pause announces the version too, also for a version 4 backup, which may contain an incomplete exchange.
+
+**Test.** `TestRestoredSubscriptionKeepsTheOrderOfCommits`, which fails without the fix.
