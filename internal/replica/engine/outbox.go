@@ -190,7 +190,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindHolderDepth:
 		s.handleHolderDepth(source, message)
 	case kindConfirmReceipt:
-		s.confirmReceipt(s.findParticipation(transaction), message.operationID)
+		s.confirmReceipt(s.findParticipation(transaction), message)
 	case kindConfirmGrant:
 		s.confirmGrant(s.findParticipation(transaction), message.operationID)
 	case kindDeadlock:

@@ -9,7 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func TestKnownIssuePauseBeyondTheTTLDiscardsAWithdrawnMessage(t *testing.T) {
+func TestPauseBeyondTheTTLKeepsAWithdrawnMessageForEarlierWaiters(t *testing.T) {
 	receiveAfterPause := func(pauseDuration time.Duration) error {
 		c := newPlacementCluster(t, 2)
 		key := c.findKey("key", 1)
@@ -34,5 +34,5 @@ func TestKnownIssuePauseBeyondTheTTLDiscardsAWithdrawnMessage(t *testing.T) {
 		return c.checkCommit(receiver)
 	}
 	testkit.RequireNoError(t, receiveAfterPause(2*time.Second))
-	testkit.ExpectFailure(t, receiveAfterPause(4*time.Second))
+	testkit.RequireNoError(t, receiveAfterPause(4*time.Second))
 }

@@ -20,6 +20,8 @@ const (
 	withdrawableAmount = 1
 	// withdrawableAnswer is the flag in the operation ID of an ANSWER whose owner awaits CONFIRM_RECEIPT.
 	withdrawableAnswer = 2
+	// postponedReceiptTimestamp marks a CONFIRM_RECEIPT that only ends the deferral. The next step sends the confirmation.
+	postponedReceiptTimestamp = 1
 	// maxWithdrawableSeeks limits the search for one case. A case that exceeds it counts as a match.
 	maxWithdrawableSeeks = 128
 	// maxTimeoutDeferral counts both from the grant and from the timeout.
@@ -81,21 +83,28 @@ func (s *State) endDeferral(p *participation, h *hold) {
 }
 
 // confirmReceipt handles CONFIRM_RECEIPT. p may be nil.
-func (s *State) confirmReceipt(p *participation, operationID uint32) {
-	h := p.findHold(operationID)
-	if m := s.removeWithdrawableGrant(p, h); m != nil && !m.Listed {
+func (s *State) confirmReceipt(p *participation, message *groupMessage) {
+	h := p.findHold(message.operationID)
+	if message.timestamp == postponedReceiptTimestamp {
+		s.endDeferral(p, h)
+	} else if m := s.removeWithdrawableGrant(p, h); m != nil && !m.Listed {
 		s.holdConfirmedMessage(p, h, m)
 	}
 }
 
 // scheduleReceipt follows the recording of a withdrawable grant from owner. A program always receives the first choice
-// since its last step, but that may make it cancel the waits of the later ones. The owner does not wait for the step of a
+// since its last step, but that may make it cancel the waits of the later ones. No timeout is deferred for the step of a
 // held transaction or of a paused deployment.
 func (s *State) scheduleReceipt(t *Transaction, owner int, operationID uint32, isFirstChoice bool) {
-	if isFirstChoice || t.IsHeld() || s.IsPaused(t.Deployment) {
+	if isFirstChoice {
 		s.sendOperationMessage(owner, kindConfirmReceipt, t.Number, operationID)
-	} else {
-		t.UnconfirmedReceipts = append(t.UnconfirmedReceipts, &enginepb.UnconfirmedReceipt{Operation: operationID, Owner: uint32(owner)})
+		return
+	}
+	t.UnconfirmedReceipts = append(t.UnconfirmedReceipts, &enginepb.UnconfirmedReceipt{Operation: operationID, Owner: uint32(owner)})
+	if t.IsHeld() || s.IsPaused(t.Deployment) {
+		message := s.newGroupMessage(kindConfirmReceipt, t.Number)
+		message.operationID, message.timestamp = operationID, postponedReceiptTimestamp
+		s.sendMessage(owner, message)
 	}
 }
 
