@@ -176,7 +176,8 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_DEPTH       GroupMessageKind = 61
 	// To each participant. timestamp is DeadlockCheck.depth.
 	GroupMessageKind_GROUP_MESSAGE_KIND_HOLDER_DEPTH GroupMessageKind = 62
-	// To the owner of a granted message whose wait can no longer be cancelled.
+	// To the owner of a granted message whose wait can no longer be cancelled. A timestamp of 1 means that it still
+	// can be, after a pause or a hold, and only ends the deferral of timeouts.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_RECEIPT GroupMessageKind = 63
 	// Precedes the answer to a barrier that asks for it: a wait of the transaction may match a prepared channel message,
 	// whose age is timestamp.
