@@ -1,0 +1,88 @@
+package schedules
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+)
+
+// The deposed leader echoes pings through a relay, so no route to its successor is tested.
+func TestKnownIssueDeposedLeaderHidesItsSuccessorFromARelayedLeader(t *testing.T) {
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isPartitioned bool) error {
+		account := s.createAccount(1, 100)
+		s.disconnectLeaderFromOtherGroup(0)
+		defer s.World.Heal()
+		s.requireTransferWithin(routeChangeTimeout, account)
+		s.commitTransactions(1, 1) // The entry trims the outbox, so the next leader has no chunk to send.
+		s.World.RunFor(settleTime)
+		leader := s.WaitForLeader(1)
+		if isPartitioned {
+			for slot := range platform.GroupSize {
+				if slot != leader.ID.Slot {
+					s.World.Partition(listIDs(leader), []platform.NodeID{{Group: 1, Slot: slot}})
+				}
+			}
+		} else {
+			leader.Crash()
+			leader.HoldDown(40 * time.Second)
+		}
+		s.World.RunFor(routeChangeTimeout)
+		return s.checkTransferWithin(30*time.Second, account)
+	})
+}
+
+// Each connection carries one round trip after its handshake. The period equals the interval at which a read is resent.
+func TestKnownIssuePeriodicResetsFailReads(t *testing.T) {
+	const linkDelay, period = 100 * time.Millisecond, 500 * time.Millisecond
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, hasResets bool) error {
+		account, coordinator := s.createAccount(1, 100), s.WaitForLeader(0)
+		leaders, startTime := listIDs(coordinator, s.WaitForLeader(1)), s.World.Now()
+		if hasResets {
+			for index := range time.Duration(40) {
+				s.World.After(index*period, func() { s.World.RecordDisconnect(leaders[0], leaders[1]) })
+			}
+		}
+		s.World.SetMessageFilter(func(message simulation.Message) bool {
+			if !slices.Contains(leaders, message.From) || !slices.Contains(leaders, message.To) {
+				return true
+			}
+			connectionAge := (s.World.Now() - startTime) % period
+			if arrivalAge := max(connectionAge, 2*linkDelay) + linkDelay; arrivalAge < period || !hasResets {
+				s.World.After(arrivalAge-connectionAge, func() { s.World.Deliver(message) })
+			}
+			return false
+		})
+		defer s.World.SetMessageFilter(nil)
+		s.World.RunFor(period - linkDelay)
+		result := s.waitForRead(s.readOnce(coordinator, account))
+		s.requireTransferWithin(10*period, account)
+		if result.err != nil {
+			return fmt.Errorf("the read of %s failed although transactions commit across the groups: %v", account, result.err)
+		}
+		return nil
+	})
+}
+
+// The session in group 0 expires before the coordinator's timeout for group 1.
+func TestKnownIssueFailedReadNamesAHealthyGroup(t *testing.T) {
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, readsBothGroups bool) error {
+		accounts := []string{s.createAccount(1, 100)}
+		if readsBothGroups {
+			accounts = append(accounts, s.createAccount(0, 100))
+		}
+		s.World.SetMessageFilter(func(message simulation.Message) bool { return message.To.Group != 1 })
+		defer s.World.SetMessageFilter(nil)
+		result := s.waitForRead(s.readOnce(s.WaitForLeader(0), accounts...))
+		s.require(result.err != nil, "the read of %q succeeded, expected an error", accounts)
+		if !strings.Contains(result.err.Message, "group 1") {
+			return fmt.Errorf("the error is %q, expected one that names group 1", result.err.Message)
+		}
+		return nil
+	})
+}
