@@ -42,22 +42,25 @@ and the second must not get it (`TestKnownIssueUnconfirmedRefusalIsUnknown`). Th
 - A connection per request for signed idempotent endpoints would put the cost below on the freight feed.
 - Signed refusals are a new protocol.
 
-## A 401 or 429 on a shared connection proves nothing
+## A surplus 401 or 429 hides a processed request
 
 An independent check of fetches, by a model, found that a 429 which a service wrote twice gave the next request of its pipeline `ErrFetchFailed` at its
 `WithTimeout`, although that was processed (10 of 10). The 429 had released the claim.
 
-Two attempts were undone after another independent check, by a model:
+Three attempts were undone after further independent checks, by models:
 
 - Each fetch with a timeout got its own connection (608af04b). Over HTTPS at 4,000 starts/s on busy cores, 49,005 of 100,000 then got `ErrOutcomeUnknown`, and none before.
   The leader needed 2.5 to 4.2 times the CPU time.
 - The leader remembered such a refusal, and counted it as possibly processed only after a 409 (6413590f). A release of the claim lost that, and any other 4xx still gave `ErrFetchFailed`.
+- Each 401 or 429 on a shared connection counted as possibly processed, like a 5xx (ddf51a75). With a correct rate limiter, 37 of 318 timeouts and 7 of 120 declined requests
+  then got `ErrOutcomeUnknown`, and none before. The refusal also started `key_retention`: with 1 minute and `Retry-After: 60`, 40 of 40 fetches without a timeout ended unprocessed
+  (`TestGenuineTemporaryRefusalKeepsAFailureCertain`, `TestSharedRefusalDoesNotStartTheKeyRetention`).
 
-The attempt now counts as possibly processed at once, like a 5xx, so its claim stays in the log. No retry can confirm it, because a rate limiter also refuses the retry of a
-processed request (`TestTimeoutAfterASurplusTemporaryRefusalIsNoFailure`, `TestRejectionAfterASurplusRefusalIsNoFailure`, `TestConflictAfterASurplusRefusalIsRetried`).
+Doubting a refusal only after another one in its pipeline was rejected without a trial: a correct service refuses whole pipelines, so those would keep the regression.
+A genuine refusal and a surplus one give the same bytes, and no retry distinguishes them, because a rate limiter also refuses the retry of a processed request.
 
-A genuine 429 gives the same bytes, so it has the same effect: a later timeout or final 4xx gives `ErrOutcomeUnknown`, a 409 only after its retries, and `key_retention`
-counts from that attempt (`TestKnownIssueConflictAfterARateLimitIsUnknown`). That is more frequent than a surplus reply, but it is never false.
+**Still open.** The leader trusts a 401 or 429 again, which is right for every service that answers each request once
+(`TestKnownIssueSurplusTemporaryRefusalHidesAProcessedRequest`).
 
 ## Two more cut replies
 

@@ -37,11 +37,6 @@ func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.Fet
 	case result.Status == platform.FetchRevoked:
 		result.Detail = "the leader's lease had expired, or the configuration had changed"
 		f.retryFetch(job, result)
-	case httpstatus.IsTemporaryRefusal(status) && result.IsConnectionShared:
-		// It may be a surplus reply to another request. No retry confirms it, because the retry of a processed request
-		// can get the same status.
-		job.firstSendTime = cmp.Or(job.firstSendTime, attempt.sendTime)
-		f.retryFetch(job, result)
 	case job.hasUnverifiedReply(), result.Status == platform.FetchNotSent, httpstatus.IsTemporaryRefusal(status):
 		f.retryFetch(job, result)
 	case result.Status == platform.FetchInvalidSignature:

@@ -9,37 +9,25 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// checkConflictAfterSurplus429 returns the checker's violation if the processed request ends with FETCH_FAILED.
-func checkConflictAfterSurplus429(t *testing.T, hasHandover bool) error {
-	result := simulator.Run(simulator.Options{}, func(c *simulator.Cluster) {
-		s := &scenario{Cluster: c, t: t}
+// The leader stops before the surplus 429 arrives.
+func TestHandoverKeepsTheClaimAfterASurplusRefusal(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		s.commitTransactions(0, 1)
 		leader := s.WaitForLeader(0)
 		s.FetchFaults.SurplusHTTPStatus, s.FetchFaults.ReplyDelay = http.StatusTooManyRequests, 300*time.Millisecond
 		id := s.startIdempotentFetch(0)
 		s.World.RunFor(200 * time.Millisecond)
 		s.FetchFaults = simulator.FetchFaults{HTTPStatus: http.StatusConflict}
-		if hasHandover {
-			s.WaitUntil("the shutdown is prepared", leader.GetReplica().PrepareShutdown)
-			stopNodes(leader)
-			restartNodes(leader)
-		}
+		s.WaitUntil("the shutdown is prepared", leader.GetReplica().PrepareShutdown)
+		stopNodes(leader)
+		restartNodes(leader)
 		s.World.RunFor(5 * time.Second)
 		s.FetchFaults.HTTPStatus = 0
-		s.waitForFirstChoice(id)
+		status := s.waitForFirstChoice(id).Status
+		s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v, expected OK", status)
 	})
-	if result.Violation != nil {
-		return result.Violation
-	}
-	return nil
-}
-
-func TestHandoverKeepsTheClaimAfterASurplusRefusal(t *testing.T) {
-	testkit.RequireNoError(t, checkConflictAfterSurplus429(t, false))
-	testkit.RequireNoError(t, checkConflictAfterSurplus429(t, true))
 }
 
 // A stopping node steps down only after the writes in progress, and the cancellation waits for an idempotent request.

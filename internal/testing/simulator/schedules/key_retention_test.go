@@ -54,3 +54,19 @@ func TestFastClockDoesNotEndTheKeyRetention(t *testing.T) {
 		})
 	}
 }
+
+func TestSharedRefusalDoesNotStartTheKeyRetention(t *testing.T) {
+	const keyRetention = 20 * time.Second
+	for name, sharedStatus := range map[string]int{"own connection": 0, "shared connection": http.StatusUnauthorized} {
+		runSchedule(t, name, simulator.Options{}, func(s *scenario) {
+			s.Checker.HasKeyRetention = true
+			s.FetchFaults = simulator.FetchFaults{KeyRetention: keyRetention, HTTPStatus: http.StatusUnauthorized}
+			s.FetchFaults.SurplusHTTPStatus = sharedStatus // It equals the service's own reply.
+			id := s.startIdempotentFetch(0)
+			s.World.RunFor(2 * keyRetention)
+			s.FetchFaults = simulator.FetchFaults{KeyRetention: keyRetention}
+			status := s.waitForFirstChoice(id).Status
+			s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v after only 401 replies, expected OK", status)
+		})
+	}
+}

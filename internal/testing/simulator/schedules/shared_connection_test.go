@@ -69,60 +69,44 @@ func (s *scenario) startIdempotentFetch(timeout time.Duration) (id string) {
 	return s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.IdempotentEndpoint, Duration: timeout})
 }
 
-func TestTimeoutAfterASurplusTemporaryRefusalIsNoFailure(t *testing.T) {
-	for _, surplusStatus := range []int{401, 429} {
-		runSchedule(t, fmt.Sprint(surplusStatus), simulator.Options{}, func(s *scenario) {
-			s.FetchFaults.SurplusHTTPStatus = surplusStatus
-			status := s.waitForFirstChoice(s.startIdempotentFetch(2 * time.Second)).Status
-			s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN, "the fetch ends with %v", status)
-		})
-	}
-}
-
-// refuseAfterSurplus429 lets the service process a request, whose attempt gets a surplus 429. Retries get retryStatus.
-func (s *scenario) refuseAfterSurplus429(retryStatus int) programpb.ChoiceStatus {
-	s.FetchFaults.SurplusHTTPStatus = 429
+// refuseFirstAttempt gives the first attempt sharedStatus from a shared connection, and each retry retryStatus.
+func (s *scenario) refuseFirstAttempt(sharedStatus, retryStatus int) {
+	s.FetchFaults.SurplusHTTPStatus = sharedStatus
 	s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
 		if stage == simulator.FetchDelivered && s.FetchFaults.SurplusHTTPStatus != 0 {
 			s.FetchFaults.SurplusHTTPStatus, s.FetchFaults.HTTPStatus = 0, retryStatus
 		}
 	}
-	id := s.startIdempotentFetch(0)
-	s.World.RunFor(time.Second)
-	s.FetchFaults.HTTPStatus = 0
-	return s.waitForFirstChoice(id).Status
 }
 
-func TestConflictAfterASurplusRefusalIsRetried(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		status := s.refuseAfterSurplus429(409)
-		s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OK, "the fetch ends with %v", status)
-	})
+// refusalSequences end a fetch by its timeout, or by the final status of its retry.
+var refusalSequences = []struct{ sharedStatus, retryStatus int }{{401, 401}, {429, 429}, {429, 404}, {429, 409}}
+
+func TestGenuineTemporaryRefusalKeepsAFailureCertain(t *testing.T) {
+	for _, sequence := range refusalSequences {
+		runSchedule(t, fmt.Sprint(sequence), simulator.Options{}, func(s *scenario) {
+			s.FetchFaults.HTTPStatus = sequence.sharedStatus
+			s.refuseFirstAttempt(sequence.sharedStatus, sequence.retryStatus)
+			status := s.waitForFirstChoice(s.startIdempotentFetch(2 * time.Second)).Status
+			s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED, "the fetch ends with %v, expected FETCH_FAILED", status)
+		})
+	}
 }
 
-func TestRejectionAfterASurplusRefusalIsNoFailure(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		status := s.refuseAfterSurplus429(404)
-		s.require(status == programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN, "the fetch ends with %v", status)
-	})
-}
-
-func TestKnownIssueConflictAfterARateLimitIsUnknown(t *testing.T) {
-	runKnownIssue(t, simulator.Options{}, func(s *scenario, isConnectionShared bool) error {
-		s.FetchFaults.HTTPStatus = 429
-		if isConnectionShared {
-			s.FetchFaults.SurplusHTTPStatus = 429
-		}
-		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
-			if stage == simulator.FetchDelivered {
-				s.FetchFaults = simulator.FetchFaults{HTTPStatus: 409}
+// The service processes the first attempt, so the simulator's checker rejects FETCH_FAILED.
+func TestKnownIssueSurplusTemporaryRefusalHidesAProcessedRequest(t *testing.T) {
+	for _, sequence := range refusalSequences {
+		t.Run(fmt.Sprint(sequence), func(t *testing.T) {
+			result := simulator.Run(simulator.Options{}, func(c *simulator.Cluster) {
+				s := &scenario{Cluster: c, t: t}
+				s.refuseFirstAttempt(sequence.sharedStatus, sequence.retryStatus)
+				s.waitForFirstChoice(s.startIdempotentFetch(2 * time.Second))
+			})
+			var violation error
+			if result.Violation != nil {
+				violation = result.Violation
 			}
-		}
-		id := s.startIdempotentFetch(0)
-		s.World.RunFor(40 * time.Second)
-		if status := s.waitForFirstChoice(id).Status; status != programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED {
-			return fmt.Errorf("the rejected fetch ends with %v, expected FETCH_FAILED", status)
-		}
-		return nil
-	})
+			testkit.ExpectFailure(t, violation)
+		})
+	}
 }
