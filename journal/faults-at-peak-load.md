@@ -1,7 +1,7 @@
 # Faults at peak load
 
 An independent check of the brief's load, by a model, found that a short fault becomes a long outage at 30,000 contracts/s with 3 million suspended.
-**That is still open, and two cases that held at `cfa96f1` no longer do.** One cause, the starvation of waiting fetches, is fixed.
+**That is still open, and two cases that held at `cfa96f1` no longer do.** One cause, the starvation of waiting fetches, is partly fixed.
 
 All runs used 32 AMD EPYC vCPUs, and every finished run passed the check of outcomes and balances. A single figure is one run. Times are in seconds.
 
@@ -34,12 +34,13 @@ All runs used 32 AMD EPYC vCPUs, and every finished run passed the check of outc
 
 Commits resume in time after the partition, but contracts without a faulty group are delayed.
 
-## Fixed: waiting fetches starved
+## Partly fixed: waiting fetches starved
 
 - A new leader loaded inherited fetches only while fewer than 2,048 transactions were busy, and otherwise 1,024 per second. Starts were admitted up to 16,384.
   Once a scan of mostly fetches has lasted 4 s, starts are now admitted only below 1,024 (`TestLastingScanOfFetchesLimitsStarts`).
-- In a busy group, an endpoint's backlog got 12 to 32 requests per entry. Its excess over twice `max_backlog` now uses the capacity for paced work,
-  which displaces starts (`TestOnlyResultsEarnCreditForExcessFetches`). Counting the backlog itself in admission would let one failing endpoint refuse every start.
+- In a busy group, an endpoint's backlog got 12 to 32 requests per entry. Its excess over twice `max_backlog` was given the capacity for paced work.
+  **That was undone**, although the figures marked "Fixed" include it. An independent check, by a model, found that the credit ignored requests in flight, so
+  a recovered endpoint made the group refuse 83 of 89 proofs of another program. Counting the backlog itself in admission would let one failing endpoint refuse every start.
 - An overloaded leader refused about 220,000 writes per second, and spent 16.5 of 66 CPU seconds on hashing starts. A large batch now checks the load first
   (`TestRefusedStartsAreNotSubmitted`).
 
@@ -57,7 +58,8 @@ The tests cover new functions, so only these runs show the earlier behavior. The
 | 12,000 | `8befb28e` | 54 | 56 | 0.5 | 1.1 |
 | | Fixed | 28 | 34 | 21 | 21 |
 
-The cost is that new starts are refused while the backlog drains, and a proof for such a contract waits with it.
+The cost is that new starts are refused while the backlog drains, and a proof for such a contract waits with it. With 150,000 inherited fetches to a failing
+endpoint, that check saw 19 of 59 starts of another program refused, for up to 4.4 s.
 
 ## Still open
 

@@ -117,8 +117,6 @@ type fetchJob struct {
 	requestHash uint64
 	// isOperationEnded is set once the operation was answered or its transaction has ended.
 	isOperationEnded bool
-	// hasEnded is set by endJob.
-	hasEnded bool
 	// predicted, unless nil, is the transaction with the replies that are queued for the log. The jobs of one step
 	// share it. recordByteCount is its size when the job was created.
 	predicted       *stateview.Transaction
@@ -413,7 +411,6 @@ func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {
 }
 
 func (f *fetchScheduler) endJob(job *fetchJob) {
-	job.hasEnded = true
 	f.disownClaim(job)
 	f.removeRetry(job)
 }

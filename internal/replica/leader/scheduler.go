@@ -72,7 +72,6 @@ type scheduler struct {
 	collector     *attestation.Collector
 	failures      *attestation.FailureGate
 	fetches       *fetchScheduler
-	excessFetches *excessFetchPacer
 	chunks        *chunkPacer
 	streams       *streamManager
 	cancellations *cancellationGate
@@ -168,10 +167,6 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		getPacedCount:   func() int { return s.chunks.queuedCount + s.resumer.getWaitingStartCount() },
 		getFetchCount:   s.fetches.jobs.Len, memory: NewMemoryLimits(c.MemoryBytes),
 	})
-	s.excessFetches = &excessFetchPacer{
-		fetches: s.fetches, maxBackgroundCount: resumptionFactor * c.Settings.MaxBacklog,
-		getFreeCapacity: s.load.getFreeCapacity,
-	}
 	s.admission = newAdmission(admissionConfig{
 		self: c.Self, term: s.term, loop: s.stage, state: s.state, link: s.link, history: history, tasks: s.tasks,
 		outputs: s.outputs, proposals: s.proposals, steps: s.steps, lookahead: s.lookahead,
@@ -269,7 +264,6 @@ func (s *scheduler) flushOutputs() {
 	s.admission.flushLookups()
 	s.steps.flushQueries()
 	s.lookahead.flushQueries()
-	s.excessFetches.grantCredit()
 	// Starting a fetch can add a task, a claim or a reply, so the tasks and the proposer follow.
 	s.fetches.startQueuedFetches()
 	s.tasks.Flush()
@@ -283,7 +277,6 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	index, stateHash := applied.Index, applied.StateHash
 	*s.state = applied.Summary
 	s.clock.ObserveEntry(s.state.Time)
-	s.excessFetches.recordResults(applied.EndedFetches)
 	// The fetches are revoked before any answer can tell that they have ended.
 	s.fetches.endOperations(applied.EndedFetches)
 	if s.state.HasVersion4 {
