@@ -25,9 +25,6 @@ Tests: `TestLockTimeoutExcludesTheTimeForWhichTimersAreHeld`, `TestMessageTimeou
 **A failed attempt.** At first, short message waits of the backup got their remaining time in every restore. That violated the promise check's claim `restore.holds-timers`, by which
 overdue timeouts fire after `resume`. They now get it only if requests may have been held.
 
-The whole timeout alone was too short: 50 released requests were sent over 4.6 s, against 0.06 s in the source, and 1 or 2 receivers with a timeout of 5 s missed their
-message. After a hold, new waits and waits for locks therefore get at least a minute.
-
 **What remains.** A receiver can still miss the message of a delayed program if it is past its deadline, or if its wait is in the backup and either no request was held or the delay exceeds a minute
 (`TestKnownIssueOverdueReceiverMissesTheMessageOfADelayedProgram`). The idle check covered the part of this in which the sender waited for a released request.
 

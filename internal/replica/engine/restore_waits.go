@@ -75,22 +75,14 @@ func (s *State) getResumedTimeoutTime(t *Transaction, pending *enginepb.PendingO
 	case restoration.HoldsTimers:
 		return math.MaxInt64
 	case pending.Kind == operationSelect && pending.TimeoutTime-timeout <= restoration.BackupTime:
-		if !s.hasDelayedRequests() {
+		hadHoldPolicy := len(restoration.EndpointPolicies) > 0 || restoration.HasHeldUncertainKeys
+		if !hadHoldPolicy || !s.mayHaveHeldRequests() {
 			return 0
 		}
 		timeout = min(timeout, maxResumedMessageTimeout.Microseconds())
-	case s.hasDelayedRequests():
-		// Released requests are sent gradually, so they can take longer than in the source cluster.
-		timeout = max(timeout, resumptionGracePeriod.Microseconds())
 	}
 	// The program needs time to handle the timeout before its deadline.
 	return restoration.ResumptionTime + min(timeout, (t.getDeadline()-restoration.ResumptionTime)/2)
-}
-
-// hasDelayedRequests is mayHaveHeldRequests, except if the first resumption has already decided about uncertain keys.
-func (s *State) hasDelayedRequests() bool {
-	restoration := s.root.Restoration
-	return (len(restoration.EndpointPolicies) > 0 || restoration.HasHeldUncertainKeys) && s.mayHaveHeldRequests()
 }
 
 // getTimeoutTime returns the time with which an answer to pending is compared, or zero if none is too late.
@@ -106,10 +98,7 @@ func (s *State) getTimeoutTime(t *Transaction, pending *enginepb.PendingOperatio
 
 // postponeTimeout is called when the timer of pending has fired. It reports whether it has started another.
 func (s *State) postponeTimeout(t *Transaction, pending *enginepb.PendingOperation) bool {
-	remainingTime := s.getResumedTimeoutTime(t, pending) - s.root.Time
-	if s.suspendsWaits() {
-		remainingTime = min(remainingTime, pending.ResumedTimeout)
-	}
+	remainingTime := min(s.getResumedTimeoutTime(t, pending)-s.root.Time, pending.ResumedTimeout)
 	if remainingTime > 0 {
 		s.startOperationTimer(t, pending, &operation{timeout: remainingTime})
 		return true

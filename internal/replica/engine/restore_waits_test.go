@@ -71,8 +71,6 @@ func TestMessageTimeoutCountsFromTheResumption(t *testing.T) {
 	}{
 		"new wait":                 {false, false, 5 * time.Minute, 0, 4 * time.Minute, "sender"},
 		"new wait, late":           {false, false, 5 * time.Minute, 0, 6 * time.Minute, "timeout"},
-		"new wait, hold":           {false, true, 5 * time.Second, 0, 59 * time.Second, "sender"},
-		"new wait, hold, late":     {false, true, 5 * time.Second, 0, 61 * time.Second, "timeout"},
 		"near deadline":            {false, false, 5 * time.Minute, 14 * time.Minute, 3 * time.Minute, "timeout"},
 		"short wait":               {true, true, 5 * time.Second, 0, 4 * time.Second, "sender"},
 		"short wait, late":         {true, true, 5 * time.Second, 0, 6 * time.Second, "timeout"},

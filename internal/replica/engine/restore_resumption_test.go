@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// startLockTransaction starts a transaction that locks a key of group 0 and then sleeps for holdDuration. It returns the ID.
+func (c *cluster) startLockTransaction(prefix string, home int, timeout, holdDuration time.Duration) string {
+	id := c.findKey(prefix, home)
+	c.startTransaction(id, "lock", waitInput{Keys: []string{c.findKey("key", 0)}, Timeout: timeout, Sleep: holdDuration}, 0)
+	c.runUntilIdle()
+	return id
+}
+
+func (c *cluster) checkNoLockTimeout(id string) error {
+	if c.outcomes[id] == "lock_timeout" {
+		return fmt.Errorf("transaction %s has outcome lock_timeout, expected committed", id)
+	}
+	c.requireOutcome(id, "committed")
+	return nil
+}
+
+func TestKnownIssueInterruptedResumeTimesOutLockWaiters(t *testing.T) {
+	c := newOrderingCluster(t, 2)
+	c.restoreAndHoldTimers()
+	c.startLockTransaction("holder", 1, time.Minute, time.Second)
+	waiter := c.startLockTransaction("waiter", 0, time.Minute, time.Second)
+	c.next[0].Resumption = &enginepb.Resumption{}
+	c.advanceTime(2 * time.Minute)
+	c.resumeAllGroups(false)
+	c.advanceTime(10 * time.Second)
+	testkit.ExpectFailure(t, c.checkNoLockTimeout(waiter))
+}
+
+func TestKnownIssueRestoredWaiterOfAnUnreachableGroupGetsTheLockAfterItsTimeout(t *testing.T) {
+	c := newOrderingCluster(t, 2)
+	c.restoreAndHoldTimers()
+	holder := c.startLockTransaction("holder", 0, time.Minute, 5*time.Minute)
+	c.startLockTransaction("waiter", 1, time.Minute, time.Second)
+	c.resumeAllGroups(false)
+	c.isCutOff[1] = true
+	c.advanceTime(10 * time.Minute)
+	c.requireOutcome(holder, "committed")
+	successor := c.startLockTransaction("successor", 0, time.Minute, time.Second)
+	c.advanceTime(2 * time.Minute)
+	testkit.ExpectFailure(t, c.checkNoLockTimeout(successor))
+}
+
+// restoreWithEndpointHold returns a cluster in the state timers_held, in which transaction t has started.
+func restoreWithEndpointHold(t *testing.T, program body) *paymentCluster {
+	c := newPaymentCluster(t, 4, program).runEvents("restore")
+	c.next[0].Resumption = &enginepb.Resumption{HoldsTimers: true, EndpointPolicies: []*enginepb.EndpointPolicy{{Endpoint: "bank", Policy: policyHold}}}
+	return c.runEvents("start")
+}
+
+func TestKnownIssueMinimumResumedTimeoutDelaysASender(t *testing.T) {
+	var violation error
+	c := restoreWithEndpointHold(t, func(tx *reprise.Tx) {
+		if tx.ID() == "sender" {
+			tx.Select(orderChannel.Key("unused"), reprise.After(time.Second))
+			orderChannel.Key("key").Send(tx, orderPayload{})
+		} else if tx.Select(orderChannel.Key("key"), reprise.After(30*time.Second)) == 1 {
+			violation = errors.New("a wait of 30 s timed out although the sender waits for 1 s")
+		}
+	})
+	c.startTransaction("sender", "program", 0, 0)
+	c.runUntilIdle()
+	c.runEvents("resume").advanceTime(2 * time.Minute)
+	testkit.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueMinimumResumedTimeoutOutlastsARepeatedMessage(t *testing.T) {
+	var violation error
+	c := restoreWithEndpointHold(t, func(tx *reprise.Tx) {
+		tx.Select(orderChannel.Key("unused"), reprise.After(time.Second))
+		if tx.Select(orderChannel.Key("key"), reprise.After(time.Second)) == 1 {
+			violation = errors.New("a message with a TTL of 30 s expired during a wait of 1 s")
+		}
+	})
+	c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", "key"), "sender", (30 * time.Second).Microseconds())
+	c.runUntilIdle()
+	c.runEvents("resume").advanceTime(2 * time.Minute)
+	testkit.ExpectFailure(t, violation)
+}
+
+// An ActiveCount of 0 lets restore resume start the timers.
+func TestKnownIssueResumeIgnoresTheReleasedRequestOfASender(t *testing.T) {
+	c := newBankCluster(t, 4, func(tx *reprise.Tx) {
+		if tx.ID() == "receiver" {
+			orderChannel.Key("key").Receive(tx)
+			return
+		}
+		payPayee(tx, "a")
+		orderChannel.Key("key").Send(tx, orderPayload{})
+	}, mockBank{}).runEvents("restore bank=hold start")
+	c.startTransaction("receiver", "program", 0, time.Minute.Microseconds())
+	c.advanceTime(2 * time.Minute)
+	c.runEvents("disconnect bank=send")
+	scan := c.states[0].BeginOverdueScan(c.time)
+	c.states[0].ContinueOverdueScan(scan, 100)
+	var violation error
+	c.runEvents("resume").advanceTime(2 * time.Second)
+	if c.outcomes["receiver"] == "deadline" && scan.ActiveCount == 0 {
+		violation = errors.New("ActiveCount was 0, and the receiver aborted while its sender waited for a released request")
+	}
+	testkit.ExpectFailure(t, violation)
+}
