@@ -13,7 +13,7 @@ compares the time of each answer, as it already did for holds of format version 
 is held while something is overdue, or a transaction past its deadline waits for a lock.
 
 Tests: `TestLockTimeoutExcludesTheTimeForWhichTimersAreHeld`, `TestMessageTimeoutCountsFromTheResumption`, `TestLockWaiterIsActiveOnlyPastItsDeadline` and
-`TestOnlyAHeldRequestOfAnotherTransactionBlocksTheTimers`.
+`TestHeldRequestOfAnotherTransactionBlocksTheTimers`.
 
 **Options that were rejected without being built.**
 
@@ -26,7 +26,29 @@ Tests: `TestLockTimeoutExcludesTheTimeForWhichTimersAreHeld`, `TestMessageTimeou
 overdue timeouts fire after `resume`. They now get it only if requests may have been held.
 
 **What remains.** A receiver can still miss the message of a delayed program if it is past its deadline, or if its wait is in the backup and either no request was held or the delay exceeds a minute
-(`TestKnownIssueOverdueReceiverMissesTheMessageOfADelayedProgram`). The idle check covered the part of this in which the sender waited for a released request.
+(`TestKnownIssueOverdueReceiverMissesTheMessageOfADelayedProgram`).
 
 **Cost.** Timeouts fire later after a restore. `restore node` rewrites each open transaction once. A suspended lock waiter has no timer at the owner, so it can get the lock after its timeout
 while its home group is unreachable, and keeps it until that group returns.
+
+## Regressions
+
+A further independent check, by a model, reproduced these on real nodes.
+
+**A failed attempt, undone: a minimum of one minute.** 50 released requests were sent over 4.6 s, against 0.06 s in the source, and 1 or 2 receivers with a timeout of 5 s missed their
+message. So new waits and lock waits got at least a minute after a hold. That also lengthened waits that are expected to time out, and gave unequal timeouts the same time. Behind a `Select`
+with `After(300ms)`, a repeated proof expired and 20 of 20 paid contracts aborted; 19 of 20 got `lock_timeout`. See `TestShortResumedTimeoutDoesNotDelayASender` and
+`TestShortResumedTimeoutEndsBeforeARepeatedMessageExpires`.
+
+**`resume` ignored released requests.** 10 of 10 receivers aborted with `deadline` while their senders waited 4 s for the bank. The deleted idle check had refused that, and two cases of its
+test were deleted with it. Now `FetchState.precedes_release` marks a fetch of the backup, or one that is issued during a hold. While something is overdue, `resume` refuses until those have
+their replies. A poller's later requests have no mark. The second status read is back, but refuses only for a falling count. This also covers the receivers of 5 s, if any is overdue. See
+`TestReleasedRequestIsDelayedUntilItsReply` and `TestResumeStartsNoTimersWhileOverdueTransactionsMayWaitForAnother`. Step 9 takes a second longer, and needs the override if a released
+request gets no reply.
+
+| Still open | Reason | Test |
+|---|---|---|
+| A sender's later requests do not delay `resume`. | They look like those of a poller. | `TestKnownIssueResumeIgnoresTheSecondRequestOfASender` |
+| If nothing is overdue, a released request can outlast a short wait. | `resume` then checks no requests. | `TestKnownIssueReleasedRequestOutlastsAWaitThatIsNotOverdue` |
+| A waiter of an unreachable group gets a lock after its timeout. | The owner needs the duration, which changes the holds and the messages between groups. Not attempted. | `TestKnownIssueRestoredWaiterOfAnUnreachableGroupGetsTheLockAfterItsTimeout` |
+| An interrupted `resume` times out waiters. | Each group counts from its own resumption. Not a regression, and not attempted. | `TestKnownIssueInterruptedResumeTimesOutLockWaiters` |

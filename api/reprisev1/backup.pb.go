@@ -869,8 +869,11 @@ type RestoreStatus struct {
 	// a service has processed their requests.
 	OverdueActiveCount  uint64   `protobuf:"varint,20,opt,name=overdue_active_count,json=overdueActiveCount,proto3" json:"overdue_active_count,omitempty"`
 	IdempotentEndpoints []string `protobuf:"bytes,21,rep,name=idempotent_endpoints,json=idempotentEndpoints,proto3" json:"idempotent_endpoints,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// While holds_timers is set: the transactions that wait for a request that is or was held. An overdue transaction of any
+	// group may wait for their locks or messages.
+	DelayedTransactionCount uint64 `protobuf:"varint,22,opt,name=delayed_transaction_count,json=delayedTransactionCount,proto3" json:"delayed_transaction_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -1048,6 +1051,13 @@ func (x *RestoreStatus) GetIdempotentEndpoints() []string {
 		return x.IdempotentEndpoints
 	}
 	return nil
+}
+
+func (x *RestoreStatus) GetDelayedTransactionCount() uint64 {
+	if x != nil {
+		return x.DelayedTransactionCount
+	}
+	return 0
 }
 
 type ResumeRestoreRequest struct {
@@ -1279,7 +1289,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x18ReleaseCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x1b\n" +
 	"\x19ReleaseCheckpointResponse\"\x19\n" +
-	"\x17GetRestoreStatusRequest\"\x92\b\n" +
+	"\x17GetRestoreStatusRequest\"\xce\b\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12,\n" +
@@ -1302,7 +1312,8 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x11endpoint_policies\x18\x12 \x03(\v2\x1a.reprise.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
 	"\x12has_uncertain_keys\x18\x13 \x01(\bR\x10hasUncertainKeys\x120\n" +
 	"\x14overdue_active_count\x18\x14 \x01(\x04R\x12overdueActiveCount\x121\n" +
-	"\x14idempotent_endpoints\x18\x15 \x03(\tR\x13idempotentEndpoints\"\xa2\x02\n" +
+	"\x14idempotent_endpoints\x18\x15 \x03(\tR\x13idempotentEndpoints\x12:\n" +
+	"\x19delayed_transaction_count\x18\x16 \x01(\x04R\x17delayedTransactionCount\"\xa2\x02\n" +
 	"\x14ResumeRestoreRequest\x12\x1f\n" +
 	"\vhold_timers\x18\x01 \x01(\bR\n" +
 	"holdTimers\x12'\n" +

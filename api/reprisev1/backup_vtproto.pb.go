@@ -706,6 +706,13 @@ func (m *RestoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DelayedTransactionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayedTransactionCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.IdempotentEndpoints) > 0 {
 		for iNdEx := len(m.IdempotentEndpoints) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.IdempotentEndpoints[iNdEx])
@@ -1360,6 +1367,9 @@ func (m *RestoreStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DelayedTransactionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayedTransactionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3298,6 +3308,25 @@ func (m *RestoreStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IdempotentEndpoints = append(m.IdempotentEndpoints, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayedTransactionCount", wireType)
+			}
+			m.DelayedTransactionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayedTransactionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5544,6 +5573,25 @@ func (m *RestoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IdempotentEndpoints = append(m.IdempotentEndpoints, stringValue)
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayedTransactionCount", wireType)
+			}
+			m.DelayedTransactionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayedTransactionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

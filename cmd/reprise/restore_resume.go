@@ -21,6 +21,8 @@ import (
 const (
 	defaultRestoreTimeout = time.Minute
 	maxPrintedOverdueIDs  = 10
+	// progressCheckInterval allows for the step, the commit and the messages between groups that follow a reply.
+	progressCheckInterval = time.Second
 )
 
 // The values of restoredGroup.State.
@@ -171,11 +173,37 @@ func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus) restoreStatusOu
 	output.NonIdempotentEndpoints = slices.Compact(output.NonIdempotentEndpoints)
 	slices.Sort(output.KeyRetentionEndpoints)
 	output.KeyRetentionEndpoints = slices.Compact(output.KeyRetentionEndpoints)
-	if output.HeldRequestCount > 0 {
-		// An overdue transaction of any group may wait for the lock or the message of one whose request is held.
-		output.OverdueActiveCount = output.OverdueTransactionCount + output.OverdueTimeoutCount
+	hasDelayedTransactions := func(status *reprisev1.RestoreStatus) bool { return status.DelayedTransactionCount > 0 }
+	if output.HeldRequestCount > 0 || slices.ContainsFunc(statuses, hasDelayedTransactions) {
+		// An overdue transaction of any group may wait for the lock or the message of one whose request is or was held.
+		output.OverdueActiveCount = output.countOverdueTransactions()
 	}
 	return output
+}
+
+func (s restoreStatusOutput) countOverdueTransactions() uint64 {
+	return s.OverdueTransactionCount + s.OverdueTimeoutCount
+}
+
+func (s restoreStatusOutput) countOpenTransactions() (count uint64) {
+	for _, group := range s.Groups {
+		count += group.OpenTransactionCount
+	}
+	return count
+}
+
+// hasOverdueTransactionsAfterHold reports whether a transaction may be overdue only because a request was held.
+func (s restoreStatusOutput) hasOverdueTransactionsAfterHold() bool {
+	hasEndpointPolicy := slices.ContainsFunc(s.Groups, func(group restoredGroup) bool { return len(group.EndpointRequests) > 0 })
+	return s.countOverdueTransactions() > 0 && (s.HasUncertainKeys || hasEndpointPolicy)
+}
+
+// compareWithEarlier counts all overdue transactions as active if fewer are open or overdue than in earlier, because a
+// lock release or a message may then be in flight.
+func (s *restoreStatusOutput) compareWithEarlier(earlier restoreStatusOutput) {
+	if s.countOpenTransactions() < earlier.countOpenTransactions() || s.countOverdueTransactions() < earlier.countOverdueTransactions() {
+		s.OverdueActiveCount = s.countOverdueTransactions()
+	}
 }
 
 func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *client.Client, printsJSON bool) error {
@@ -276,6 +304,18 @@ func (f *resumeFlags) newRequest() (request *reprisev1.ResumeRestoreRequest, err
 	return request, err
 }
 
+// getStatusForDecisions reads the status twice if overdue transactions may still be making progress.
+func (f *resumeFlags) getStatusForDecisions(ctx context.Context, cluster *client.Client) (restoreStatusOutput, error) {
+	earlier, err := getRestoreStatus(ctx, cluster)
+	if err != nil || f.holdsTimers || earlier.OverdueActiveCount > 0 || !earlier.hasOverdueTransactionsAfterHold() {
+		return earlier, err
+	}
+	time.Sleep(progressCheckInterval)
+	status, err := getRestoreStatus(ctx, cluster)
+	status.compareWithEarlier(earlier)
+	return status, err
+}
+
 // completeRequest adds the parts of request that depend on status.
 func (f *resumeFlags) completeRequest(request *reprisev1.ResumeRestoreRequest, status restoreStatusOutput) {
 	request.RepeatRequests = f.getRequestDecision(status) == requestsSend
@@ -343,7 +383,7 @@ overdue transactions can still commit.`,
 				return err
 			}
 			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-				status, err := getRestoreStatus(ctx, cluster)
+				status, err := options.getStatusForDecisions(ctx, cluster)
 				if err != nil {
 					return err
 				}

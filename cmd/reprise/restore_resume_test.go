@@ -97,7 +97,7 @@ func TestKnownIssueResumeOfThePreviousReleaseImpliesSend(t *testing.T) {
 }
 
 // The transaction with the request is not overdue, and has another home than the overdue ones.
-func TestOnlyAHeldRequestOfAnotherTransactionBlocksTheTimers(t *testing.T) {
+func TestHeldRequestOfAnotherTransactionBlocksTheTimers(t *testing.T) {
 	const policy = reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND
 	for heldCount := range uint64(2) {
 		flags := resumeFlags{isSourceStopped: true, abortsOverdue: true}
@@ -107,6 +107,33 @@ func TestOnlyAHeldRequestOfAnotherTransactionBlocksTheTimers(t *testing.T) {
 		}))
 		if (err != nil) != (heldCount > 0) {
 			t.Errorf("with %d held requests the error is %v, expected a refusal only if a request is held", heldCount, err)
+		}
+	}
+}
+
+// The holder of a lock is not overdue, and has another home than its overdue waiters.
+func TestResumeStartsNoTimersWhileOverdueTransactionsMayWaitForAnother(t *testing.T) {
+	newStatus := func(delayedCount, openCount, overdueCount uint64) restoreStatusOutput {
+		const policy = reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND
+		return newRestoreStatusOutput([]*reprisev1.RestoreStatus{
+			{HoldsTimers: true, UncertainKeyPolicy: policy, HasUncertainKeys: true, DelayedTransactionCount: delayedCount, OpenTransactionCount: openCount},
+			{HoldsTimers: true, UncertainKeyPolicy: policy, OverdueTimeoutCount: overdueCount},
+		})
+	}
+	for name, test := range map[string]struct {
+		status    restoreStatusOutput
+		isRefused bool
+	}{
+		"pending request":   {newStatus(1, 1, 49), true},
+		"release in flight": {newStatus(0, 0, 49), true},
+		"fewer overdue":     {newStatus(0, 1, 48), true},
+		"idle":              {newStatus(0, 1, 49), false},
+		"new transaction":   {newStatus(0, 2, 50), false},
+	} {
+		test.status.compareWithEarlier(newStatus(0, 1, 49))
+		flags := resumeFlags{isSourceStopped: true, abortsOverdue: true}
+		if err := flags.checkDecisions(test.status); (err != nil) != test.isRefused {
+			t.Errorf("%s: the error is %v, expected isRefused=%t", name, err, test.isRefused)
 		}
 	}
 }

@@ -22,9 +22,11 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 	if s.HasVersion4() {
 		pending.FetchTimeout = max(0, issued.timeout)
 	}
-	s.markUncertainKey(t, pending, issued)
 	if s.GetConfiguration() != nil {
 		pending.Fetch = s.fetchStates.New()
+	}
+	s.markUncertainKey(t, pending, issued)
+	if pending.Fetch != nil {
 		if s.HasVersion4() {
 			pending.Fetch.DecodesReply = issued.decodesReply
 			pending.Fetch.IsExemptFromSuspension = s.followsEarlierMessage(t, pending)
@@ -201,7 +203,7 @@ func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
 		return
 	}
 	if pending.Fetch == nil {
-		pending.Fetch = &enginepb.FetchState{FirstSendTime: s.getSendTime()}
+		pending.Fetch = &enginepb.FetchState{FirstSendTime: s.getSendTime(), PrecedesRelease: s.checksKeys(t)}
 	}
 	state := pending.Fetch
 	state.UnverifiedReply = cmp.Or(update.UnverifiedReply, state.UnverifiedReply)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -87,4 +88,23 @@ func (s *State) releaseHeldRequest(t *Transaction, pending *enginepb.PendingOper
 		s.startOperationTimer(t, pending, &operation{timeout: pending.FetchTimeout})
 		s.extendDefaultDeadline(t, pending)
 	}
+}
+
+// markRestoredFetches sets PrecedesRelease for the fetches of a transaction in a backup.
+func (t *Transaction) markRestoredFetches() {
+	for _, pending := range t.Pending {
+		if pending.Fetch != nil {
+			pending.Fetch.PrecedesRelease = true
+		}
+	}
+}
+
+// hasDelayedRequest reports whether t waits for a request that is or was held. Requests that are issued after the
+// operator's decision do not count, because a program that polls always has one. See mayBeDelayedByHold for suspended ones.
+func (s *State) hasDelayedRequest(t *Transaction) bool {
+	return slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+		// A fetch that was issued without a configuration has no FetchState.
+		precedesRelease := IsFetch(pending) && (pending.Fetch == nil || pending.Fetch.PrecedesRelease)
+		return precedesRelease && s.hasUncertainKey(t, pending) && s.isIdempotent(pending.Endpoint) && !s.isSuspendedFetch(t, pending)
+	})
 }

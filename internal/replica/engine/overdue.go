@@ -34,10 +34,14 @@ type OverdueScan struct {
 	MessageCount uint64
 	// ActiveCount is the number of transactions in PastDeadline and PastTimeout for which mayBeDelayedByHold is true.
 	ActiveCount uint64
+	// DelayedCount is the number of transactions, overdue or not, for which hasDelayedRequest is true.
+	DelayedCount uint64
 
 	time, monotonicTime int64
 	// next is the first timer that the scan has not visited.
 	next memory.Item
+	// nextTransaction is the first transaction number that DelayedCount does not cover.
+	nextTransaction uint64
 }
 
 // BeginOverdueScan returns a scan for the log time now.
@@ -45,8 +49,23 @@ func (s *State) BeginOverdueScan(now int64) *OverdueScan {
 	return &OverdueScan{time: now, monotonicTime: s.root.MonotonicTime}
 }
 
-// ContinueOverdueScan advances scan over at most timerLimit timers.
-func (s *State) ContinueOverdueScan(scan *OverdueScan, timerLimit int) (isComplete bool) {
+// ContinueOverdueScan advances scan over at most limit timers and limit transactions.
+func (s *State) ContinueOverdueScan(scan *OverdueScan, limit int) (isComplete bool) {
+	return s.scanOverdueTimers(scan, limit) && s.scanDelayedTransactions(scan, limit)
+}
+
+func (s *State) scanDelayedTransactions(scan *OverdueScan, limit int) (isComplete bool) {
+	numbers := s.ListTransactionWork(scan.nextTransaction, limit)
+	for _, number := range numbers {
+		if t := s.FindTransaction(number); t != nil && s.hasDelayedRequest(t) {
+			scan.DelayedCount++
+		}
+		scan.nextTransaction = number + 1
+	}
+	return len(numbers) < limit
+}
+
+func (s *State) scanOverdueTimers(scan *OverdueScan, timerLimit int) (isComplete bool) {
 	for range timerLimit {
 		timer, exists := s.seekTimer(scan.next)
 		switch {

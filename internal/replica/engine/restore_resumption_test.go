@@ -61,7 +61,7 @@ func restoreWithEndpointHold(t *testing.T, program body) *paymentCluster {
 	return c.runEvents("start")
 }
 
-func TestKnownIssueMinimumResumedTimeoutDelaysASender(t *testing.T) {
+func TestShortResumedTimeoutDoesNotDelayASender(t *testing.T) {
 	var violation error
 	c := restoreWithEndpointHold(t, func(tx *reprise.Tx) {
 		if tx.ID() == "sender" {
@@ -74,10 +74,11 @@ func TestKnownIssueMinimumResumedTimeoutDelaysASender(t *testing.T) {
 	c.startTransaction("sender", "program", 0, 0)
 	c.runUntilIdle()
 	c.runEvents("resume").advanceTime(2 * time.Minute)
-	testkit.ExpectFailure(t, violation)
+	testkit.RequireNoError(t, violation)
+	c.requireOutcome("t", "committed")
 }
 
-func TestKnownIssueMinimumResumedTimeoutOutlastsARepeatedMessage(t *testing.T) {
+func TestShortResumedTimeoutEndsBeforeARepeatedMessageExpires(t *testing.T) {
 	var violation error
 	c := restoreWithEndpointHold(t, func(tx *reprise.Tx) {
 		tx.Select(orderChannel.Key("unused"), reprise.After(time.Second))
@@ -88,28 +89,77 @@ func TestKnownIssueMinimumResumedTimeoutOutlastsARepeatedMessage(t *testing.T) {
 	c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", "key"), "sender", (30 * time.Second).Microseconds())
 	c.runUntilIdle()
 	c.runEvents("resume").advanceTime(2 * time.Minute)
-	testkit.ExpectFailure(t, violation)
+	testkit.RequireNoError(t, violation)
+	c.requireOutcome("t", "committed")
 }
 
-// An ActiveCount of 0 lets restore resume start the timers.
-func TestKnownIssueResumeIgnoresTheReleasedRequestOfASender(t *testing.T) {
+// scanOverdue completes an OverdueScan of group 0 in steps of one item.
+func (c *cluster) scanOverdue() *OverdueScan {
+	scan := c.states[0].BeginOverdueScan(c.time)
+	for !c.states[0].ContinueOverdueScan(scan, 1) {
+	}
+	return scan
+}
+
+func TestReleasedRequestIsDelayedUntilItsReply(t *testing.T) {
+	for script, expectedCount := range map[string]uint64{
+		"restore bank=hold start":                                        1,
+		"restore bank=hold start disconnect bank=send":                   1,
+		"disconnect start restore bank=hold bank=send":                   1,
+		"restore bank=send disconnect start restore bank=hold bank=send": 1,
+		"restore bank=hold start disconnect bank=send recover":           0,
+		"restore bank=hold start bank=unknown":                           0,
+		"restore bank=hold start bank=send disconnect message":           0,
+		"restore bank=hold bank=send disconnect start":                   0,
+		"disconnect start restore":                                       0,
+	} {
+		c := newBankCluster(t, 4, func(tx *reprise.Tx) {
+			payPayee(tx, "a")
+			payPayee(tx, receiveSender(tx))
+		}, mockBank{}).runEvents(script)
+		if count := c.scanOverdue().DelayedCount; count != expectedCount {
+			t.Errorf("%q: DelayedCount is %d, expected %d", script, count, expectedCount)
+		}
+	}
+}
+
+// With an ActiveCount and a DelayedCount of 0, restore resume starts the timers.
+func TestKnownIssueResumeIgnoresTheSecondRequestOfASender(t *testing.T) {
 	c := newBankCluster(t, 4, func(tx *reprise.Tx) {
 		if tx.ID() == "receiver" {
 			orderChannel.Key("key").Receive(tx)
 			return
 		}
 		payPayee(tx, "a")
+		payPayee(tx, receiveSender(tx))
 		orderChannel.Key("key").Send(tx, orderPayload{})
 	}, mockBank{}).runEvents("restore bank=hold start")
 	c.startTransaction("receiver", "program", 0, time.Minute.Microseconds())
 	c.advanceTime(2 * time.Minute)
-	c.runEvents("disconnect bank=send")
-	scan := c.states[0].BeginOverdueScan(c.time)
-	c.states[0].ContinueOverdueScan(scan, 100)
+	scan := c.runEvents("bank=send disconnect message").scanOverdue()
 	var violation error
 	c.runEvents("resume").advanceTime(2 * time.Second)
-	if c.outcomes["receiver"] == "deadline" && scan.ActiveCount == 0 {
-		violation = errors.New("ActiveCount was 0, and the receiver aborted while its sender waited for a released request")
+	if c.outcomes["receiver"] == "deadline" && scan.ActiveCount+scan.DelayedCount == 0 {
+		violation = errors.New("ActiveCount and DelayedCount were 0, and the receiver aborted while its sender waited for a request")
 	}
+	testkit.ExpectFailure(t, violation)
+}
+
+// If nothing is overdue, restore resume does not wait for released requests.
+func TestKnownIssueReleasedRequestOutlastsAWaitThatIsNotOverdue(t *testing.T) {
+	var violation error
+	c := newBankCluster(t, 4, func(tx *reprise.Tx) {
+		if tx.ID() != "receiver" {
+			payPayee(tx, "a")
+			orderChannel.Key("key").Send(tx, orderPayload{})
+		} else if tx.Select(orderChannel.Key("key"), reprise.After(5*time.Second)) == 1 {
+			violation = errors.New("a wait of 5 s timed out while its sender waited for a released request")
+		}
+	}, mockBank{}).runEvents("restore bank=hold start")
+	c.startTransaction("receiver", "program", 0, 0)
+	if scan := c.runEvents("disconnect bank=send").scanOverdue(); scan.PastTimeout.Count+scan.ActiveCount != 0 {
+		t.Fatalf("the scan is %+v, expected nothing overdue or active", scan)
+	}
+	c.runEvents("resume").advanceTime(10 * time.Second)
 	testkit.ExpectFailure(t, violation)
 }

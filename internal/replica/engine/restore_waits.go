@@ -32,6 +32,7 @@ func (s *State) isTimeoutSuspended(timeoutTime int64) bool {
 
 // suspendRestoredWaits sets the ResumedTimeout of the waits in a backup, and clears the timeout times of its holds.
 func (s *State) suspendRestoredWaits() {
+	s.flushRecords() // scanRecords visits only cells.
 	var transactions []reference
 	s.transactions.scanRecords(func(t *Transaction) { transactions = append(transactions, newReference(s.group, t.Number)) })
 	s.participations.scanRecords(func(p *remoteParticipation) { transactions = append(transactions, p.Number) })
@@ -46,6 +47,7 @@ func (s *State) suspendRestoredWaits() {
 		}
 		if t := p.transaction; t != nil {
 			s.setResumedTimeouts(t)
+			t.markRestoredFetches()
 		}
 		s.releaseRecords()
 		s.transactions.reuseRecords()

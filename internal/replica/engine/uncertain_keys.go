@@ -126,7 +126,9 @@ func (s *State) markUncertainKey(t *Transaction, pending *enginepb.PendingOperat
 	dependsOnRestoredChoice := t.FirstRestoredChoice != 0 && issued.fetchIDChoiceCount >= t.FirstRestoredChoice
 	pending.HasUncertainKey = t.HasUncertainKeys || t.UsesFetchIds && dependsOnRestoredChoice
 	restoration.HasUncertainKeys = restoration.HasUncertainKeys || pending.HasUncertainKey && s.isIdempotent(pending.Endpoint)
-	if GetRequestPolicy(restoration, pending.Endpoint) == policySend {
+	if policy := GetRequestPolicy(restoration, pending.Endpoint); policy == policySend {
 		pending.PermittingRestore = s.getRestoreNumber()
+	} else if policy != policyUnknown && pending.Fetch != nil {
+		pending.Fetch.PrecedesRelease = true
 	}
 }

@@ -37,8 +37,10 @@ type FetchState struct {
 	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
 	// A waiting cancellation does not suspend the request if its endpoint is idempotent. From format version 4.
 	IsExemptFromSuspension bool `protobuf:"varint,14,opt,name=is_exempt_from_suspension,json=isExemptFromSuspension,proto3" json:"is_exempt_from_suspension,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The fetch was in a backup, or was issued while the policy of a restore was to hold. From format version 4.
+	PrecedesRelease bool `protobuf:"varint,15,opt,name=precedes_release,json=precedesRelease,proto3" json:"precedes_release,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FetchState) Reset() {
@@ -102,6 +104,13 @@ func (x *FetchState) GetDecodesReply() bool {
 func (x *FetchState) GetIsExemptFromSuspension() bool {
 	if x != nil {
 		return x.IsExemptFromSuspension
+	}
+	return false
+}
+
+func (x *FetchState) GetPrecedesRelease() bool {
+	if x != nil {
+		return x.PrecedesRelease
 	}
 	return false
 }
@@ -250,7 +259,7 @@ var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\x99\x02\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xc4\x02\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
@@ -258,7 +267,8 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
 	"retry_time\x18\x03 \x01(\x03R\tretryTime\x12(\n" +
 	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x129\n" +
-	"\x19is_exempt_from_suspension\x18\x0e \x01(\bR\x16isExemptFromSuspensionB\x10\n" +
+	"\x19is_exempt_from_suspension\x18\x0e \x01(\bR\x16isExemptFromSuspension\x12)\n" +
+	"\x10precedes_release\x18\x0f \x01(\bR\x0fprecedesReleaseB\x10\n" +
 	"\x0e_decodes_reply\"d\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +

@@ -48,6 +48,16 @@ func (m *FetchState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrecedesRelease {
+		i--
+		if m.PrecedesRelease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.IsExemptFromSuspension {
 		i--
 		if m.IsExemptFromSuspension {
@@ -231,6 +241,9 @@ func (m *FetchState) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsExemptFromSuspension {
+		n += 2
+	}
+	if m.PrecedesRelease {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -428,6 +441,26 @@ func (m *FetchState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExemptFromSuspension = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedesRelease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrecedesRelease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -896,6 +929,26 @@ func (m *FetchState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsExemptFromSuspension = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedesRelease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrecedesRelease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
