@@ -27,6 +27,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A blocked read named the healthy group](blocked-read-names-wrong-group.md)
 - [One entry needed gigabytes on every replica](bounded-entry-output.md)
 - [Searches for a message stopped a group](bounded-message-search.md)
+- [A branch deadlock from format version 3 outlasted the raise](branch-deadlock-across-the-raise.md)
 - [A bulk cancellation stalled other clients](bulk-cancellation-backlog.md)
 - [A cancellation reported an unknown outcome that it knew](cancellation-after-lost-answer.md)
 - [A cancelled transaction was still open](cancellation-before-outcome.md)
@@ -34,11 +35,15 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A cancellation delayed its whole batch by 3 s](cancellation-blocks-its-batch.md)
 - [A waiting cancellation let 16 idempotent payments leave](cancellation-lets-idempotent-payments-leave.md)
 - [A waiting cancellation let 16 payments leave](cancellation-lets-payments-leave.md)
+- [A new leader sent the payments of a transaction whose cancellation waited](cancellation-lost-with-its-leader.md)
 - [A slowly retried cancellation was always refused](cancellation-never-finishes.md)
 - [A transaction that looped over reads could not be cancelled](cancellation-of-runnable-transaction.md)
 - [A cancellation overtook the message of a reported commit](cancellation-overtakes-prepared-message.md)
+- [A cancellation overtook a message whose requests were all in flight](cancellation-overtakes-requests-in-flight.md)
 - [A cancellation overtook a message in transit or a request in flight](cancellation-overtakes-work-in-flight.md)
 - [A cancellation reported its own abort as a duplicate](cancellation-reports-own-abort.md)
+- [The cancellations of the restore procedure paid twice](cancellation-returns-processed-work.md)
+- [A cancellation that did not take effect changed the outcome](cancellation-suspension-changes-outcome.md)
 - [A step's requests preceded its cancellations](cancellations-before-requests.md)
 - [Waiting cancellations blocked a client's other writes](cancellations-block-client.md)
 - [A call at a shutdown was answered with `canceled`](cancelled-before-handler.md)
@@ -46,6 +51,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Values changed instead of being refused](changed-values.md)
 - [Five faults in the repair of lost map values](checking-the-map-repair.md)
 - [A rollback aborted contracts that start others](child-start-after-rollback.md)
+- [The guards against repeated chunks stopped correct groups](chunk-guards-stopped-correct-groups.md)
 - [The Go client through a tunnel](client-through-tunnel.md)
 - [A fast clock let a timeout win against an acknowledged message](clock-skew-and-short-timeouts.md)
 - [A change of leader opened one connection per wait](connection-per-wait.md)
@@ -60,7 +66,9 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Early lock timeouts of transactions that hold no lock](deadlock-victims-without-locks.md)
 - [Deadlock detection missed cycles and chose wrong victims](deadlock-victims.md)
 - [The default deadline cut short a longer wait](default-deadline-and-long-waits.md)
+- [A timer margin broke the extension of the default deadline](default-deadline-with-a-margin.md)
 - [The default TTL lost a message whose key had no transaction ID](default-ttl-of-other-keys.md)
+- [Deferred timeouts never fired, and saturated their group](deferred-timeouts-never-fire.md)
 - [Later holders made a delayed lock request time out](delayed-lock-requests.md)
 - [A delayed wait missed an expired message](delayed-wait-misses-message.md)
 - [Diagnostics and secrets reached the wrong readers](diagnostics-and-secrets.md)
@@ -72,8 +80,12 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [An exclusion outlived a change of leader or of the machine](exclusion-outlives-its-cause.md)
 - [The cluster deleted the executable of an outcome that could still be exported](executable-of-retained-outcome.md)
 - [Expired lock waits blocked others, or got the lock](expired-lock-waits.md)
+- [Expired results returned after a crash](expired-result-returns.md)
 - [A start with other content succeeded after `retention`](expired-start-digest.md)
 - [One failed link between two leaders stopped all commits across their groups](failed-link-between-leaders.md)
+- [One fast clock disabled the retries of idempotent fetches](fast-clock-ended-key-retention.md)
+- [A fast step waited until the slow steps of its batch had ended](fast-steps-behind-suspects.md)
+- [Faults at peak load](faults-at-peak-load.md)
 - [A fence blocked its whole key](fence-blocks-its-key.md)
 - [A fence delayed receivers that could not receive its message](fence-ignores-filters.md)
 - [An undecided sender spread an outage to other groups](fence-spreads-an-outage.md)
@@ -82,6 +94,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A delayed request timed out on a lock that had been free](free-lock-times-out.md)
 - [One full disk blocked the election after a reboot](full-disk-blocked-election-after-reboot.md)
 - [One transaction moved leadership every 2 s](handover-for-one-transaction.md)
+- [Maintenance turned a rejection into an unknown outcome](handover-of-idempotent-requests.md)
+- [A held message outlived its deduplication](held-message-outlives-deduplication.md)
 - [Holding a request aborted contracts and changed keys](held-request-timeouts.md)
 - [A buffered write ended the alarm of a failed history sync](history-sync-fault-cleared.md)
 - [A restore changed idempotency keys](idempotency-key-after-restore.md)
@@ -90,9 +104,11 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The client chose between tunnels at random](isolated-tunnel.md)
 - [Small search bounds spread outages, and a deadlock had two victims](isolation-beyond-small-bounds.md)
 - [A kept message outlived the deduplication of its ID](kept-message-deduplication.md)
+- [Later messages released payments during a cancellation](later-message-releases-payments.md)
 - [A leader that could not serve kept leading](leader-that-cannot-serve.md)
 - [A lease outlasted the suspension of its machine](lease-during-suspension.md)
 - [The limits of one step applied to a whole record](limits-of-long-replays.md)
+- [A lock outlasts the report of its holder's commit](lock-of-reported-commit.md)
 - [A long cluster ID prevented backups](long-cluster-id.md)
 - [A cycle of more than 128 waits was not detected](long-deadlock-cycles.md)
 - [A transaction of many short steps blocked its batch](long-replay-blocks-its-batch.md)
@@ -105,7 +121,9 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Two replicas logged their hash, and the other three stopped](minority-hash-stopped-the-majority.md)
 - [A leader in the minority repeated answers](minority-leader-repeats-answers.md)
 - [A wrongly predicted step blocked a local transaction](mispredicted-blocked-step.md)
+- [A mispredicted failure stopped an intact log](mispredicted-failure-stopped-intact-log.md)
 - [A new leader skipped an equally loaded replica](new-leader-skips-loaded-replica.md)
+- [The previous Go client reported an unknown outcome for a refused cancellation](old-client-hides-refused-cancellation.md)
 - [During a rolling upgrade, a loaded follower's dissent was skipped](old-follower-skipped.md)
 - [During a rolling upgrade, every retry paid again](old-leader-misread-paid-at-every-retry.md)
 - [A subscription of format version 3 lost a publication](old-subscription-behind-a-fence.md)
@@ -126,27 +144,35 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A rebuilt node became a voter while two nodes had the history](promotion-without-history.md)
 - [A publication's TTL was wrong across groups](publication-ttl-across-groups.md)
 - [The client's writes collapsed on a slow link with a queue](queued-client-link.md)
+- [The raise to version 4 succeeded in a stalled group](raise-succeeded-without-majority-state.md)
 - [Reads of an unavailable group used up the memory of all reads](read-budget-during-outage.md)
 - [A read across groups ended the leader's process](read-reply-size.md)
 - [An unchanged program could not migrate to its rebuild](rebuild-cannot-migrate.md)
 - [A short retention made the files of message IDs grow without bound](receipt-segments.md)
+- [Recipient queries accumulated in the outbox during an outage](recipient-queries-fill-outbox.md)
 - [Refused starts kept the Go client from sending others](refused-writes-block-the-queue.md)
 - [Disks of the previous release did not reveal initialized peers](reinitialized-disks-after-upgrade.md)
 - [Initialized disks gave a healthy group without its commits](reinitialized-disks.md)
 - [Seventeen rejected messages aborted their receiver](rejected-payloads-fill-record.md)
+- [A relayed leader did not learn another group's new leader](relayed-leader-misses-leader-change.md)
 - [A parent aborted because its child's group had removed its deployment](removed-parent-deployment.md)
 - [State from format version 2 lacked later fixes](repairing-converted-state.md)
 - [Upgrading data with lost map values](repairing-lost-map-values.md)
 - [A repeated rollback reactivated the faulty release](repeated-rollback.md)
 - [A start that is repeated after a restore sends its request again](repeated-start-after-restore.md)
+- [Fault tests that were changed after they failed](replaced-fault-tests.md)
 - [The replay check missed the last acknowledged entries](replay-check-missed-last-entries.md)
 - [A burst of resumptions stopped a group's commits](replay-livelock.md)
 - [Load alone made the leader skip replicas](replicas-skipped-under-load.md)
 - [Programs got truncated replies, other requests' replies, and false timeouts](reply-attribution.md)
+- [reprisetest crashed on a goroutine that is locked to its thread](reprisetest-locked-thread.md)
 - [Fetch sent another amount than the program passed](request-encoding.md)
 - [A reservation's result depended on the holder's home](reservation-and-undecided-holder.md)
+- [A reservation waited for an unrelated group](reservation-waits-for-outage.md)
 - [Memory of decoding and of responses](response-memory.md)
 - [The restore procedure aborted or stranded contracts](restore-procedure.md)
+- [A restore applied the repeated chunks of an upgrade](restore-repeated-version-3-chunks.md)
+- [A restore chose to send although nobody had decided](restore-requires-decisions.md)
 - [Restored results stayed on the disk after they had expired](restored-results-stay-on-disk.md)
 - [Retained messages made a healthy group refuse work](retained-messages-cause-refusals.md)
 - [Retired credentials kept working](retired-credentials.md)
@@ -157,6 +183,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A second restore dropped message IDs and skipped outcomes](second-restore.md)
 - [A Select with two filters on one key skipped publications](select-with-two-filters.md)
 - [A defect that all replicas share could destroy a group](shared-defect-destroys-group.md)
+- [Shared holders outside a cycle hid its deadlock](shared-holders-hide-deadlock.md)
 - [A graceful stop counted on a follower whose disk had failed](shutdown-counts-failed-follower.md)
 - [A graceful stop lost the replies to payments](shutdown-lost-replies.md)
 - [A graceful stop during a rolling upgrade lost replies](shutdown-of-a-mixed-group.md)
@@ -181,6 +208,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)
 - [The error of a transfer depended on the order of a loop](transfer-error-order.md)
 - [Failover between tunnels](tunnel-failover.md)
+- [An unawaited branch let a cancellation overtake a message](unawaited-branch-lets-cancellation-overtake-message.md)
 - [A restored cluster sent requests whose keys had changed](uncertain-idempotency-keys.md)
 - [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)
 - [One replica's failed step aborted transactions](unconfirmed-step-failure.md)
@@ -188,6 +216,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [One invalid input failed a whole JSON Submit](undecodable-json-write.md)
 - [The release of a lock with very many waiters delays other commits](unpaced-lock-grants.md)
 - [An unreadable file kept a follower down](unreadable-replica-file.md)
+- [The upgrade granted a refused reservation](upgrade-granted-refused-reservation.md)
+- [The upgrade procedure stopped the nodes during a payment](upgrade-procedure-missed-lock-queues.md)
 - [The upgrade delivered chunks again](upgrade-repeats-chunks.md)
 - [The upgrade repeated a payment that followed a wrong read](upgrade-repeats-payment-after-misread.md)
 - [The upgrade's stop of all nodes aborted paid contracts](upgrade-stop-loses-replies.md)
@@ -201,5 +231,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [False positives of the map order rules](vet-false-positives-in-map-order.md)
 - [Vet accepted plain loops that depend on map order](vet-plain-map-loops.md)
 - [Vet refused five deterministic loops](vet-refuses-constant-selection.md)
+- [A waiting cancellation blocked the resumption of timers](waiting-cancellation-blocks-restore-resume.md)
 - [Watches lost their cursor, and waits hid or ignored a change of token](waits-and-watches.md)
+- [A restore ran out the timeouts of waits that it had delayed](waits-during-a-restore.md)
 - [Fault tests that had become weaker](weakened-fault-tests.md)
