@@ -13,3 +13,6 @@ The readiness limit on a follower's lag would not do for the first row, since a 
 
 The first version chose the follower that had applied the most. Under load that is mostly the same one, and an independent check, by a model, saw 11 of 120
 backups fail on one follower that could write no checkpoint.
+
+The third row came back when another fix made every start create `used_slots`. The test lists the files itself, so only a rerun of the original case showed it.
+That file now counts as no data, and the test includes it.

@@ -19,5 +19,5 @@ func CheckOwner(fileSystem platform.FileSystem, directory, clusterID string, sel
 
 // IsFileOfEmptyReplica reports whether a node on an empty disk creates the file at relativePath of its directory.
 func IsFileOfEmptyReplica(relativePath string) bool {
-	return relativePath == identityPath || relativePath == logDirectory+"/manifest"
+	return relativePath == identityPath || relativePath == usedSlotsPath || relativePath == logDirectory+"/manifest"
 }

@@ -12,7 +12,7 @@ import (
 func TestOnlyAReplicaWithoutDataIsRemoved(t *testing.T) {
 	for _, dataPath := range []string{"", "consensus/log/00000001.segment", "consensus/snapshots/1/state", "history/manifest", "data/1.sst"} {
 		directory := t.TempDir()
-		files := fstest.MapFS{"consensus/identity": {}, "consensus/log/manifest": {}, "history/pages": {Mode: os.ModeDir}}
+		files := fstest.MapFS{"consensus/identity": {}, "consensus/used_slots": {}, "consensus/log/manifest": {}, "history/pages": {Mode: os.ModeDir}}
 		if dataPath != "" {
 			files[dataPath] = &fstest.MapFile{}
 		}
