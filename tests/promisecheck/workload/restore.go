@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	maxResumeAttempts = 5
 	// After a restore, clients repeat the starts from repeatedIDMargin IDs before the backup began until as many
 	// after it ended, and repeatedOldIDCount of any age.
 	repeatedIDMargin   = 500
@@ -154,6 +155,13 @@ func (w *Workload) resumeCluster(kind record.CommandKind, flags ...string) error
 	arguments := append([]string{"restore", "resume", "--non-idempotent-requests=unknown", "--idempotent-requests=send"}, flags...)
 	_ = w.writer.RecordCommand(kind, "without --source-stopped", record.Failure, func() error { return w.operator.RunCommand(arguments...) })
 	return w.writer.RecordCommand(kind, "all groups", record.Success, func() error {
-		return w.operator.RunCommand(append(arguments, "--source-stopped")...)
+		// docs/backup.md has the operator repeat the command while overdue transactions are still continuing.
+		for attemptCount := 1; ; attemptCount++ {
+			err := w.operator.RunCommand(append(arguments, "--source-stopped")...)
+			if err == nil || attemptCount == maxResumeAttempts || !strings.Contains(err.Error(), "overdue transactions may wait") {
+				return err
+			}
+			time.Sleep(time.Second)
+		}
 	})
 }
