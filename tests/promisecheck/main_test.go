@@ -29,8 +29,24 @@ func getShortCheckRate() int {
 
 // TestShortCheck runs the short scenarios at a low rate. It prints the measurements, but does not check them.
 func TestShortCheck(t *testing.T) {
+	checkScenarios(t, func(s scenario) bool { return s.isShort }, longScenarioClaims)
+}
+
+// TestUpgradeCheck shows that the workload and the program read what the previous release's program has stored.
+func TestUpgradeCheck(t *testing.T) {
+	var optionalClaims []string
+	for _, claim := range checker.CheckHistory(&record.History{}).Claims {
+		if !slices.Contains([]string{"operations.upgrade", "2.reads-are-snapshots", "2.locks-serialize", "aborts-justified"}, claim.Name) {
+			optionalClaims = append(optionalClaims, claim.Name)
+		}
+	}
+	checkScenarios(t, func(s scenario) bool { return s.name == upgradeScenario }, optionalClaims)
+}
+
+// checkScenarios requires that the selected scenarios violate no claim, and that only optionalClaims lack evidence.
+func checkScenarios(t *testing.T, isSelected func(scenario) bool, optionalClaims []string) {
 	if testing.Short() {
-		t.Skip("the check starts ten node processes and takes about two minutes")
+		t.Skip("the check starts ten node processes and takes up to two minutes")
 	}
 	directory, err := os.MkdirTemp("", "promise-check-")
 	if err != nil {
@@ -43,7 +59,7 @@ func TestShortCheck(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	scenarios := slices.DeleteFunc(listScenarios(), func(s scenario) bool { return !s.isShort })
+	scenarios := slices.DeleteFunc(listScenarios(), func(s scenario) bool { return !isSelected(s) })
 	if _, err := runLocalCluster(t.Context(), localOptions{directory: directory, rate: getShortCheckRate(), seed: 1, scenarios: scenarios}, t.Output()); err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +69,7 @@ func TestShortCheck(t *testing.T) {
 	}
 	report := checker.CheckHistory(history)
 	report.Print(t.Output())
-	if failures := checker.GetFailures(report.Claims, longScenarioClaims); len(failures) > 0 {
+	if failures := checker.GetFailures(report.Claims, optionalClaims); len(failures) > 0 {
 		t.Errorf("violated or without evidence: %v", failures)
 	}
 }

@@ -126,7 +126,11 @@ func incrementEntries(tx *reprise.Tx, input schema.Input) (schema.Result, error)
 		if err != nil {
 			return schema.Result{}, err
 		}
-		if err := sequences.Set(tx, key, schema.NewSequence(value.Count+1)); err != nil {
+		nextValue := schema.Sequence{Count: value.Count + 1}
+		if input.PadsValues {
+			nextValue = schema.NewSequence(nextValue.Count)
+		}
+		if err := sequences.Set(tx, key, nextValue); err != nil {
 			return schema.Result{}, err
 		}
 		result.Previous = append(result.Previous, value.Count)

@@ -3,6 +3,7 @@
 package schema
 
 import (
+	"encoding/json"
 	"strconv"
 	"strings"
 )
@@ -115,6 +116,8 @@ type Input struct {
 	DivergingSlots []int    `json:"diverging_slots,omitempty"`
 	// DisablesCancellation makes a contract disable cancellation before its first request.
 	DisablesCancellation bool `json:"disables_cancellation,omitempty"`
+	// PadsValues makes IncrementProgram store values from NewSequence, which the previous release's program cannot read.
+	PadsValues bool `json:"pads_values,omitempty"`
 	// ExpectedCode, if not empty, is the only correct way for the transaction to end.
 	ExpectedCode string `json:"expected_code,omitempty"`
 }
@@ -168,6 +171,25 @@ func (k Key) String() string { return k.Object + "[" + strconv.Quote(k.Name) + "
 type Sequence struct {
 	Count   int64  `json:"count"`
 	Padding string `json:"padding"`
+}
+
+// sequenceObject has the default JSON encoding of a Sequence.
+type sequenceObject Sequence
+
+// MarshalJSON writes a value without padding as its count, as the previous release's program does.
+func (s Sequence) MarshalJSON() ([]byte, error) {
+	if s.Padding == "" {
+		return json.Marshal(s.Count)
+	}
+	return json.Marshal(sequenceObject(s))
+}
+
+// UnmarshalJSON reads both encodings of MarshalJSON.
+func (s *Sequence) UnmarshalJSON(data []byte) error {
+	if data[0] == '{' {
+		return json.Unmarshal(data, (*sequenceObject)(s))
+	}
+	return json.Unmarshal(data, &s.Count)
 }
 
 // NewSequence returns a value whose size changes with count, up and down across 128 bytes and 16 KiB.

@@ -179,7 +179,7 @@ func (w *Workload) depositAndRead() {
 }
 
 func (w *Workload) incrementSequences() {
-	var input schema.Input
+	input := schema.Input{PadsValues: w.isUpgraded.Load()}
 	for _, index := range rand.Perm(sequenceCount)[:1+rand.IntN(3)] {
 		input.Keys = append(input.Keys, formatName("sequence", index))
 	}
