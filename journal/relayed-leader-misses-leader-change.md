@@ -17,3 +17,20 @@ In two runs on real processes all 107 transactions committed, against 25 before.
 **Open, not attempted.** A route with two relays, and a second hop for forwarded client requests. Each needs a change of protocol and a new guard against loops.
 
 **Test.** `TestRelayedLeaderLearnsLeaderChangeOfIdleGroup`.
+
+## A deposed leader hid its successor
+
+Found by an earlier check, by a model, which left a test.
+
+**Symptom.** As above, but the other leader was cut off from its followers instead of stopped.
+
+**Cause.** It still echoed pings, so the other four routes were never tested. It answered each probe, but knew no successor.
+
+**Fix.** The directory records whether each node's latest frame named a leader. If that of the presumed leader did not, a probe tests all five routes.
+
+**Rejected, not built.** Testing all five whenever the leader's route has a relay misses a deposed leader whose direct link works, which failed in the same way.
+Testing them at every probe adds pings to a link that is merely busy.
+
+**Cost.** The additional pings also leave during an ordinary election of the other group.
+
+**Test.** `TestLeaderFindsTheSuccessorOfAReachableDeposedLeader`. Both of its cases failed before the fix.

@@ -36,6 +36,8 @@ type group struct {
 	stateFrames, schedulingFrames [platform.GroupSize]pendingFrame
 	// disconnectCounts holds the counts at the last PollDisconnect.
 	disconnectCounts [platform.GroupSize]uint64
+	// knowsNoLeader is set for each slot whose latest frame named no leader.
+	knowsNoLeader [platform.GroupSize]bool
 }
 
 type pendingFrame struct {
@@ -146,6 +148,7 @@ func (d *Directory) SetOwnLeader(term uint64, leaderSlot int) {
 func (d *Directory) LearnLeader(from platform.NodeID, frame *peerpb.Frame) bool {
 	g := &d.groups[from.Group]
 	namesLeader := frame.LeaderSlot != nil && *frame.LeaderSlot < platform.GroupSize
+	g.knowsNoLeader[from.Slot] = !namesLeader
 	if from.Group == d.self.Group || !namesLeader || frame.Term < g.term {
 		return false
 	}

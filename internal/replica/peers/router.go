@@ -98,13 +98,14 @@ func (r *Router) startTest(destination platform.NodeID) *routeTest {
 	return test
 }
 
-// testRoutesToLeader includes all nodes of the group if leader has platform.NoSlot or answers on no route, because a
-// probe may need a relay to reach a node that knows the present leader.
+// testRoutesToLeader includes all nodes of the group if leader has platform.NoSlot, answers on no route or itself knows
+// no leader, because a probe may need a relay to reach a node that knows the present leader.
 func (r *Router) testRoutesToLeader(leader platform.NodeID) {
 	if leader.Slot != platform.NoSlot {
 		test := r.startTest(leader)
 		test.requestsTest = true
-		if r.round <= max(test.answeredRoundOfAnyRoute, test.received.round)+leaderTimeoutRounds {
+		isDeposed := r.directory.groups[leader.Group].knowsNoLeader[leader.Slot]
+		if !isDeposed && r.round <= max(test.answeredRoundOfAnyRoute, test.received.round)+leaderTimeoutRounds {
 			return
 		}
 	}

@@ -12,29 +12,28 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 )
 
-// The deposed leader echoes pings through a relay, so no route to its successor is tested.
-func TestKnownIssueDeposedLeaderHidesItsSuccessorFromARelayedLeader(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isPartitioned bool) error {
-		account := s.createAccount(1, 100)
-		s.disconnectLeaderFromOtherGroup(0)
-		defer s.World.Heal()
-		s.requireTransferWithin(routeChangeTimeout, account)
-		s.commitTransactions(1, 1) // The entry trims the outbox, so the next leader has no chunk to send.
-		s.World.RunFor(settleTime)
-		leader := s.WaitForLeader(1)
-		if isPartitioned {
+// The deposed leader still echoes pings, and the nodes that know its successor are reachable only through a relay.
+func TestLeaderFindsTheSuccessorOfAReachableDeposedLeader(t *testing.T) {
+	for _, isRelayed := range []bool{true, false} {
+		runSchedule(t, fmt.Sprint("isRelayed=", isRelayed), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			account := s.createAccount(1, 100)
+			if isRelayed {
+				s.disconnectLeaderFromOtherGroup(0)
+			}
+			defer s.World.Heal()
+			s.requireTransferWithin(routeChangeTimeout, account)
+			s.commitTransactions(1, 1) // The entry trims the outbox, so the next leader has no chunk to send.
+			s.World.RunFor(settleTime)
+			leaders := listIDs(s.WaitForLeader(0), s.WaitForLeader(1))
 			for slot := range platform.GroupSize {
-				if slot != leader.ID.Slot {
-					s.World.Partition(listIDs(leader), []platform.NodeID{{Group: 1, Slot: slot}})
+				if slot != leaders[1].Slot {
+					s.World.Partition(leaders, []platform.NodeID{{Group: 1, Slot: slot}})
 				}
 			}
-		} else {
-			leader.Crash()
-			leader.HoldDown(40 * time.Second)
-		}
-		s.World.RunFor(routeChangeTimeout)
-		return s.checkTransferWithin(30*time.Second, account)
-	})
+			s.World.RunFor(routeChangeTimeout)
+			s.requireTransferWithin(30*time.Second, account)
+		})
+	}
 }
 
 // Each connection carries one round trip after its handshake. The period equals the interval at which a read is resent.
