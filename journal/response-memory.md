@@ -21,7 +21,7 @@ one budget, so many large ones that wait for an unavailable group can make other
 **Measurements** (one run each, peak resident size): the large look-up 331 MiB, oversized inputs 329 MiB. The first budgets, of 512 MiB for responses to queries and
 256 MiB for loading batches, gave 1,916 MiB with 1,000 unread reads and 1,796 MiB with 1,000 stalled streams. Both were then halved.
 
-**Open.** A stream's batch still ends only at a block's end, because a cursor names a block. Its test did not reproduce a batch above 4 MiB in its one run.
+**Open.** A stream's batch still ends only at a block's end, because a cursor names a block.
 Cursors within a block were designed but not built: each further valid value weakens the 20-bit check for foreign cursors, and split points that depend on sizes
 cannot be verified once the block's details have expired.
 Reservations are estimates, and a cancelled call releases its own before
@@ -29,3 +29,16 @@ the replica has finished.
 
 **Tests.** internal/node/server/memory_test.go, `TestFindOutcomesStopsAtItsByteLimit`, `TestOutcomesAboveTheLookupLimitAreLoadedInChunks`,
 `TestKnownIssueOutcomeBatchExceedsDefaultLimitOfGRPC`.
+
+## Batches above 4 MiB
+
+**Reproduction**, by a model. The first test passed because an entry has at most 64 cancellations, and 64 inputs of 60 kB fit. Two other cases each failed in four of four runs,
+with `resource_exhausted` in a client with gRPC's default limit: an entry with 30 such inputs before one with 64 (6.0 MB), and one entry with 64 inputs of 65,500 bytes (4.5 MB).
+
+**Cause and fix of the first case.** A batch included the whole block that took it past 2 MiB. It now ends before a block that would take it past 4 MiB. That block is loaded again for the next batch.
+See `TestOutcomeBatchOfSeveralEntriesFitsDefaultLimitOfGRPC`.
+
+**The second case is open.** Its test also shows that the Go client gets each outcome once. Two more designs were rejected, and not built:
+
+- Parts of a block that repeat the previous cursor. A client that resumes between two parts would get outcomes twice, also one that works today.
+- Smaller entries. Steps, timers and cancellations all end transactions, so `Apply` would need one byte budget for all, and the existing blocks would stay.

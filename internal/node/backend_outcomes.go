@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -15,6 +17,10 @@ import (
 
 // streamHeartbeatInterval is the longest silence on an outcome stream.
 const streamHeartbeatInterval = time.Second
+
+// maxOutcomeBatchBytes is the default limit of gRPC clients. Only a batch of one block can exceed it, because a cursor
+// names the end of a block.
+const maxOutcomeBatchBytes = 4 << 20
 
 // outcomeWatch is a one-time notification of an outcome. It takes effect before any later call.
 type outcomeWatch struct {
@@ -157,18 +163,28 @@ func (b backend) waitForBlocks(
 	return b.convertBlocks(cursor, watch.getBlock(sequence, includeAudit), includeAudit)
 }
 
-// convertBlocks returns the batch of blocks, which follow cursor.
+// convertBlocks returns the batch of blocks, which follow cursor. It ends before the first further block that would
+// take it beyond maxOutcomeBatchBytes.
 func (b backend) convertBlocks(cursor uint64, blocks []*historypb.Block, includeAudit bool) (*reprisev1.OutcomeBatch, error) {
 	batch, err := replicaapi.ConvertBlocks(b.config.Self.Group, cursor, blocks)
 	if err != nil {
 		return nil, err
 	}
+	if !includeAudit {
+		replicaapi.RemoveAudits(batch.Transactions)
+	}
+	outcomeCount, byteCount := 0, (&reprisev1.OutcomeBatch{Cursor: math.MaxUint64}).SizeVT()
+	for index, block := range blocks {
+		byteCount += (&reprisev1.OutcomeBatch{Transactions: batch.Transactions[outcomeCount:][:len(block.Outcomes)]}).SizeVT()
+		if index > 0 && byteCount > maxOutcomeBatchBytes {
+			blocks, batch.Transactions = blocks[:index], slices.Delete(batch.Transactions, outcomeCount, len(batch.Transactions))
+			break
+		}
+		outcomeCount += len(block.Outcomes)
+	}
 	if len(blocks) > 0 {
 		lastBlock := blocks[len(blocks)-1]
 		batch.Cursor = outcomecursor.NewChecked(lastBlock.Sequence, historyhash.HashBlock(lastBlock))
-	}
-	if !includeAudit {
-		replicaapi.RemoveAudits(batch.Transactions)
 	}
 	return batch, nil
 }

@@ -1,8 +1,11 @@
 package endtoend
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,13 +38,13 @@ func (h inspectionHarness) submitUntilFinal(batch *reprisev1.SubmitRequest) (res
 	return results
 }
 
-// cancelLargeTransactions starts transactions with inputs of 60 kB, and cancels them in one request.
-func (h inspectionHarness) cancelLargeTransactions(count int) (ids []string) {
+// cancelLargeTransactions starts transactions with inputs of inputBytes, and cancels them in one request.
+func (h inspectionHarness) cancelLargeTransactions(idPrefix string, count, inputBytes int) (ids []string) {
 	var starts errgroup.Group
 	starts.SetLimit(16)
-	batch, input := &reprisev1.SubmitRequest{}, strings.Repeat("x", 60_000)
+	batch, input := &reprisev1.SubmitRequest{}, strings.Repeat("x", inputBytes)
 	for index := range count {
-		id := fmt.Sprint("large-", index)
+		id := fmt.Sprint(idPrefix, index)
 		ids, batch.Cancellations = append(ids, id), append(batch.Cancellations, &reprisev1.CancelRequest{Id: id})
 		starts.Go(func() error {
 			_, err := h.client.Start(h.ctx, client.StartRequest{ID: id, Program: "hold", Input: input})
@@ -57,7 +60,7 @@ func TestOutcomesAboveTheLookupLimitAreLoadedInChunks(t *testing.T) {
 	t.Parallel()
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 1})
 	batch := &reprisev1.SubmitRequest{}
-	for _, id := range h.cancelLargeTransactions(601) {
+	for _, id := range h.cancelLargeTransactions("large-", 601, 60_000) {
 		batch.Starts = append(batch.Starts, &reprisev1.StartRequest{Id: id, Program: "sleep"})
 	}
 	for index, result := range h.submitUntilFinal(batch) {
@@ -67,16 +70,72 @@ func TestOutcomesAboveTheLookupLimitAreLoadedInChunks(t *testing.T) {
 	}
 }
 
+// streamWithinGRPCLimit returns the IDs of the first count outcomes, as a client with the default limit of gRPC
+// receives them. With reopensStream, it opens another stream at the cursor of each batch that has outcomes.
+func (h inspectionHarness) streamWithinGRPCLimit(count int, reopensStream bool) (ids []string, err error) {
+	api := reprisev1connect.NewRepriseServiceClient(http.DefaultClient, h.cluster.GetBaseURL(platform.NodeID{}), connect.WithReadMaxBytes(4<<20))
+	request := &reprisev1.StreamOutcomesRequest{IncludeAudit: true}
+	readStream := func() error {
+		ctx, cancel := context.WithCancel(h.ctx)
+		defer cancel()
+		stream, err := api.StreamOutcomes(ctx, request)
+		h.requireNoError(err)
+		for len(ids) < count && stream.Receive() {
+			for _, transaction := range stream.Msg().Transactions {
+				ids = append(ids, transaction.Id)
+			}
+			request.Cursor = stream.Msg().Cursor
+			if reopensStream && len(stream.Msg().Transactions) > 0 {
+				break
+			}
+		}
+		return stream.Err()
+	}
+	for len(ids) < count && err == nil {
+		err = readStream()
+	}
+	return ids, err
+}
+
+func requireSameIDs(t *testing.T, actual, expected []string) {
+	t.Helper()
+	if !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(expected))) {
+		t.Fatalf("the stream has the IDs %q, expected each of %q once", actual, expected)
+	}
+}
+
+// The first entry has 1.8 MB of outcomes, which do not fill a batch, and the second has 3.8 MB.
+func TestOutcomeBatchOfSeveralEntriesFitsDefaultLimitOfGRPC(t *testing.T) {
+	t.Parallel()
+	h := startInspectedCluster(t, localcluster.Config{GroupCount: 1})
+	expected := append(h.cancelLargeTransactions("first-", 30, 60_000), h.cancelLargeTransactions("second-", 64, 60_000)...)
+	for _, reopensStream := range []bool{false, true} {
+		actual, err := h.streamWithinGRPCLimit(len(expected), reopensStream)
+		h.requireNoError(err)
+		requireSameIDs(t, actual, expected)
+	}
+}
+
+// One entry has 64 cancellations, and each outcome has more than 64 KiB with its audit.
 func TestKnownIssueOutcomeBatchExceedsDefaultLimitOfGRPC(t *testing.T) {
 	t.Parallel()
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 1})
-	remainingCount := len(h.cancelLargeTransactions(100))
-	api := reprisev1connect.NewRepriseServiceClient(http.DefaultClient, h.cluster.GetBaseURL(platform.NodeID{}), connect.WithReadMaxBytes(4<<20))
-	stream, err := api.StreamOutcomes(h.ctx, &reprisev1.StreamOutcomesRequest{IncludeAudit: true})
-	h.requireNoError(err)
-	defer stream.Close()
-	for remainingCount > 0 && stream.Receive() {
-		remainingCount -= len(stream.Msg().Transactions)
+	expected := h.cancelLargeTransactions("large-", 128, 65_500)
+	var actual []string
+	errComplete := errors.New("all outcomes have arrived")
+	err := h.client.WatchOutcomes(h.ctx, client.WatchOptions{IncludeAudit: true}, func(batch client.OutcomeBatch) error {
+		for _, transaction := range batch.Transactions {
+			actual = append(actual, transaction.ID)
+		}
+		if len(actual) >= len(expected) {
+			return errComplete
+		}
+		return nil
+	})
+	if !errors.Is(err, errComplete) {
+		t.Fatalf("WatchOutcomes, which has no limit, failed: %v", err)
 	}
-	testkit.AllowFailure(t, stream.Err())
+	requireSameIDs(t, actual, expected)
+	_, err = h.streamWithinGRPCLimit(len(expected), false)
+	testkit.AllowFailure(t, err) // The leader may divide the cancellations among further entries.
 }
