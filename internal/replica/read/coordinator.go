@@ -3,6 +3,7 @@ package read
 import (
 	"container/list"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type Peers interface {
 	SendToLeader(group int, part *peerpb.Frame) bool
 	// ProbeGroup asks the nodes of group for their leader.
 	ProbeGroup(group int)
+	// GetDisconnectCount counts the ended connections with peer.
+	GetDisconnectCount(peer platform.NodeID) uint64
 }
 
 // Coordinator runs snapshot reads on any node: it opens a session at the leader of each group, then completes all
@@ -166,16 +169,29 @@ func (c *Coordinator) beginPhase(pending *pendingRead) {
 
 func (c *Coordinator) sendRequests(pending *pendingRead) {
 	for _, part := range pending.parts {
-		if part.isAnswered {
-			continue
-		}
-		message := &peerpb.ReadRequest{Id: pending.id, Timestamp: pending.timestamp}
-		if !pending.isCompleting {
-			message.Addresses, message.IsOnlyGroup = part.addresses, len(pending.parts) == 1
-		}
-		if !c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{message}}) {
+		if !part.isAnswered && !c.sendRequest(pending, &part) {
 			c.handleUnreachableLeader(pending, part.group)
 			return
+		}
+	}
+}
+
+// sendRequest reports whether a leader of the group of part is known.
+func (c *Coordinator) sendRequest(pending *pendingRead, part *readPart) bool {
+	message := &peerpb.ReadRequest{Id: pending.id, Timestamp: pending.timestamp}
+	if !pending.isCompleting {
+		message.Addresses, message.IsOnlyGroup = part.addresses, len(pending.parts) == 1
+	}
+	return c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{message}})
+}
+
+// HandleDisconnect repeats the unanswered requests to group, so that they leave first on the next connection. That
+// connection may end before a request at the next readResendInterval is answered.
+func (c *Coordinator) HandleDisconnect(group int) {
+	for _, id := range slices.Sorted(maps.Keys(c.attempts)) {
+		pending := c.attempts[id]
+		if part := pending.findPart(group); part != nil && !part.isAnswered {
+			c.sendRequest(pending, part)
 		}
 	}
 }
@@ -233,6 +249,9 @@ func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 		pending.done(nil, request.NewError(request.InvalidArgument, "keys: %s", reply.Failure))
 	case reply.Failure == ErrNoLeader.Error():
 		c.handleUnreachableLeader(pending, group)
+	case reply.Failure == sessionExpiryFailure && part.isAnswered:
+		// The session has waited for another group, whose failure or timeout follows, or it has already returned its
+		// values and the reply is for a repeated request.
 	case reply.Failure != "":
 		c.abandonSessions(pending)
 		c.retryRead(pending, group, reply.Failure)

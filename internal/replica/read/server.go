@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -24,6 +25,8 @@ const (
 	maxSessionAddresses = 1 << 20
 
 	leaderChangeFailure = "the leader has changed"
+	// sessionExpiryFailure is part of the peer protocol, like ErrNoLeader.
+	sessionExpiryFailure = "the read session has expired"
 )
 
 // State is the applied state of a group. *engine.State implements it.
@@ -62,6 +65,7 @@ type Server struct {
 	waiting        *waitingSessions
 	changes        *changeLogs
 	addressCount   int
+	replies        retainedReplies
 	// exports outlive their sessions.
 	exports []*counterExport
 }
@@ -101,6 +105,7 @@ func NewServer(config ServerConfig) *Server {
 	return &Server{
 		config: config, sessions: map[uint64]*readSession{},
 		waiting: newWaitingSessions(config.State), changes: newChangeLogs(),
+		replies: retainedReplies{byID: map[uint64]*retainedReply{}},
 	}
 }
 
@@ -140,7 +145,8 @@ func (s *Server) ReceiveRequest(from platform.NodeID, request *peerpb.ReadReques
 			s.failSession(session, "the coordinator has abandoned the read")
 		}
 	case session == nil:
-		s.sendReply(from, &peerpb.ReadReply{Id: request.Id, Failure: "the read session has expired"})
+		reply := s.replies.claimRetransmission(request, s.config.Peers.GetDisconnectCount(from))
+		s.sendReply(from, cmp.Or(reply, &peerpb.ReadReply{Id: request.Id, Failure: sessionExpiryFailure}))
 	case session.phase == readSampled:
 		s.beginCompletion(session, request.Timestamp)
 	}
@@ -253,7 +259,11 @@ func (s *Server) completeSession(session *readSession) {
 		s.refuseOversizedSession(session)
 		return
 	}
-	s.closeSession(session, &peerpb.ReadReply{Clock: session.timestamp, Values: values})
+	reply := &peerpb.ReadReply{Id: session.id, Clock: session.timestamp, Values: values}
+	if session.export == nil && !session.isOnlyGroup && session.coordinator != s.config.Self {
+		s.replies.addReply(reply, s.config.Peers.GetDisconnectCount(session.coordinator), s.config.Loop.Now())
+	}
+	s.closeSession(session, reply)
 }
 
 func (s *Server) refuseOversizedSession(session *readSession) {
@@ -286,6 +296,7 @@ func (s *Server) findOldestSampled() *readSession {
 // HandleTick ends the sessions and exports that have timed out.
 func (s *Server) HandleTick(now time.Duration) {
 	s.expireExports(now)
+	s.replies.evictReplies(now)
 	s.findOldestSampled()
 	for s.byAge.Len() > 0 && (s.byAge.Peek().phase == readClosed || now-s.byAge.Peek().openTime >= sessionTimeout) {
 		session := s.byAge.Pop()
@@ -293,7 +304,7 @@ func (s *Server) HandleTick(now time.Duration) {
 			s.failSession(session, fmt.Sprintf("a key waits for the verdict of group %d on a prepared transaction",
 				session.queue.blockingGroup))
 		} else {
-			s.failSession(session, "the read session has expired")
+			s.failSession(session, sessionExpiryFailure)
 		}
 	}
 }

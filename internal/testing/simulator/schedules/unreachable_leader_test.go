@@ -36,52 +36,52 @@ func TestLeaderFindsTheSuccessorOfAReachableDeposedLeader(t *testing.T) {
 	}
 }
 
-// Each connection carries one round trip after its handshake. The period equals the interval at which a read is resent.
-func TestKnownIssuePeriodicResetsFailReads(t *testing.T) {
-	const linkDelay, period = 100 * time.Millisecond, 500 * time.Millisecond
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, hasResets bool) error {
-		account, coordinator := s.createAccount(1, 100), s.WaitForLeader(0)
-		leaders, startTime := listIDs(coordinator, s.WaitForLeader(1)), s.World.Now()
-		if hasResets {
+// Each connection carries one round trip after its handshake. A period of 500 ms equals the interval at which a read is
+// resent. With 550 ms, a connection also delivers the request of the second phase, but not its reply.
+func TestReadsSucceedDespitePeriodicResets(t *testing.T) {
+	const linkDelay, phaseCount = 100 * time.Millisecond, 10
+	for _, period := range []time.Duration{500 * time.Millisecond, 550 * time.Millisecond} {
+		runSchedule(t, period.String(), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			account, localAccount, coordinator := s.createAccount(1, 100), s.createAccount(0, 100), s.WaitForLeader(0)
+			leaders, startTime := listIDs(coordinator, s.WaitForLeader(1)), s.World.Now()
 			for index := range time.Duration(40) {
 				s.World.After(index*period, func() { s.World.RecordDisconnect(leaders[0], leaders[1]) })
 			}
-		}
-		s.World.SetMessageFilter(func(message simulation.Message) bool {
-			if !slices.Contains(leaders, message.From) || !slices.Contains(leaders, message.To) {
-				return true
+			s.World.SetMessageFilter(func(message simulation.Message) bool {
+				if !slices.Contains(leaders, message.From) || !slices.Contains(leaders, message.To) {
+					return true
+				}
+				connectionAge := (s.World.Now() - startTime) % period
+				if arrivalAge := max(connectionAge, 2*linkDelay) + linkDelay; arrivalAge < period {
+					s.World.After(arrivalAge-connectionAge, func() { s.World.Deliver(message) })
+				}
+				return false
+			})
+			defer s.World.SetMessageFilter(nil)
+			var results []*read
+			for range phaseCount {
+				s.World.RunFor(period / phaseCount)
+				results = append(results, s.readOnce(coordinator, account), s.readOnce(coordinator, account, localAccount))
 			}
-			connectionAge := (s.World.Now() - startTime) % period
-			if arrivalAge := max(connectionAge, 2*linkDelay) + linkDelay; arrivalAge < period || !hasResets {
-				s.World.After(arrivalAge-connectionAge, func() { s.World.Deliver(message) })
+			for index, result := range results {
+				err := s.waitForRead(result).err
+				s.require(err == nil, "read %d failed: %v", index, err)
 			}
-			return false
+			s.requireTransferWithin(10*period, account)
 		})
-		defer s.World.SetMessageFilter(nil)
-		s.World.RunFor(period - linkDelay)
-		result := s.waitForRead(s.readOnce(coordinator, account))
-		s.requireTransferWithin(10*period, account)
-		if result.err != nil {
-			return fmt.Errorf("the read of %s failed although transactions commit across the groups: %v", account, result.err)
-		}
-		return nil
-	})
+	}
 }
 
 // The session in group 0 expires before the coordinator's timeout for group 1.
-func TestKnownIssueFailedReadNamesAHealthyGroup(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, readsBothGroups bool) error {
-		accounts := []string{s.createAccount(1, 100)}
-		if readsBothGroups {
-			accounts = append(accounts, s.createAccount(0, 100))
-		}
+func TestFailedReadNamesTheUnreachableGroup(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		remoteAccount, localAccount := s.createAccount(1, 100), s.createAccount(0, 100)
 		s.World.SetMessageFilter(func(message simulation.Message) bool { return message.To.Group != 1 })
 		defer s.World.SetMessageFilter(nil)
-		result := s.waitForRead(s.readOnce(s.WaitForLeader(0), accounts...))
-		s.require(result.err != nil, "the read of %q succeeded, expected an error", accounts)
-		if !strings.Contains(result.err.Message, "group 1") {
-			return fmt.Errorf("the error is %q, expected one that names group 1", result.err.Message)
+		for _, accounts := range [][]string{{remoteAccount, localAccount}, {localAccount, remoteAccount}, {remoteAccount}} {
+			result := s.waitForRead(s.readOnce(s.WaitForLeader(0), accounts...))
+			s.require(result.err != nil && strings.Contains(result.err.Message, "group 1"),
+				"the read of %q has the error %v, expected one that names group 1", accounts, result.err)
 		}
-		return nil
 	})
 }
