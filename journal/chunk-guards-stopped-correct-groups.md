@@ -40,4 +40,7 @@ into a repetition. It delivered the deposit of `TestKnownIssueUnacknowledgedAnsw
 leader had logged, or one that arrived before the raise. A full fix must keep trimmed chunks and hold the stream until the raise. The log equals an intact one, so that would stall rolling upgrades of intact data. The prototype was dropped.
 
 **An old leader after an upgraded one.** The receiver has counted the repeated chunks, and ignores as many of the old leader's. `TestKnownIssueOldLeaderAfterUpgradedOneLosesChunk` reproduces that in the model. On real processes it needs
-three upgraded nodes that have replayed the answers, and two old ones that lead and confirm before they notice their divergence. Neither that nor a fix was tried.
+three upgraded nodes that have replayed the answers, and two old ones that lead and confirm before they notice their divergence. That was not tried.
+
+The old leader cannot be changed, so an upgraded one would have to withhold those chunks until the raise. A probe in the model compared the two conditions that it could use. `HasLostMapValues` is false in the
+failing case, because the misread happened in another group. `MayRepeatMessages` is true there, but also for intact data with six unacknowledged answers of 60,000 bytes, whose stream would then stop for the rest of a rolling upgrade.

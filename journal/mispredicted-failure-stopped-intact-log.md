@@ -34,9 +34,40 @@ Still not derived are a predicted message that the transaction never got, a chai
 | Take the outcome from the history | The history is written after the report, and a new follower of an old leader never has that abort. Its absence proves nothing, and `Apply` would differ between replicas. |
 | Give a cancellation the code of the unverified failure | That changes the reported outcome in an intact log. |
 
-## Open: a restore loses an unverified failure
+## Values that were read before a snapshot
 
-**Found by** the model that fixed the snapshots, from the code. `TestKnownIssueRestoreLosesUnverifiedFailure` shows it on one replica's state; it was not run on real processes.
+**Found by** a model that compared the previous release's predictions with the guard, from the code. It was reproduced with the model of that release, not on real processes.
 
-`checkpointer.writeFiles` writes no step histories. If an upgraded replica writes the checkpoint before the failure is repeated, the restored transaction is open and runs its step again,
-so a reported abort can commit. No fix was attempted. Adding `step-histories` to the backup would also carry mispredicted failures into the restored cluster.
+**How it showed.** On intact data, a transaction had read 30 large values, and was suspended in a snapshot of the previous release. Its wait timed out, and a step failed on a predicted message. The next leader inherited that failure.
+
+**Cause.** Such a snapshot has no step histories, so every large value of the record counted as a possible misread, although an accepted step had the hash of all of them.
+
+**Fix.** When a suspended transaction gets a choice, its record counts as verified until it gets a suspect one. A void failure on a verified record is not inherited. The result of `Apply` is unchanged.
+The mark is in no snapshot, so one that is written between that choice and the failure leaves the old behavior.
+
+**Cost.** Under format version 3, one map entry per runnable transaction whose record has 128 bytes or more. Not measured.
+
+**Tests.** `TestFailureIsNotInheritedForValuesReadBeforeSuspension` failed before. `TestFailureIsInheritedForValuesReadAfterSuspension` fails if a suspect choice keeps the mark.
+
+**Failed attempt at the rest.** A prototype inherited a failure only with other evidence of damage, and otherwise ran the step again. It passed the intact case of `TestKnownIssueUnverifiedFailureGetsWrongAbort`.
+But the damaged log has no other evidence either, and its reported abort committed.
+
+| Alternative, not built | Why not |
+|---|---|
+| The leader neither runs the step nor repeats the failure | With damaged data, a reported abort is open again, and ends with another code. With intact data, the transaction keeps its locks until its deadline, and aborts then. |
+| Ask the peers' histories | If all nodes are killed between the report and the write, no history has the abort. |
+| Ask other groups | A transaction with only local keys sends them nothing. |
+
+## A restore lost an unverified failure
+
+**Found by** the model that fixed the snapshots, from the code. It was shown on one replica's state, not on real processes.
+
+**How it showed.** An upgraded replica wrote a backup before the failure was repeated. The restored transaction was open and ran its step again, so a reported abort committed.
+
+**Cause.** `checkpointer.writeFiles` writes no step histories.
+
+**Fix.** A replica with an unverified failure writes no checkpoint, and names the transaction. Adding `step-histories` to the backup would also have carried mispredicted failures into the restored cluster.
+
+**Cost.** Backups fail until that transaction's next step, which waits while its deployment is paused.
+
+**Test.** `TestCheckpointIsRefusedUntilUnverifiedFailureIsRepeated` failed before. It replaces `TestKnownIssueRestoreLosesUnverifiedFailure`, which wrote its backup without the checkpointer.

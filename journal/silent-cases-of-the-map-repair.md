@@ -32,3 +32,5 @@ different repairs. Only the history of the deleting transaction's home differs, 
 of the remaining values. Again only the history decides.
 
 **Any subset of many regrown values.** Which values were lost depended on cache slots, of which there is no record. The step's hash is the only evidence, and *n* values have at least 2^*n* variants.
+A prototype with 2^23 variants instead of 4,096 derived the five losses among 30 values of `TestKnownIssueManyMisreadsInOneStepStopReplay`. That only moves the bound, and each unexplained void step
+spends all of it inside `Apply`: `TestMispredictedFailureDoesNotStopIntactLog` took 2.9 s (one run). The prototype was dropped.

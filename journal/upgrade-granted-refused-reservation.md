@@ -13,3 +13,6 @@ Such chunks are decoded once per copy; the cost was not measured.
 
 **Open.** If the refusal was still in flight when the nodes stopped, and the counter was funded meanwhile, the request is repeated and granted (`TestKnownIssueUpgradeGrantsReservationWithRefusalInFlight`).
 The home group could release that grant, but only by a change to `Apply` under version 3. An intact log of an executable that repeats operation IDs would then replay differently, so this was not built.
+
+**Failed attempt.** A prototype omitted every reservation from a chunk that may repeat. That passed the open case, but a request that had never been sent got no answer
+(`TestUpgradeSendsPendingReservationAfterRefusedOne`). The sender's log is the same in both cases until the refusal arrives.

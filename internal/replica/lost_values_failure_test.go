@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -184,20 +185,89 @@ func TestSnapshotAfterRaiseKeepsUnverifiedFailure(t *testing.T) {
 	}
 }
 
-// The old leader has reported the abort, and an upgraded replica writes the backup before the failure is repeated.
-func TestKnownIssueRestoreLosesUnverifiedFailure(t *testing.T) {
+// discardingLoop runs no job.
+type discardingLoop struct{ manualLoop }
+
+func (*discardingLoop) Submit(platform.Queue, func() func()) {}
+
+// The old leader has reported the abort. A backup has no step histories, so its restore would run the step again.
+func TestCheckpointIsRefusedUntilUnverifiedFailureIsRepeated(t *testing.T) {
+	for _, version := range []uint32{formatversion.MinActive, formatversion.Version4} {
+		g := newLossyGroup(t)
+		g.config.Loop = &discardingLoop{}
+		number, id := g.logUnderivableFailure()
+		machine := g.requireReplay()
+		g.state, g.version = machine.state, version
+		g.applyEntry(&enginepb.Entry{})
+		checkpoints := newCheckpointer(environment{loop: g.config.Loop, logger: g.config.Logger},
+			g.config.FileSystem, g.config.Directory, &machine, nil, nil, nil)
+
+		checkpoints.handleCut(1, &enginepb.Entry{BackupCut: &enginepb.BackupCut{Epoch: 1}}, 0, 0)
+		if _, err := checkpoints.findCheckpoint(1, false); err == nil || !strings.Contains(err.Message, id) {
+			t.Fatalf("under version %d findCheckpoint returns %v, expected an error that names %q", version, err, id)
+		}
+		g.logFailure(number, newLockRecord(30))
+		checkpoints.handleCut(2, &enginepb.Entry{BackupCut: &enginepb.BackupCut{Epoch: 2}}, 0, 0)
+		if _, err := checkpoints.findCheckpoint(2, false); err != nil {
+			t.Errorf("under version %d findCheckpoint returns %v after the abort", version, err)
+		}
+	}
+}
+
+// suspendReader leaves a transaction that has run a step on the values of keys. That step issues operations.
+func (g *lossyGroup) suspendReader(keys []string, operations ...*programpb.Operation) (number uint64) {
+	number = g.startReader(keys)
+	reader := g.state.FindTransaction(number)
+	g.applyEntry(&enginepb.Entry{Steps: []*enginepb.Step{{
+		Transaction: number, RecordHash: reader.HashRecord(reader.Record),
+		Progress: wire.Encode(&programpb.Step{Operations: operations}),
+	}}})
+	return number
+}
+
+// A snapshot of the previous release has no step histories, which would show that a step has run on the large values.
+func TestFailureIsNotInheritedForValuesReadBeforeSuspension(t *testing.T) {
+	const keyCount = 30
 	g := newLossyGroup(t)
-	number, _ := g.logUnderivableFailure()
-	if g.state.FindTransaction(number) != nil || g.requireReplay().state.GetUnverifiedFailures()[number] == nil {
-		t.Fatal("expected an abort on the old leader, and an unverified failure on the upgraded replica")
+	number := g.suspendReader(g.regrowValues(keyCount), newSleep(keyCount, 50))
+	machine, firstIndex := g.loadReplica(g.writeDamagedSnapshot()), len(g.log)
+	g.writeValues("unrelated", 200)
+	g.expireSleeps(number)
+	g.logFailure(number, engine.AppendChoice(newLockRecord(keyCount), &programpb.Choice{
+		Operation: keyCount, Kind: programpb.OperationKind_OPERATION_KIND_SELECT, Value: []byte("late message"),
+	}))
+	g.requireEqualReplay(machine, firstIndex, len(g.log))
+	if failure := machine.state.GetUnverifiedFailures()[number]; failure != nil {
+		t.Errorf("the next leader aborts with %s, although that step was void", failure.Code)
 	}
-	g.restoreReplayedState()
-	g.applyEntry(&enginepb.Entry{Resumption: &enginepb.Resumption{}})
-	var violation error
-	if g.state.FindTransaction(number) != nil && g.state.GetUnverifiedFailures()[number] == nil {
-		g.finishTransaction(number)
-		g.decideTransaction(number)
-		violation = fmt.Errorf("transaction %d commits after the restore, although it aborted before the backup", number)
+}
+
+func TestFailureIsInheritedForValuesReadAfterSuspension(t *testing.T) {
+	const keyCount = 30
+	g := newLossyGroup(t)
+	keys := g.regrowValues(2*keyCount, 30, 37, 45, 52, 59)
+	var locks []*programpb.Operation
+	for index := keyCount; index < len(keys); index++ {
+		locks = append(locks, &programpb.Operation{
+			Id: uint32(index), Kind: programpb.OperationKind_OPERATION_KIND_LOCK, Address: getOrderAddress(keys[index]), Exclusive: true,
+		})
 	}
-	testkit.ExpectFailure(t, violation)
+	holder := g.startTransaction(locks...)
+	number := g.suspendReader(keys[:keyCount], append(locks, newSleep(len(keys), 1))...)
+	g.applyEntry(&enginepb.Entry{TimerBudget: 10})
+	g.applyEntry(&enginepb.Entry{TimerBudget: 10})
+	if reader := g.state.FindTransaction(number); !reader.IsRunnable() || len(reader.Pending) != keyCount {
+		t.Fatalf("%d operations are pending, expected only the %d locks", len(reader.Pending), keyCount)
+	}
+	g.cancelTransaction(holder)
+	g.logFailure(number, g.state.FindTransaction(number).Record)
+	state := g.loadReplica("").state
+	for _, encoded := range g.log {
+		var entry enginepb.Entry
+		testkit.RequireNoError(t, engine.DecodeEntry(&entry, encoded))
+		state.Apply(&entry)
+	}
+	if failure := state.GetUnverifiedFailures()[number]; failure.GetCode() != abortcode.WorkerCrash {
+		t.Errorf("the unverified failure is %v, expected %s", failure, abortcode.WorkerCrash)
+	}
 }

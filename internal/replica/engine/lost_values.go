@@ -77,6 +77,8 @@ type lostValueTracker struct {
 	unverifiedFailures map[uint64]*enginepb.Failure
 	// successorHashes maps a transaction number to the record hash of the predicted successor of its last stale step.
 	successorHashes map[uint64]uint64
+	// verifiedRecords has the numbers of runnable transactions that have had no suspect choice since their last step.
+	verifiedRecords map[uint64]bool
 	// outboxes is indexed by group.
 	outboxes []outboxReplay
 }
@@ -86,7 +88,8 @@ func (s *State) TrackLostValues(handler LostValueHandler) {
 	s.accounts.lostValues = &lostValueTracker{
 		state: s, handler: handler, suspectCounters: map[string]bool{},
 		stepHistories: map[uint64]*stepHistory{}, unverifiedFailures: map[uint64]*enginepb.Failure{},
-		successorHashes: map[uint64]uint64{}, outboxes: make([]outboxReplay, s.groupCount),
+		successorHashes: map[uint64]uint64{}, verifiedRecords: map[uint64]bool{},
+		outboxes: make([]outboxReplay, s.groupCount),
 	}
 }
 

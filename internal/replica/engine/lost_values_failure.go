@@ -2,11 +2,13 @@ package engine
 
 import (
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
@@ -27,6 +29,16 @@ func (s *State) GetUnverifiedFailures() map[uint64]*enginepb.Failure {
 	return maps.Clone(s.accounts.lostValues.unverifiedFailures)
 }
 
+// FindUnverifiedTransactionID returns the ID of the first transaction of GetUnverifiedFailures, or "".
+func (s *State) FindUnverifiedTransactionID() string {
+	for _, number := range slices.Sorted(maps.Keys(s.GetUnverifiedFailures())) {
+		if t := s.FindTransaction(number); t != nil {
+			return strings.Clone(t.Id)
+		}
+	}
+	return ""
+}
+
 func (l *lostValueTracker) addUnverifiedFailure(number uint64, code, message string) {
 	l.unverifiedFailures[number] = &enginepb.Failure{Code: strings.Clone(code), Message: strings.Clone(message)}
 }
@@ -44,6 +56,21 @@ func (s *State) checkUnverifiedFailure(number uint64) {
 			"has read; restore a backup, and %s", number, LostMapValuesRemedy)
 	}
 	delete(tracker.unverifiedFailures, number)
+}
+
+// updateVerifiedRecords is called before the record of t gets a choice with kind and value. An accepted step has had the
+// hash of a suspended transaction's record, so only a later choice can be a misread. The step history has the same
+// information, unless that step precedes a snapshot of the previous release.
+func (s *State) updateVerifiedRecords(t *Transaction, kind programpb.OperationKind, value []byte) {
+	l := s.getLostValueTracker()
+	switch {
+	case l == nil:
+	case (kind == operationLock || kind == operationRead) && l.isSuspectValue(value),
+		kind == operationReserve && len(l.suspectCounters) > 0:
+		delete(l.verifiedRecords, t.Number)
+	case t.IsSuspended() && len(t.Record) >= minLostValueBytes:
+		l.verifiedRecords[t.Number] = true
+	}
 }
 
 // observeStaleStep is called for a void step that ran on prefix, which is a prefix of the record of t.

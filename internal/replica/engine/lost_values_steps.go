@@ -81,6 +81,7 @@ func (s *State) deleteStepHistory(number uint64) {
 	s.checkUnverifiedFailure(number)
 	if tracker := s.getLostValueTracker(); tracker != nil {
 		delete(tracker.successorHashes, number)
+		delete(tracker.verifiedRecords, number)
 	}
 	history := s.findStepHistory(number)
 	if history != nil && !history.isContradicted && history.abortedOperationCount == 0 {
@@ -143,6 +144,7 @@ func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted
 		tracker.findOrCreateHistory(t.Number).hasUnexplainedStep = true
 		return false
 	}
+	delete(tracker.verifiedRecords, t.Number)
 	if isSuspect {
 		history, accepted.end = tracker.findOrCreateHistory(t.Number), len(t.Record)
 		history.steps = append(history.steps, accepted)
@@ -185,7 +187,7 @@ func (l *lostValueTracker) adoptMisreadRecord(
 	if hasRefusal {
 		l.failForOverwrittenCounter(t)
 	}
-	if isTruncated && failure != nil && l.isSuspect && !l.isMispredictedStep(t, step) {
+	if isTruncated && failure != nil && l.isSuspect && !l.verifiedRecords[t.Number] && !l.isMispredictedStep(t, step) {
 		l.addUnverifiedFailure(t.Number, failure.Code, failure.Message)
 	}
 	if variant == nil || hasRefusal {

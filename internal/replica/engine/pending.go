@@ -224,6 +224,7 @@ func (s *State) appendToRecord(t *Transaction, encoded []byte) {
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
 	s.observeRestoredChoice(t)
+	s.updateVerifiedRecords(t, pending.Kind, choice.Value)
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
 	if s.mayDeferRecordLimit(t, choice, len(s.encodeBuffer)) {
 		s.appendToRecord(t, s.encodeBuffer)
