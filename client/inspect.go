@@ -4,27 +4,47 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/admin/inspection"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 // The methods of this file are for administrators, because they show tentative state or all keys.
 
+// runInspection calls directMethod, which needs a connection to each leader. Through a tunnel it calls gatewayMethod,
+// with which the tunnel's node does the same.
+func runInspection[Request, Response any](ctx context.Context, c *Client, directMethod func(context.Context, Request) (*Response, error),
+	gatewayMethod func(reprisev1connect.InspectionServiceClient, context.Context, Request) (*Response, error), request Request) (*Response, error) {
+	if !c.router.HasGateway() {
+		return runCall(ctx, c, directMethod, request)
+	}
+	return runCall(ctx, c, func(ctx context.Context, request Request) (*Response, error) {
+		return routing.CallAnyNode(ctx, c.router, 0, reprisev1connect.NewInspectionServiceClient,
+			func(ctx context.Context, service reprisev1connect.InspectionServiceClient) (*Response, error) {
+				return gatewayMethod(service, ctx, request)
+			})
+	}, request)
+}
+
 // DescribeTransaction explains an open or finished transaction. It fails with ErrNotFound for an unknown id. A
 // participant group that does not answer within four seconds is named in the description.
 func (c *Client) DescribeTransaction(ctx context.Context, id string) (*reprisev1.TransactionDescription, error) {
-	return runCall(ctx, c, inspection.Coordinator{Router: c.router}.DescribeTransaction, &reprisev1.DescribeTransactionRequest{Id: id})
+	return runInspection(ctx, c, inspection.Coordinator{Router: c.router}.DescribeTransaction,
+		reprisev1connect.InspectionServiceClient.DescribeTransaction, &reprisev1.DescribeTransactionRequest{Id: id})
 }
 
 // ListTransactions returns one page of the open transactions, earliest deadline first, followed by the finished
 // ones, latest first. A page may be short or empty; the list ends with the page that has no cursor.
 func (c *Client) ListTransactions(ctx context.Context, request *reprisev1.ListTransactionsRequest) (*reprisev1.ListTransactionsResponse, error) {
-	return runCall(ctx, c, inspection.Coordinator{Router: c.router}.ListTransactions, request)
+	return runInspection(ctx, c, inspection.Coordinator{Router: c.router}.ListTransactions,
+		reprisev1connect.InspectionServiceClient.ListTransactions, request)
 }
 
 // ListReservations returns the reserved and prepared amounts of up to 1,000 keys of a counter or, without keys, one
 // page of all its keys that have any.
 func (c *Client) ListReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
-	return runCall(ctx, c, inspection.Coordinator{Router: c.router}.ListReservations, request)
+	return runInspection(ctx, c, inspection.Coordinator{Router: c.router}.ListReservations,
+		reprisev1connect.InspectionServiceClient.ListReservations, request)
 }
 
 // ExportCounters passes every value other than zero of the named counter, or of all counters if name is empty, to

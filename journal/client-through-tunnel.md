@@ -17,3 +17,9 @@ requires an answer from a second address. It asks the seed's own group first, an
 They would need a node that proxies every procedure to every other node. That was not built, because one exposed node would then expose all.
 
 **Tests.** `TestClientWorksThroughTunnelToOneNode`, `TestClientDetectsTunnelWithAddressOfFollower`, `TestKnownIssueCallsToParticularNodesBypassTunnel`.
+
+## Lists and descriptions
+
+`tx list`, `tx describe` and `counter reserved` failed too, because the client asked each leader itself. Every node already offers these three calls, so the client now uses
+those of the tunnel's node. `TestInspectionWorksThroughTunnelToOneNode` failed before the fix. An export of counters was left unchanged: it is a stream, and the
+retries and the timeout of these calls would repeat or interrupt it.

@@ -34,3 +34,9 @@ Testing them at every probe adds pings to a link that is merely busy.
 **Cost.** The additional pings also leave during an ordinary election of the other group.
 
 **Test.** `TestLeaderFindsTheSuccessorOfAReachableDeposedLeader`. Both of its cases failed before the fix.
+
+## Forwarded requests still use no relay
+
+One design was examined, and not built. A node could let a follower of the other group forward the request, which cannot form a loop. But a dead link looks like
+a crashed leader: the call fails, and the followers still name that leader. Every ordinary failover would then nest two series of retries, and the router would have to
+combine their knowledge of whether a write has applied. Its watchdog also ends slow attempts on followers. See `TestKnownIssueForwardedRequestUsesNoRelay`.

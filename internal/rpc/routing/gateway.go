@@ -14,3 +14,6 @@ func (r *Router) SetGateway(address string) {
 	}
 	r.gateways.Store(&gateways)
 }
+
+// HasGateway reports whether calls go through the node of SetGateway.
+func (r *Router) HasGateway() bool { return r.gateways.Load() != nil }
