@@ -20,6 +20,8 @@ new group first waits until each other group's leader, with its whole log applie
 The cost is that a new cluster needs a leader in every group. A group can commit before its first barrier has arrived, normally for less than a second.
 `TestReinitializedGroupDoesNotServeAfterOnlyLocalCommits` failed before this change.
 
+Serving only after another group has acknowledged that barrier would close this interval. That was rejected without a trial: the raise to version 4 would stop a serving group while the others are down.
+
 **No fix is possible** if all disks of the cluster are initialized on new machines. Take the commands and files of the first installation, and apply them to
 new machines again: every input of every node equals that of the first time, when it had to serve. A separate command for the first formation, or a token in the topology or the
 credentials, is one of those inputs; see [the alternatives](bring-up-and-reload.md). `TestKnownIssueReinitializedGroupServesWithoutItsCommits` shows it.

@@ -31,6 +31,9 @@ different repairs. Only the history of the deleting transaction's home differs, 
 **Two losses on one key.** The second lost value overwrites the first under the same damaged address, while the hash still counts both. The hash then has an unknown term of 64 bits, and fits every order
 of the remaining values. Again only the history decides.
 
+**An overwritten counter without its history.** A prototype tested each amount below 2^22 against the backup's hash. With one damaged key it derived 51 at once and 1,000,050 in 3.9 s, and gave up on 5,000,050 after 17 s.
+With ten more damaged keys, whose hypotheses multiply each test, it had not derived 1,050 after about three minutes (one run each). A second counter would square the search. The prototype was dropped, because it can stall the restore that is the only remedy.
+
 **Any subset of many regrown values.** Which values were lost depended on cache slots, of which there is no record. The step's hash is the only evidence, and *n* values have at least 2^*n* variants.
 A prototype with 2^23 variants instead of 4,096 derived the five losses among 30 values of `TestKnownIssueManyMisreadsInOneStepStopReplay`. That only moves the bound, and each unexplained void step
 spends all of it inside `Apply`: `TestMispredictedFailureDoesNotStopIntactLog` took 2.9 s (one run). The prototype was dropped.
