@@ -401,6 +401,9 @@ type TransactionDescription struct {
 	ObservationTimeMicros int64 `protobuf:"varint,2,opt,name=observation_time_micros,json=observationTimeMicros,proto3" json:"observation_time_micros,omitempty"`
 	DeploymentPaused      bool  `protobuf:"varint,3,opt,name=deployment_paused,json=deploymentPaused,proto3" json:"deployment_paused,omitempty"`
 	CancellationDisabled  bool  `protobuf:"varint,4,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
+	// The log time since which a cancellation waits for earlier work and suspends requests, or zero.
+	// From format version 4.
+	CancellationRequestTimeMicros int64 `protobuf:"varint,19,opt,name=cancellation_request_time_micros,json=cancellationRequestTimeMicros,proto3" json:"cancellation_request_time_micros,omitempty"`
 	// The value and the stack of a panic.
 	Diagnostic string   `protobuf:"bytes,5,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	Input      *Payload `protobuf:"bytes,6,opt,name=input,proto3" json:"input,omitempty"`
@@ -485,6 +488,13 @@ func (x *TransactionDescription) GetCancellationDisabled() bool {
 		return x.CancellationDisabled
 	}
 	return false
+}
+
+func (x *TransactionDescription) GetCancellationRequestTimeMicros() int64 {
+	if x != nil {
+		return x.CancellationRequestTimeMicros
+	}
+	return 0
 }
 
 func (x *TransactionDescription) GetDiagnostic() string {
@@ -2213,12 +2223,13 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\t \x01(\tR\terrorCode\x121\n" +
 	"\twaits_for\x18\n" +
-	" \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\"\xd3\x06\n" +
+	" \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\"\x9c\a\n" +
 	"\x16TransactionDescription\x128\n" +
 	"\asummary\x18\x01 \x01(\v2\x1e.reprise.v1.TransactionSummaryR\asummary\x126\n" +
 	"\x17observation_time_micros\x18\x02 \x01(\x03R\x15observationTimeMicros\x12+\n" +
 	"\x11deployment_paused\x18\x03 \x01(\bR\x10deploymentPaused\x123\n" +
-	"\x15cancellation_disabled\x18\x04 \x01(\bR\x14cancellationDisabled\x12\x1e\n" +
+	"\x15cancellation_disabled\x18\x04 \x01(\bR\x14cancellationDisabled\x12G\n" +
+	" cancellation_request_time_micros\x18\x13 \x01(\x03R\x1dcancellationRequestTimeMicros\x12\x1e\n" +
 	"\n" +
 	"diagnostic\x18\x05 \x01(\tR\n" +
 	"diagnostic\x12)\n" +

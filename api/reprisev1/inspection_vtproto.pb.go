@@ -196,6 +196,13 @@ func (m *TransactionDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CancellationRequestTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CancellationRequestTimeMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.Timeline) > 0 {
 		for iNdEx := len(m.Timeline) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Timeline[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1998,6 +2005,9 @@ func (m *TransactionDescription) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CancellationRequestTimeMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CancellationRequestTimeMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3589,6 +3599,25 @@ func (m *TransactionDescription) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancellationRequestTimeMicros", wireType)
+			}
+			m.CancellationRequestTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CancellationRequestTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8669,6 +8698,25 @@ func (m *TransactionDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancellationRequestTimeMicros", wireType)
+			}
+			m.CancellationRequestTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CancellationRequestTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

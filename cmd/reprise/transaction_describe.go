@@ -127,6 +127,8 @@ func (p descriptionPrinter) printFields() {
 	}
 	if p.CancellationDisabled {
 		p.addField("Cancellation", "disabled by the program")
+	} else if p.CancellationRequestTimeMicros != 0 {
+		p.addField("Cancellation", "waiting since "+p.formatTime(p.CancellationRequestTimeMicros)+"; it suspends unsent requests")
 	}
 	if p.ReleasePending {
 		p.addField("Release", "not every participant had confirmed it when the abort was reported")

@@ -75,6 +75,8 @@ type HomeCopy struct {
 	Number     uint64
 	Deployment DeploymentCopy
 	Fetches    map[uint32]leader.FetchProgress
+	// CancellationRequestTime is zero unless Open has a cancellation request.
+	CancellationRequestTime int64
 	// Finished has an outcome if the transaction has finished.
 	Finished history.Entry
 	// Attestations is nil, and Hash is not set, unless the program has ended.
@@ -93,6 +95,7 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 	if number, isOpen := i.machine.state.FindTransactionNumber(id); isOpen {
 		home.Open, home.Number = i.machine.state.CopyTransaction(number), number
 		home.Deployment = i.copyDeployments()[home.Open.Deployment]
+		home.CancellationRequestTime = i.machine.state.GetCancellationRequestTime(number)
 		serving.InspectScheduler(home.addProgress, func() { done(home, nil) })
 		return
 	}

@@ -195,6 +195,33 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 	h.requireOutput(4, []string{"tx", "describe", "absent"}, `no transaction has the ID "absent"`)
 }
 
+func TestDescribeShowsWaitingCancellation(t *testing.T) {
+	var isRequested atomic.Bool
+	releaseReply := make(chan struct{})
+	feed := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		isRequested.Store(true)
+		<-releaseReply
+	}))
+	defer feed.Close()
+	defer close(releaseReply)
+	h := startInspectedCluster(t, localcluster.Config{GroupCount: 1, Endpoints: map[string]topology.Endpoint{
+		settlement.FuelPriceEndpoint: {URL: feed.URL, Idempotent: true},
+	}})
+	h.depositFunds("shipper", 1000)
+	h.startTransaction("contract", settlement.SettleProgram, settlement.Contract{Shipper: "shipper", Carrier: "carrier", Base: 100, FuelLitres: 10, Escrow: 300})
+	h.requireOutput(0, []string{"tx", "send", "proofs", "contract", "--id=proof", "--sender=carrier"})
+	h.waitUntil("the quote is requested", isRequested.Load)
+	if output := h.requireDescription("contract"); strings.Contains(output, "Cancellation:") {
+		t.Fatalf("the description shows a cancellation before any attempt:\n%s", output)
+	}
+	// A node does not repeat the cancellations of a batch, so this one waits for 5 s.
+	response, err := http.Post("http://"+h.cluster.GetClientAddresses()[0]+"/reprise.v1.RepriseService/Submit", "application/json",
+		strings.NewReader(`{"cancellations":[{"id":"contract"},{"id":"absent"}]}`))
+	h.requireNoError(err)
+	h.requireNoError(response.Body.Close())
+	h.requireDescription("contract", "Cancellation:", "waiting since 2")
+}
+
 func TestInspectionNamesAnUnreachableGroup(t *testing.T) {
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 3})
 	key, waiter, remote := h.findName("key", 1), h.findName("waiter", 0), h.findName("remote", 1)

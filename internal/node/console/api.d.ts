@@ -92,6 +92,7 @@ interface TransactionDescription {
   summary: TransactionSummary;
   deployment_paused: boolean;
   cancellation_disabled: boolean;
+  cancellation_request_time_micros?: Int64;
   diagnostic?: string;
   input?: unknown;
   result?: unknown;

@@ -25,6 +25,9 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 	case t != nil:
 		description.Summary = summarizeOpen(group, t, hex.EncodeToString(home.Deployment.Digest), home.Deployment.TakesNoSteps)
 		description.DeploymentPaused, description.CancellationDisabled = home.Deployment.Paused, t.CancellationDisabled
+		if !t.CancellationDisabled && t.Phase != enginepb.Phase_PHASE_ABORTING {
+			description.CancellationRequestTimeMicros = home.CancellationRequestTime
+		}
 		description.Diagnostic, description.ErrorMessage = toValidText(t.Ending.GetDiagnostic()), toValidText(t.Ending.GetFailure().GetMessage())
 		description.Result = apipayload.New(t.Ending.GetResult())
 		visitWaits(t, home.Deployment.TakesNoSteps, func(kind reprisev1.WaitKind, pending *enginepb.PendingOperation) {

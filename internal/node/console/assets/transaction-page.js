@@ -148,7 +148,9 @@ function renderDescription(description) {
       !!summary.end_time_micros &&
       formatDuration(Number(summary.end_time_micros) - Number(summary.start_time_micros)),
     Timestamp: !!description.timestamp && createElement("code", {}, String(description.timestamp)),
-    Cancellation: description.cancellation_disabled && "disabled by the program",
+    Cancellation: description.cancellation_disabled
+      ? "disabled by the program"
+      : !!description.cancellation_request_time_micros && "waiting; it suspends unsent requests",
     Hash: description.hash && createElement("code", {}, description.hash),
   });
   return [
