@@ -56,6 +56,10 @@ Three attempts were undone after further independent checks, by models:
   then got `ErrOutcomeUnknown`, and none before. The refusal also started `key_retention`: with 1 minute and `Retry-After: 60`, 40 of 40 fetches without a timeout ended unprocessed
   (`TestGenuineTemporaryRefusalKeepsAFailureCertain`, `TestSharedRefusalDoesNotStartTheKeyRetention`).
 
+A fourth attempt was not committed. It kept the claim after such a refusal, and reported a later 4xx as unknown, but did not start `key_retention`. That fixed all four cases of the
+known issue, and avoided the second regression above. The first remained: all four cases of `TestGenuineTemporaryRefusalKeepsAFailureCertain` gave `ErrOutcomeUnknown`.
+The two tests give the leader the same results, so no leader passes both. The manual promises `ErrFetchFailed` after refused attempts, and only a service that violates HTTP causes the other case.
+
 Doubting a refusal only after another one in its pipeline was rejected without a trial: a correct service refuses whole pipelines, so those would keep the regression.
 A genuine refusal and a surplus one give the same bytes, and no retry distinguishes them, because a rate limiter also refuses the retry of a processed request.
 
@@ -74,7 +78,9 @@ Both rules at first lost complete replies, as the next check found (`reply_trunc
 
 - A chunked HTTP/1.0 reply is now accepted with a valid signature, or from an unsigned endpoint with the reply type `struct{}`.
 - A blank reply may be signed with a key that is not configured yet. It is kept if the reply type is `struct{}` and the endpoint is not idempotent. Without that key, it cannot be distinguished from
-  a cut reply, which therefore still waits (`TestKnownIssueSignedReplyWithoutItsIgnoredBodyIsKept`).
+  a cut reply, which therefore still waits (`TestKnownIssueSignedReplyWithoutItsIgnoredBodyIsKept`). Counting it as lost was tried again, and discarded the complete reply of
+  `TestBlankReplyWithAnUnknownKeyIsKeptUnlessItCanBeRetried`. An Ed25519 signature reveals neither its key nor its message, and the endpoint must not get a second request,
+  so no client can separate the two. The program gets neither reply until a key verifies it.
 
 That check also cut a signed reply before its trailing newline, which leaves valid JSON. It now counts as lost if a key verifies the body with LF or CRLF appended.
 
