@@ -22,6 +22,15 @@ The cost is that a cancellation also waits up to 2 s for the first round of idem
 `TestSleepOfOtherBranchDoesNotLetCancellationOvertakeMessage` failed before.
 
 **Still open.** A reply to another branch has the same effect (`TestKnownIssueReplyToOtherBranchLetsCancellationOvertakeMessage`). Ignoring replies too would let the 16 payments
-leave again, and so would ignoring those that overlap another operation, for two parallel series. A fix needs the branch of each operation in the worker protocol and the record, which was not attempted.
+leave again, and so would ignoring those that overlap another operation, for two parallel series. Two rules were tried. Each made that transaction commit, and was not kept:
+
+| Attempt | Result |
+|---|---|
+| Ignore a reply if a later operation was answered before it | A further payment of a series left beside a branch that sleeps (`TestCancellationStopsSeriesOfPaymentsBesidePollingBranch`). Three existing tests failed too. |
+| Let a choice such as `Now` after the reply renew the exemption | The existing cancellation tests passed. But a series with `Now` between its 30 payments ran to its commit (`TestCancellationStopsSeriesOfPaymentsWithIntermediateSteps`). |
+
+No rule on the record can work. Let a program start a fetch in a branch, call `Now` eight times, and fetch again. Let a second program also wait for that branch before its
+second fetch. If the reply precedes the last `Now`, both have the same operations and choices. The first needs its fetch sent, and the second is a series that must stop.
+The SDK would have to report which replies each fetch depends on, also through shared variables, which it cannot observe.
 
 A leader change and a refused earlier attempt needed [a logged request](cancellation-lost-with-its-leader.md).

@@ -31,6 +31,23 @@ func (s *State) ListMessageOwners(t *Transaction) (owners []uint32) {
 	return slices.DeleteFunc(slices.Compact(owners), func(owner uint32) bool { return int(owner) == s.group })
 }
 
+// ListAwaitedLockOwners returns the other groups whose lock a message may have led t to request. The grant of a free
+// lock precedes the answer to a barrier. The result is empty if t also waits for a lock of this group, which is
+// contended, and while a restore holds the timers: cancelAtContendedLock covers neither case.
+func (s *State) ListAwaitedLockOwners(t *Transaction) (owners []uint32) {
+	for _, pending := range t.Pending {
+		if pending.Kind == operationLock {
+			owners = append(owners, pending.Groups...)
+		}
+	}
+	if len(owners) == 0 || slices.Contains(owners, uint32(s.group)) || s.root.Restoration.GetHoldsTimers() ||
+		GetMessagePhase(t.Record) == NoMessage {
+		return nil
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
 // FindAwaitedFence returns the sequence of the first fence on a key for which t waits in this group, or zero.
 // Every later fence has a sequence above lastSequence.
 func (s *State) FindAwaitedFence(t *Transaction) (fenceSequence, lastSequence uint64) {

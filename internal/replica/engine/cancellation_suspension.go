@@ -114,6 +114,31 @@ func (s *State) cancelAtTimeout(t *Transaction, pending *enginepb.PendingOperati
 	return isSuspended
 }
 
+// cancelAtContendedLock is called when owner has answered a contended lock of t, which awaits its cancellation. It
+// reports whether it has aborted t. The leader waits for a barrier only to learn whether a remote lock is free. During
+// that round trip, the cancellation of a holder must not let its cancelled waiters commit.
+func (s *State) cancelAtContendedLock(owner int, t *Transaction) bool {
+	if owner == s.group || s.mayHaveAwaitedWork(t) || len(s.ListAwaitedLockOwners(t)) == 0 {
+		return false
+	}
+	s.abortCancelled(t)
+	return true
+}
+
+// mayHaveAwaitedWork reports whether the cancellation of t may wait for anything but locks.
+func (s *State) mayHaveAwaitedWork(t *Transaction) bool {
+	if fenceSequence, _ := s.FindAwaitedFence(t); t.Runnable || fenceSequence != 0 || len(s.ListMessageOwners(t)) > 0 {
+		return true
+	}
+	return slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+		if pending.Kind == operationSelect {
+			h := t.local.findHold(pending.Id)
+			return h != nil && (h.position == 0 || h.isScanning() || s.wakeUps.GetCount() > 0)
+		}
+		return pending.Kind != operationLock && !s.isSuspendable(pending)
+	})
+}
+
 // mayDependOnSuspension reports whether the cancellation request of t must replace step.
 func (s *State) mayDependOnSuspension(t *Transaction, step *decodedStep) bool {
 	if !s.hasSuspendedFetch(t) {

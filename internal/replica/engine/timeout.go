@@ -111,6 +111,9 @@ func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.
 	isFirstChoice := needsConfirmation && !t.Runnable && t.Phase == phaseRunning
 	if t != nil && flags&uncontendedAnswer == 0 && s.awaitsCancellation(t) &&
 		t.FindPending(choice.Operation).GetKind() == operationLock {
+		if s.cancelAtContendedLock(source, t) {
+			return
+		}
 		s.observeCompetingChoice(t)
 	}
 	s.recordAnswer(source, t, choice)

@@ -55,10 +55,11 @@ type cancellationGateConfig struct {
 //
 //  1. While a cancellation waits, its transaction sends no new request, except idempotent ones that it has issued
 //     between an earlier message and the next reply or later message. DisableCancellation ends this rule.
+//     A failed request is retried only while rule 3 delays the cancellation for other work.
 //  2. The wait ends. All attempts share maxStepsBeforeCancellation and maxRequestWait, and a transaction whose own code
 //     is slow or paused is cancelled at once.
 //  3. The cancellation follows the work that was enabled before its first attempt: what this group has queued, requests
-//     in flight, prepared messages, and whatever precedes a barrier from the other owners of the awaited keys.
+//     in flight, prepared messages, and whatever precedes a barrier from the other owners of the awaited keys and locks.
 type cancellationGate struct {
 	cancellationGateConfig
 	// unchecked waits for the end of its request or a tick, and delayed for a tick.
@@ -107,6 +108,8 @@ type gatedCancellation struct {
 	onRequest func() time.Duration
 	// done is nil if the gate itself continues a request.
 	done func(isAdmitted, endsRequest bool)
+	// failedJob, unless nil, waits for this check before its retry.
+	failedJob *fetchJob
 }
 
 // cancellationTarget describes a transaction. number is zero if it is unknown, aborted or cannot be cancelled.
@@ -131,7 +134,7 @@ type cancellationTarget struct {
 	logTime, abortTime int64
 	// fenceReportTime is the result of engine.State.GetFenceReportTime.
 	fenceReportTime int64
-	// owners lists the other groups that own a key on which the transaction waits.
+	// owners lists the other groups that own a key or an awaited lock on which the transaction waits.
 	owners []barrierStream
 }
 
@@ -198,6 +201,7 @@ func (g *cancellationGate) expireProgress() {
 }
 
 func (g *cancellationGate) flushQueries() {
+	g.queueRetryChecks()
 	if len(g.unchecked) == 0 {
 		return
 	}
@@ -215,9 +219,12 @@ func (g *cancellationGate) flushQueries() {
 	}, func(targets []cancellationTarget) {
 		proposedCount := len(g.barrierGroups)
 		for i, c := range batch {
-			if c.done == nil {
+			switch {
+			case c.failedJob != nil:
+				g.continueRetry(c.failedJob, &targets[i])
+			case c.done == nil:
 				g.continueRequest(c.id, &targets[i])
-			} else {
+			default:
 				g.continueAttempt(c, &targets[i])
 			}
 		}
@@ -329,7 +336,7 @@ func copyCancellationTarget(
 		awaitsWakeUp: state.AwaitsWakeUp(t, wakeUps), fenceReportTime: state.GetFenceReportTime(t),
 		awaitsAnswer: view.Status == stateview.Ending, operationCount: t.OperationCount, logTime: state.GetTime(),
 	}
-	owners := state.ListMessageOwners(t)
+	owners := append(state.ListMessageOwners(t), state.ListAwaitedLockOwners(t)...)
 	for _, other := range slices.Concat(owners, t.Participants) {
 		if isRemote(other) {
 			stream := state.GetStream(int(other))

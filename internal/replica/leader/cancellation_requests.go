@@ -25,6 +25,8 @@ type cancellationRequest struct {
 	id string
 	// dueTime is when the gate begins to check the request without an attempt.
 	dueTime time.Duration
+	// isCompletionProposed is set by continueRetry. The request remains, so that the next attempt is no duplicate.
+	isCompletionProposed bool
 }
 
 func (g *cancellationGate) proposeRequest(id string, fetches []stateview.FetchKey) {
@@ -51,7 +53,7 @@ func (g *cancellationGate) addRequest(id string) {
 	if g.requests.byID == nil {
 		g.requests.byID = map[string]*cancellationRequest{}
 	}
-	r := &cancellationRequest{id, g.getNow() + claimSuspension}
+	r := &cancellationRequest{id: id, dueTime: g.getNow() + claimSuspension}
 	g.requests.byID[id] = r
 	g.requests.queue.Push(r)
 	g.fetches.suspendClaims(id, math.MaxInt64)

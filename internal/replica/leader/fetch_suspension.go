@@ -18,6 +18,8 @@ type jobSuspension struct {
 	isQueued bool
 	// isExemptionProposed is set once the job is in Entry.exempt_fetches.
 	isExemptionProposed bool
+	// checkedAttemptCount is the FetchFailure.AttemptCount after which the gate has permitted a retry.
+	checkedAttemptCount uint32
 }
 
 // isExempt reports whether job may be sent to an idempotent endpoint while a cancellation waits.
@@ -77,4 +79,34 @@ func (g *cancellationGate) checkSuspendedJobs() {
 			job.suspension.isQueued, job.IsCancellationDisabled = false, job.IsCancellationDisabled || isDisabled[i]
 		}
 	})
+}
+
+// needsRetryCheck reports whether the retry of job, which is not suspended, needs the permission of the gate.
+func (f *fetchScheduler) needsRetryCheck(job *fetchJob) bool {
+	return job.isSent && job.retry != nil && job.retry.failure.AttemptCount != job.suspension.checkedAttemptCount &&
+		!job.ownsClaim && f.loop.Now() < f.suspendedClaims[job.Transaction.ID] &&
+		f.term.getFormatVersion() >= formatversion.Version4
+}
+
+func (g *cancellationGate) queueRetryChecks() {
+	for queue := &g.fetches.uncheckedRetries; queue.Len() > 0; {
+		job := queue.Pop()
+		g.unchecked = append(g.unchecked, &gatedCancellation{id: job.Transaction.ID, failedJob: job})
+	}
+}
+
+// continueRetry completes the cancellation of t instead of the retry of job, unless it waits for other work. A mere
+// suspension of the retry could decide a race, because Apply treats the fetch as exempt.
+func (g *cancellationGate) continueRetry(job *fetchJob, t *cancellationTarget) {
+	switch r := g.requests.byID[job.Transaction.ID]; {
+	case t.number != 0 && (r == nil || r.isCompletionProposed): // The cancellation is proposed, or about to be checked.
+		g.fetches.suspendJob(job)
+	case t.number != 0 && !g.state.Restoration.GetHoldsTimers() && g.checkTarget(t):
+		r.isCompletionProposed = true
+		g.completeRequest(r.id)
+		g.fetches.suspendJob(job)
+	default:
+		job.suspension.checkedAttemptCount = job.retry.failure.AttemptCount
+		job.queue.backlog.Push(job)
+	}
 }

@@ -76,6 +76,8 @@ type fetchScheduler struct {
 	suspendedClaims map[string]time.Duration
 	// suspendedJobs waits for cancellationGate.checkSuspendedJobs.
 	suspendedJobs fifo.Queue[*fetchJob]
+	// uncheckedRetries waits for cancellationGate.queueRetryChecks.
+	uncheckedRetries fifo.Queue[*fetchJob]
 	// drainCallbacks wait until continueDrain passes them to an entry.
 	drainCallbacks []func(isApplied bool)
 }
@@ -372,6 +374,8 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 	case f.isSuspended(job, endpoint):
 		f.queueSuspensionCheck(job)
 		f.suspendJob(job)
+	case f.needsRetryCheck(job):
+		f.uncheckedRetries.Push(job)
 	case !endpoint.Idempotent && !job.ownsClaim, job.HasState && job.FirstSendTime == 0:
 		f.proposeClaim(job)
 	default:

@@ -323,7 +323,7 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 			c.countEvent("deadline by monotonic time")
 		}
 	case abortcode.Cancelled:
-		isJustified = (t.isCancelled || c.mayCancelForSuspension(t)) && !t.disablesCancellation()
+		isJustified = (t.isCancelled || c.mayCancelForSuspension(t) || c.mayCancelAtRemoteLock(t)) && !t.disablesCancellation()
 	case abortcode.ReplayMismatch:
 		isJustified = t.hasAlteredExecution
 	case abortcode.CPULimit, abortcode.WorkerCrash:
@@ -349,6 +349,16 @@ func (c *Checker) mayCancelForSuspension(t *transaction) bool {
 	for _, issued := range t.operations {
 		if issued.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && issued.choice == nil &&
 			c.getFetch(issued.Body).maySuspend(c.groups[t.home].lastProposal.term) && slices.Contains(t.fetchOperations, issued.Id) {
+			return t.hasCancellationRequest
+		}
+	}
+	return false
+}
+
+// mayCancelAtRemoteLock reports whether another group's answer to a lock may have completed a cancellation request of t.
+func (c *Checker) mayCancelAtRemoteLock(t *transaction) bool {
+	for _, issued := range t.operations {
+		if issued.Kind == programpb.OperationKind_OPERATION_KIND_LOCK && issued.choice == nil && c.getOwner(issued.Address) != t.home {
 			return t.hasCancellationRequest
 		}
 	}

@@ -131,38 +131,14 @@ func TestKnownIssueFailingRequestLetsCancellationOvertakeMessage(t *testing.T) {
 	})
 }
 
-// A fetch stays exempt from the suspension after a failed attempt, although the cancellation no longer waits for it.
-func TestKnownIssueFailedRequestIsRetriedDuringCancellation(t *testing.T) {
+// Until the last payment is issued, the log equals that of a transaction that needs the retry to commit.
+func TestKnownIssueFailedRequestIsRetriedBesideAwaitedWork(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		s.FetchFaults.ReplyDelay = time.Second
-		id, requestCount := s.startPaymentSeries(script.IdempotentEndpoint)
-		s.runUntil("the second request is sent", func() bool { return *requestCount == 2 })
-		s.FetchFaults.HTTPStatus = http.StatusServiceUnavailable
-		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+		id, requestCount := s.attemptCancellationBesideFailure(newPayment(script.IdempotentEndpoint, 0))
 		s.requireOutcome(id, abortcode.Cancelled)
 		var violation error
 		if *requestCount > 2 {
 			violation = fmt.Errorf("the cancelled transaction has requestCount %d, expected 2", *requestCount)
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
-
-// The leader cannot tell a lock whose answer is in transit from a contended one, and waits for neither.
-func TestKnownIssueRemoteLockLetsCancellationOvertakeMessage(t *testing.T) {
-	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
-		s.FetchFaults.ReplyDelay = 700 * time.Millisecond
-		key := s.newName("key", 0)
-		steps := []script.Instruction{newReceive(key), newPayment(script.IdempotentEndpoint, 0)}
-		for range 8 { // The leader checks once per tick.
-			steps = append(steps, script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 1), Duration: time.Minute})
-		}
-		id := s.startSuspended(0, steps...)
-		s.sendTo(script.Source{Key: key})
-		s.Cancel(id)
-		var violation error
-		if code := s.WaitForOutcome(id).ErrorCode; code == abortcode.Cancelled {
-			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
 		}
 		testkit.ExpectFailure(s.t, violation)
 	})

@@ -175,6 +175,27 @@ func TestCancellationStopsSeriesOfIdempotentPayments(t *testing.T) {
 	}
 }
 
+func TestCancellationStopsSeriesOfPaymentsBesidePollingBranch(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		id, requestCount := s.attemptCancellationDuringRequests([]simulator.FetchFaults{{ReplyDelay: time.Second}},
+			script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
+				slices.Repeat([]script.Instruction{newPayment(script.IdempotentEndpoint, 0)}, 30),
+				slices.Repeat([]script.Instruction{newSelect(400 * time.Millisecond)}, 30),
+			}})
+		s.requireOutcome(id, abortcode.Cancelled)
+		s.require(*requestCount == 1, "requestCount is %d, expected 1", *requestCount)
+	})
+}
+
+func TestCancellationStopsSeriesOfPaymentsWithIntermediateSteps(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		series := slices.Repeat([]script.Instruction{newPayment(script.IdempotentEndpoint, 0), {Kind: script.KindNow}}, 30)
+		id, requestCount := s.attemptCancellationDuringRequests([]simulator.FetchFaults{{ReplyDelay: time.Second}}, series...)
+		s.requireOutcome(id, abortcode.Cancelled)
+		s.require(*requestCount == 1, "requestCount is %d, expected 1", *requestCount)
+	})
+}
+
 func TestCancellationWaitsForLastPaymentInFlight(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		s.FetchFaults.ReplyDelay = 80 * time.Millisecond

@@ -311,29 +311,3 @@ func TestCancellationFollowsMessageWithUncontendedLock(t *testing.T) {
 		})
 	}
 }
-
-// Apply treats the fetch as exempt. If the leader suspended its retry, the sleep would win.
-func TestRetryOfRequestInFlightLosesNoRace(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		requestCount := 0
-		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
-			if stage != simulator.FetchSending {
-				return
-			}
-			s.FetchFaults = simulator.FetchFaults{}
-			requestCount++
-			if requestCount == 2 {
-				s.FetchFaults = simulator.FetchFaults{HTTPStatus: http.StatusServiceUnavailable, ReplyDelay: time.Second}
-			}
-		}
-		payment := newPayment(script.IdempotentEndpoint, 0)
-		id := s.startSuspended(0, newReceive("key"), payment, script.Instruction{
-			Kind:     script.KindRace,
-			Branches: [][]script.Instruction{{payment}, {newSelect(3 * time.Second), {Kind: script.KindFail}}},
-		})
-		s.requireProofAccepted("key")
-		s.runUntil("the second request is sent", func() bool { return requestCount == 2 })
-		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
-		s.requireOutcome(id, committed)
-	})
-}
