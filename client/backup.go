@@ -47,7 +47,8 @@ func (c *Client) GetRestoreStatus(ctx context.Context) ([]*reprisev1.RestoreStat
 
 // ResumeRestore ends the pause of a restored cluster, whose source cluster must have stopped. Unless the request
 // holds the timers, every transaction whose deadline has passed is aborted. After an error some groups may still
-// be paused; repeating the call is safe.
+// be paused; repeating the call is safe. The first call fails with [ErrFailedPrecondition] unless it sets
+// SendIdempotentRequests, or each idempotent endpoint has a policy.
 func (c *Client) ResumeRestore(ctx context.Context, request *reprisev1.ResumeRestoreRequest) error {
 	_, err := callAllLeaders(ctx, c, reprisev1connect.NewBackupServiceClient, reprisev1connect.BackupServiceClient.ResumeRestore, request)
 	return err

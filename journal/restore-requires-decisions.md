@@ -42,7 +42,7 @@ the repeated commands are the same for both. The engine holds these requests, bu
 
 **What remains without a decision.** The previous release's command, with `--non-idempotent-requests` and no later flag, still implies `send`, with a warning.
 The reproductions of [the first bug](idempotency-key-after-restore.md) use it, and require the commits of the left column without a further command. So it must send in the
-right column too; see `TestKnownIssueResumeOfThePreviousReleaseImpliesSend`. `Client.ResumeRestore` checks no decision, and an endpoint that is added to the topology after the first `resume` needs none.
+right column too; see `TestKnownIssueResumeOfThePreviousReleaseImpliesSend`. The other implied decisions [are fixed](implied-send-after-restore.md).
 
 **A mistake.** The first version also required `--uncertain-keys` for a transaction that had ended without any operation. The promise check found that.
 

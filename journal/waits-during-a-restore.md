@@ -49,6 +49,5 @@ request gets no reply.
 | Still open | Reason | Test |
 |---|---|---|
 | A sender's later requests do not delay `resume`. | They look like those of a poller. | `TestKnownIssueResumeIgnoresTheSecondRequestOfASender` |
-| If nothing is overdue, a released request can outlast a short wait. | `resume` then checks no requests. | `TestKnownIssueReleasedRequestOutlastsAWaitThatIsNotOverdue` |
 | A waiter of an unreachable group gets a lock after its timeout. | The owner needs the duration, which changes the holds and the messages between groups. Not attempted. | `TestKnownIssueRestoredWaiterOfAnUnreachableGroupGetsTheLockAfterItsTimeout` |
 | An interrupted `resume` times out waiters. | Each group counts from its own resumption. Not a regression, and not attempted. | `TestKnownIssueInterruptedResumeTimesOutLockWaiters` |

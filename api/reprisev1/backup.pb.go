@@ -1073,8 +1073,11 @@ type ResumeRestoreRequest struct {
 	EndpointPolicies []*EndpointPolicy `protobuf:"bytes,4,rep,name=endpoint_policies,json=endpointPolicies,proto3" json:"endpoint_policies,omitempty"`
 	// The source cluster raised its format version to 4 after the backup, and before the starts that follow.
 	RepeatUpgrade bool `protobuf:"varint,5,opt,name=repeat_upgrade,json=repeatUpgrade,proto3" json:"repeat_upgrade,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Idempotent endpoints without a policy get each request whose key is not uncertain. Without it, a paused group
+	// refuses the call if it has such an endpoint, and holds those that a deployment declares and the topology lacks.
+	SendIdempotentRequests bool `protobuf:"varint,6,opt,name=send_idempotent_requests,json=sendIdempotentRequests,proto3" json:"send_idempotent_requests,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ResumeRestoreRequest) Reset() {
@@ -1138,6 +1141,13 @@ func (x *ResumeRestoreRequest) GetEndpointPolicies() []*EndpointPolicy {
 func (x *ResumeRestoreRequest) GetRepeatUpgrade() bool {
 	if x != nil {
 		return x.RepeatUpgrade
+	}
+	return false
+}
+
+func (x *ResumeRestoreRequest) GetSendIdempotentRequests() bool {
+	if x != nil {
+		return x.SendIdempotentRequests
 	}
 	return false
 }
@@ -1313,14 +1323,15 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x12has_uncertain_keys\x18\x13 \x01(\bR\x10hasUncertainKeys\x120\n" +
 	"\x14overdue_active_count\x18\x14 \x01(\x04R\x12overdueActiveCount\x121\n" +
 	"\x14idempotent_endpoints\x18\x15 \x03(\tR\x13idempotentEndpoints\x12:\n" +
-	"\x19delayed_transaction_count\x18\x16 \x01(\x04R\x17delayedTransactionCount\"\xa2\x02\n" +
+	"\x19delayed_transaction_count\x18\x16 \x01(\x04R\x17delayedTransactionCount\"\xdc\x02\n" +
 	"\x14ResumeRestoreRequest\x12\x1f\n" +
 	"\vhold_timers\x18\x01 \x01(\bR\n" +
 	"holdTimers\x12'\n" +
 	"\x0frepeat_requests\x18\x02 \x01(\bR\x0erepeatRequests\x12P\n" +
 	"\x14uncertain_key_policy\x18\x03 \x01(\x0e2\x1e.reprise.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12G\n" +
 	"\x11endpoint_policies\x18\x04 \x03(\v2\x1a.reprise.v1.EndpointPolicyR\x10endpointPolicies\x12%\n" +
-	"\x0erepeat_upgrade\x18\x05 \x01(\bR\rrepeatUpgrade\"d\n" +
+	"\x0erepeat_upgrade\x18\x05 \x01(\bR\rrepeatUpgrade\x128\n" +
+	"\x18send_idempotent_requests\x18\x06 \x01(\bR\x16sendIdempotentRequests\"d\n" +
 	"\x0eEndpointPolicy\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x126\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x1e.reprise.v1.UncertainKeyPolicyR\x06policy\"\x17\n" +

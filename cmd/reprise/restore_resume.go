@@ -65,6 +65,7 @@ type restoreStatusOutput struct {
 	OverdueMessageCount     uint64          `json:"overdue_message_count"`
 	OverdueActiveCount      uint64          `json:"overdue_active_count"`
 	HeldRequestCount        uint64          `json:"held_request_count"`
+	DelayedTransactionCount uint64          `json:"delayed_transaction_count"`
 	HasUncertainKeys        bool            `json:"has_uncertain_keys"`
 	IdempotentEndpoints     []string        `json:"idempotent_endpoints"`
 	NonIdempotentEndpoints  []string        `json:"non_idempotent_endpoints"`
@@ -159,6 +160,7 @@ func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus) restoreStatusOu
 		output.HasUncertainKeys = output.HasUncertainKeys || status.HasUncertainKeys
 		output.OverdueActiveCount += status.OverdueActiveCount
 		output.HeldRequestCount += status.HeldRequestCount
+		output.DelayedTransactionCount += status.DelayedTransactionCount
 		output.BackupID, output.Groups = status.BackupId, append(output.Groups, group)
 		output.OverdueTransactionCount += status.OverdueTransactionCount
 		output.OverdueTimeoutCount += status.OverdueTimeoutCount
@@ -173,12 +175,24 @@ func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus) restoreStatusOu
 	output.NonIdempotentEndpoints = slices.Compact(output.NonIdempotentEndpoints)
 	slices.Sort(output.KeyRetentionEndpoints)
 	output.KeyRetentionEndpoints = slices.Compact(output.KeyRetentionEndpoints)
-	hasDelayedTransactions := func(status *reprisev1.RestoreStatus) bool { return status.DelayedTransactionCount > 0 }
-	if output.HeldRequestCount > 0 || slices.ContainsFunc(statuses, hasDelayedTransactions) {
+	if output.HeldRequestCount > 0 || output.DelayedTransactionCount > 0 {
 		// An overdue transaction of any group may wait for the lock or the message of one whose request is or was held.
 		output.OverdueActiveCount = output.countOverdueTransactions()
 	}
 	return output
+}
+
+func (s restoreStatusOutput) listMissingHeldEndpoints() (endpoints []string) {
+	configuredEndpoints := slices.Concat(s.IdempotentEndpoints, s.NonIdempotentEndpoints)
+	for _, group := range s.Groups {
+		for _, text := range group.EndpointRequests {
+			if endpoint, isHeld := strings.CutSuffix(text, "="+requestsHold); isHeld && !slices.Contains(configuredEndpoints, endpoint) {
+				endpoints = append(endpoints, endpoint)
+			}
+		}
+	}
+	slices.Sort(endpoints)
+	return slices.Compact(endpoints)
 }
 
 func (s restoreStatusOutput) countOverdueTransactions() uint64 {
@@ -229,6 +243,10 @@ func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *cl
 		fmt.Fprintf(table, "\nHeld requests: %d. The source cluster may have sent them under other idempotency keys. "+
 			"They wait for 'reprise restore resume' with unknown or send in --uncertain-keys or --endpoint-requests.\n", status.HeldRequestCount)
 	}
+	for _, endpoint := range status.listMissingHeldEndpoints() {
+		fmt.Fprintf(table, "\nThe topology lacks the held endpoint %q. If you add it as idempotent, the requests of restored "+
+			"transactions wait for 'reprise restore resume --endpoint-requests=%[1]s=POLICY'.\n", endpoint)
+	}
 	if slices.ContainsFunc(status.Groups, restoredGroup.mayHoldRequests) {
 		fmt.Fprint(table, "\nFurther requests of restored transactions can be held for as long as those are open. "+
 			"That raises the alarm 'restore'; see \"Uncertain keys\" in docs/backup.md.\n")
@@ -254,6 +272,9 @@ func explainOverdueTimers(output io.Writer, status restoreStatusOutput) {
 	if status.OverdueActiveCount > 0 {
 		fmt.Fprintf(output, "\nOverdue transactions that may wait for a pending request, step or commit: %d. "+
 			"They can finish while the timers are held.\n", status.OverdueActiveCount)
+	}
+	if status.DelayedTransactionCount > 0 {
+		fmt.Fprintf(output, "\nTransactions that wait for a request that is or was held: %d.\n", status.DelayedTransactionCount)
 	}
 	if status.OverdueMessageCount > 0 {
 		fmt.Fprintf(output, "\nMessages past their TTL: %d. Transactions can receive them until the timers run.\n",
@@ -319,6 +340,8 @@ func (f *resumeFlags) getStatusForDecisions(ctx context.Context, cluster *client
 // completeRequest adds the parts of request that depend on status.
 func (f *resumeFlags) completeRequest(request *reprisev1.ResumeRestoreRequest, status restoreStatusOutput) {
 	request.RepeatRequests = f.getRequestDecision(status) == requestsSend
+	// checkDecisions accepts undecided endpoints only if hasOnlyVersion3Decision is true.
+	request.SendIdempotentRequests = f.idempotentRequests == requestsSend || len(f.listUndecidedEndpoints(status)) > 0
 	if f.idempotentRequests != requestsHold {
 		return
 	}
@@ -469,6 +492,11 @@ func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 	} else if (status.HasUncertainKeys || status.HeldRequestCount > 0) && isUndecided && f.uncertainKeys == "" && !f.holdsTimers {
 		err = errors.Join(err, fmt.Errorf("- transactions have uncertain idempotency keys; %d requests are held, and more can follow; "+
 			"pass --uncertain-keys=%s to decide later, =%s or =%s", status.HeldRequestCount, requestsHold, requestsUnknown, requestsSend))
+	}
+	if status.OverdueActiveCount == 0 && status.DelayedTransactionCount > 0 && !f.holdsTimers && !strings.EqualFold(f.uncertainKeys, requestsHold) {
+		err = errors.Join(err, fmt.Errorf("- %d transactions wait for a request that is or was held, so waits for their messages and locks can time out; "+
+			"pass --hold-timers with %s or %s in --uncertain-keys and for each held endpoint, and repeat this command when those requests have ended; "+
+			"--uncertain-keys=%s sets that policy and starts the timers now", status.DelayedTransactionCount, requestsSend, requestsUnknown, requestsHold))
 	}
 	endpoints := slices.Concat(status.NonIdempotentEndpoints, status.KeyRetentionEndpoints)
 	if len(endpoints) > 0 && f.getRequestDecision(status) == "" {

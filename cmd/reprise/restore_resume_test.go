@@ -137,3 +137,28 @@ func TestResumeStartsNoTimersWhileOverdueTransactionsMayWaitForAnother(t *testin
 		}
 	}
 }
+
+// Nothing is overdue, but a wait for the message of a delayed transaction may be about to time out.
+func TestResumeStartsNoTimersWhileARequestIsDelayed(t *testing.T) {
+	for name, test := range map[string]struct {
+		flags        resumeFlags
+		delayedCount uint64
+		isRefused    bool
+	}{
+		"pending request":         {resumeFlags{}, 1, true},
+		"release with the timers": {resumeFlags{uncertainKeys: requestsSend}, 1, true},
+		"release before them":     {resumeFlags{uncertainKeys: requestsSend, holdsTimers: true}, 1, false},
+		"override":                {resumeFlags{uncertainKeys: requestsHold}, 1, false},
+		"finished request":        {resumeFlags{}, 0, false},
+	} {
+		const policy = reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND
+		test.flags.isSourceStopped, test.flags.abortsOverdue = true, !test.flags.holdsTimers
+		err := test.flags.checkDecisions(newRestoreStatusOutput([]*reprisev1.RestoreStatus{
+			{HoldsTimers: true, UncertainKeyPolicy: policy, HasUncertainKeys: true, DelayedTransactionCount: test.delayedCount},
+			{HoldsTimers: true, UncertainKeyPolicy: policy, OpenTransactionCount: 1},
+		}))
+		if (err != nil) != test.isRefused {
+			t.Errorf("%s: the error is %v, expected isRefused=%t", name, err, test.isRefused)
+		}
+	}
+}

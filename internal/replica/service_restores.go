@@ -105,9 +105,41 @@ func (s *RestoreService) listIdempotentEndpoints() (names []string) {
 	return names
 }
 
+// listMissingEndpoints returns the endpoints that a used deployment declares and the configuration lacks.
+func (s *RestoreService) listMissingEndpoints() (names []string) {
+	for _, deployment := range s.machine.state.GetDeployments() {
+		if s.machine.state.IsUsed(deployment) {
+			names = append(names, deployment.GetManifest().GetEndpoints()...)
+		}
+	}
+	for _, declaration := range s.configuration.getConfiguration().Endpoints {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == declaration.Name })
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// completeEndpointPolicies returns an error if resumption leaves an idempotent endpoint without a policy. Otherwise it
+// adds a hold for each missing endpoint, which may be idempotent once it is added.
+func (s *RestoreService) completeEndpointPolicies(resumption *enginepb.Resumption) *request.Error {
+	policies := slices.Concat(s.machine.state.GetRestoration().EndpointPolicies, resumption.EndpointPolicies)
+	hasPolicy := func(name string) bool {
+		return slices.ContainsFunc(policies, func(decision *enginepb.EndpointPolicy) bool { return decision.Endpoint == name })
+	}
+	if names := slices.DeleteFunc(s.listIdempotentEndpoints(), hasPolicy); len(names) > 0 {
+		return request.NewError(request.FailedPrecondition,
+			"the idempotent endpoints %q have no policy in group %d; set endpoint_policies or send_idempotent_requests", names, s.self.Group)
+	}
+	for _, name := range slices.DeleteFunc(s.listMissingEndpoints(), hasPolicy) {
+		resumption.EndpointPolicies = append(resumption.EndpointPolicies,
+			&enginepb.EndpointPolicy{Endpoint: name, Policy: enginepb.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_HOLD})
+	}
+	return nil
+}
+
 // ResumeRestore ends the pause of a restored group. Once the timers are running, it only sets the decisions about
-// idempotency keys.
-func (s *RestoreService) ResumeRestore(resumption *enginepb.Resumption, done func(*request.Error)) {
+// idempotency keys. sendsIdempotentRequests is the decision for the endpoints without a policy.
+func (s *RestoreService) ResumeRestore(resumption *enginepb.Resumption, sendsIdempotentRequests bool, done func(*request.Error)) {
 	if err := s.leadership.checkServing(); err != nil {
 		done(err)
 		return
@@ -127,6 +159,12 @@ func (s *RestoreService) ResumeRestore(resumption *enginepb.Resumption, done fun
 	for _, decision := range resumption.EndpointPolicies {
 		if names := s.listIdempotentEndpoints(); !slices.Contains(names, decision.Endpoint) {
 			done(request.NewError(request.InvalidArgument, "%q is not among the idempotent endpoints %q", decision.Endpoint, names))
+			return
+		}
+	}
+	if restoration := s.machine.state.GetRestoration(); restoration.IsPaused && restoration.ChecksKeys && !sendsIdempotentRequests {
+		if err := s.completeEndpointPolicies(resumption); err != nil {
+			done(err)
 			return
 		}
 	}

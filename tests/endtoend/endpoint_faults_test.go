@@ -167,6 +167,9 @@ func TestRestoreWithoutEndpointsAbortsNothing(t *testing.T) {
 	h.requireCommand(true, missingEndpointWarning, "restore", "resume", "--source-stopped")
 	c.sendAll(newProof(contract))
 	h.waitForProblem("has the alarm endpoint_missing")
+	h.requireCommand(true, "--endpoint-requests=fuel-price=POLICY", "restore", "status")
 	h.reloadEndpoints(newFeedEndpoints(startQuoteFeed(t)))
+	h.waitForProblem("has the alarm restore")
+	h.requireCommand(true, "fuel-price=send", "restore", "resume", "--endpoint-requests=fuel-price=send")
 	h.requireOutcome(contract.ID, "")
 }

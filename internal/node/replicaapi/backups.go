@@ -108,7 +108,7 @@ func ResumeRestore(
 		resumption.EndpointPolicies = append(resumption.EndpointPolicies,
 			&enginepb.EndpointPolicy{Endpoint: decision.Endpoint, Policy: enginepb.UncertainKeyPolicy(decision.Policy)})
 	}
-	r.Restores.ResumeRestore(resumption, func(err *request.Error) {
+	r.Restores.ResumeRestore(resumption, options.SendIdempotentRequests, func(err *request.Error) {
 		done(&reprisev1.ResumeRestoreResponse{}, rpc.ToAPIError(err))
 	})
 }

@@ -145,8 +145,8 @@ func TestKnownIssueResumeIgnoresTheSecondRequestOfASender(t *testing.T) {
 	testkit.ExpectFailure(t, violation)
 }
 
-// If nothing is overdue, restore resume does not wait for released requests.
-func TestKnownIssueReleasedRequestOutlastsAWaitThatIsNotOverdue(t *testing.T) {
+// restore resume starts the timers only with a DelayedCount of 0, also if nothing is overdue.
+func TestWaitThatIsNotOverdueGetsTheMessageOfADelayedSender(t *testing.T) {
 	var violation error
 	c := newBankCluster(t, 4, func(tx *reprise.Tx) {
 		if tx.ID() != "receiver" {
@@ -160,6 +160,14 @@ func TestKnownIssueReleasedRequestOutlastsAWaitThatIsNotOverdue(t *testing.T) {
 	if scan := c.runEvents("disconnect bank=send").scanOverdue(); scan.PastTimeout.Count+scan.ActiveCount != 0 {
 		t.Fatalf("the scan is %+v, expected nothing overdue or active", scan)
 	}
+	if count := c.scanOverdue().DelayedCount; count != 1 {
+		t.Fatalf("DelayedCount is %d before the reply, expected 1", count)
+	}
+	c.advanceTime(10 * time.Second)
+	if count := c.runEvents("recover").scanOverdue().DelayedCount; count != 0 {
+		t.Fatalf("DelayedCount is %d after the reply, expected 0", count)
+	}
 	c.runEvents("resume").advanceTime(10 * time.Second)
-	testkit.ExpectFailure(t, violation)
+	testkit.RequireNoError(t, violation)
+	c.requireOutcome("receiver", "committed")
 }
