@@ -29,7 +29,7 @@ overdue timeouts fire after `resume`. They now get it only if requests may have 
 (`TestKnownIssueOverdueReceiverMissesTheMessageOfADelayedProgram`).
 
 **Cost.** Timeouts fire later after a restore. `restore node` rewrites each open transaction once. A suspended lock waiter has no timer at the owner, so it can get the lock after its timeout
-while its home group is unreachable, and keeps it until that group returns.
+while its home group is unreachable, and keeps it until that group returns; see [the later fix](restored-lock-waiter-timeout.md).
 
 ## Regressions
 
@@ -49,5 +49,4 @@ request gets no reply.
 | Still open | Reason | Test |
 |---|---|---|
 | A sender's later requests do not delay `resume`. | They look like those of a poller. | `TestKnownIssueResumeIgnoresTheSecondRequestOfASender` |
-| A waiter of an unreachable group gets a lock after its timeout. | The owner needs the duration, which changes the holds and the messages between groups. Not attempted. | `TestKnownIssueRestoredWaiterOfAnUnreachableGroupGetsTheLockAfterItsTimeout` |
 | An interrupted `resume` times out waiters. | Each group counts from its own resumption. Not a regression, and not attempted. | `TestKnownIssueInterruptedResumeTimesOutLockWaiters` |

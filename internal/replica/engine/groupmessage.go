@@ -21,6 +21,7 @@ const (
 	messageRecipientTag   = 11*wire.TagStride + wire.BytesTag
 	messageSourceRunTag   = 12*wire.TagStride + wire.VarintTag
 	messageStartTimeTag   = 13*wire.TagStride + wire.VarintTag
+	messageRestoreTag     = 15*wire.TagStride + wire.VarintTag
 )
 
 // The kinds of group messages.
@@ -54,6 +55,7 @@ const (
 	kindConfirmGrant = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT
 	kindCheckCycle   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE
 	kindReportFence  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_FENCE
+	kindLockTimeout  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT
 )
 
 // groupMessage is a view of an enginepb.GroupMessage. A handler copies the request and the effects if it keeps
@@ -73,6 +75,7 @@ type groupMessage struct {
 	recipient   *enginepb.RecipientQuery
 
 	mayHaveRunInSource bool
+	restoreNumber      uint32
 }
 
 func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
@@ -106,6 +109,7 @@ func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
 		buffer = wire.AppendNumber(buffer, messageSourceRunTag, 1)
 	}
 	buffer = wire.AppendNumber(buffer, messageStartTimeTag, uint64(m.startTime))
+	buffer = wire.AppendNumber(buffer, messageRestoreTag, uint64(m.restoreNumber))
 	return wire.EndField(buffer, offset)
 }
 
@@ -145,6 +149,8 @@ func (m *groupMessage) decodeFields(encoded []byte, memory *scratch) {
 			decodeMessage(reader.Bytes, m.recipient)
 		case messageStartTimeTag:
 			m.startTime = int64(reader.Number)
+		case messageRestoreTag:
+			m.restoreNumber = uint32(reader.Number)
 		case messageSourceRunTag:
 			m.mayHaveRunInSource = reader.Number != 0
 		}

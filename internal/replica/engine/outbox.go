@@ -148,6 +148,9 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		cases := s.scratch.decodeCases(message.request)
 		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, cases, message.timestamp,
 			message.startTime, message.mayHaveRunInSource)
+		s.setLockTimeout(transaction, message.request.id, message)
+	case kindLockTimeout:
+		s.setLockTimeout(transaction, message.operationID, message)
 	case kindRelease:
 		s.handleRelease(s.modifyParticipation(transaction), message.operationID)
 	case kindPrepare:

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // A transaction's pending operations are sorted by ID.
@@ -87,6 +88,10 @@ func (s *State) sendRequest(
 	message.mayHaveRunInSource = s.isBackdatedWait(t, requested)
 	if requested.kind == operationSelect || requested.kind == operationLock {
 		message.startTime = s.getStartTime()
+	}
+	if requested.kind == operationLock && s.root.Restoration.GetChecksKeys() {
+		message.restoreNumber = s.getRestoreNumber()
+		s.updateResumedLockWaitTimer(t, pending, (*memory.Set).Insert)
 	}
 	s.sendMessage(group, message)
 }
@@ -177,6 +182,7 @@ func (s *State) removePending(t *Transaction, pending *enginepb.PendingOperation
 	if pending.TimeoutTime != 0 {
 		s.deleteTimer(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
 	}
+	s.updateResumedLockWaitTimer(t, pending, (*memory.Set).Delete)
 	first := t.searchPending(pending.Id)
 	t.Pending = deleteElement(t.Pending, first+slices.Index(t.Pending[first:], pending))
 	if len(t.Pending) == 0 {

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,13 +41,80 @@ func TestKnownIssueInterruptedResumeTimesOutLockWaiters(t *testing.T) {
 	testkit.ExpectFailure(t, c.checkNoLockTimeout(waiter))
 }
 
-func TestKnownIssueRestoredWaiterOfAnUnreachableGroupGetsTheLockAfterItsTimeout(t *testing.T) {
+// runRestoredLockWaits runs test after each order of a restore's events, with the waiter's home group 1 cut off. The
+// waiter has a timeout of one minute. The events "owner" and "home" start the timers of that group.
+func runRestoredLockWaits(t *testing.T, test func(c *cluster, holder, waiter string)) {
+	for _, script := range []string{
+		"wait restore home owner",
+		"wait restore owner delay home",
+		"restore wait home owner",
+		"restore wait owner delay home",
+		"restore home wait owner",
+		"restore owner wait delay home",
+		"restore wait restore owner home",
+		"restore wait home owner restore owner delay home",
+		"restore wait owner disconnect home restore connect owner delay home",
+		"restore owner disconnect home wait restore connect owner delay home",
+	} {
+		t.Run(script, func(t *testing.T) {
+			c := newOrderingCluster(t, 2)
+			holder, waiter := c.startLockTransaction("holder", 0, time.Minute, 24*time.Hour), ""
+			for event := range strings.FieldsSeq(script) {
+				switch event {
+				case "wait":
+					waiter = c.startLockTransaction("waiter", 1, time.Minute, time.Second)
+				case "restore":
+					c.restoreAndHoldTimers()
+				case "owner":
+					c.next[0].Resumption = &enginepb.Resumption{}
+				case "home":
+					c.next[1].Resumption = &enginepb.Resumption{}
+				case "delay":
+					c.advanceTime(10 * time.Minute)
+				default:
+					c.isCutOff[1] = event == "disconnect"
+				}
+				c.runUntilIdle()
+			}
+			c.isCutOff[1] = true
+			test(c, holder, waiter)
+			c.requireNoLeak()
+		})
+	}
+}
+
+func TestRestoredWaiterOfAnUnreachableGroupGetsNoLockAfterItsTimeout(t *testing.T) {
+	runRestoredLockWaits(t, func(c *cluster, holder, waiter string) {
+		c.advanceTime(61 * time.Second)
+		c.next[0].Cancellations = []string{holder}
+		successor := c.startLockTransaction("successor", 0, time.Minute, time.Second)
+		c.advanceTime(2 * time.Minute)
+		c.requireOutcome(successor, "committed")
+		c.isCutOff[1] = false
+		c.advanceTime(time.Minute)
+		c.requireOutcome(waiter, "lock_timeout")
+	})
+}
+
+func TestRestoredWaiterOfAnUnreachableGroupGetsTheLockBeforeItsTimeout(t *testing.T) {
+	runRestoredLockWaits(t, func(c *cluster, holder, waiter string) {
+		c.advanceTime(59 * time.Second)
+		c.next[0].Cancellations = []string{holder}
+		c.advanceTime(2 * time.Minute)
+		c.isCutOff[1] = false
+		c.advanceTime(time.Minute)
+		c.requireOutcome(waiter, "committed")
+	})
+}
+
+// The owner cannot distinguish this home group from one whose timers are still held.
+func TestKnownIssueWaiterOfAGroupThatResumesInAPartitionGetsTheLockAfterItsTimeout(t *testing.T) {
 	c := newOrderingCluster(t, 2)
 	c.restoreAndHoldTimers()
 	holder := c.startLockTransaction("holder", 0, time.Minute, 5*time.Minute)
 	c.startLockTransaction("waiter", 1, time.Minute, time.Second)
-	c.resumeAllGroups(false)
 	c.isCutOff[1] = true
+	c.resumeAllGroups(false)
 	c.advanceTime(10 * time.Minute)
 	c.requireOutcome(holder, "committed")
 	successor := c.startLockTransaction("successor", 0, time.Minute, time.Second)

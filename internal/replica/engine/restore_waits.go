@@ -15,6 +15,9 @@ import (
 //
 // The owner of the key cannot know that time in advance, so its hold has no timeout time, and recordTimedAnswer decides
 // whether an answer is too late. The timer keeps its key until it fires, so that the resumption takes constant work.
+//
+// Once its timers run, the home group sends the timeout time of each wait for a lock to the owner. The owner can then end
+// the wait while the home group is unreachable, instead of granting a lock that nobody releases.
 
 // maxResumedMessageTimeout limits the ResumedTimeout of a wait for a message that began before the backup. Most senders are
 // clients, and a timeout of days must not be postponed by the age of the backup.
@@ -60,6 +63,7 @@ func (s *State) setResumedTimeouts(t *Transaction) {
 	for _, pending := range t.Pending {
 		if len(pending.Groups) > 0 && len(pending.UnconfirmedGroups) == 0 {
 			pending.ResumedTimeout = cmp.Or(pending.ResumedTimeout, max(0, pending.TimeoutTime-backupTime))
+			s.updateResumedLockWaitTimer(t, pending, (*memory.Set).Insert)
 		}
 	}
 	for _, stopped := range t.StoppedTimers {
@@ -107,4 +111,45 @@ func (s *State) postponeTimeout(t *Transaction, pending *enginepb.PendingOperati
 	}
 	pending.TimeoutTime, pending.ResumedTimeout = s.getTimeoutTime(t, pending), 0
 	return false
+}
+
+// updateResumedLockWaitTimer inserts or deletes the timerResumedLockWait of pending while the timers are held. It is due
+// at their resumption.
+func (s *State) updateResumedLockWaitTimer(t *Transaction, pending *enginepb.PendingOperation, update func(*memory.Set, memory.Item)) {
+	if s.suspendsWaits() && pending.Kind == operationLock && pending.ResumedTimeout != 0 &&
+		len(pending.Groups) > 0 && int(pending.Groups[0]) != s.group {
+		update(&s.timers, newTimer(s.root.Restoration.BackupTime+1, timerResumedLockWait, pending.Id, t.Number))
+	}
+}
+
+// sendLockTimeout is called when a timerResumedLockWait has fired. That of an earlier restore can fire while the timers
+// are held.
+func (s *State) sendLockTimeout(number uint64, operationID uint32) {
+	t := s.transactions.findRecord(number)
+	if t == nil || s.suspendsWaits() {
+		return
+	}
+	pending := t.FindPending(operationID)
+	if pending.GetKind() != operationLock {
+		return
+	}
+	owner := int(pending.Groups[0])
+	message := s.newGroupMessage(kindLockTimeout, number)
+	message.operationID, message.restoreNumber = operationID, s.getRestoreNumber()
+	// postponeTimeout adds timerMargin too.
+	message.timestamp = max(pending.TimeoutTime, s.getResumedTimeoutTime(t, pending)+s.timerMargin) + s.getClockSkewMargin(owner)
+	s.sendMessage(owner, message)
+}
+
+// setLockTimeout gives a suspended lock waiter the timeout time of message, unless message precedes the latest restore.
+// While this group's timers are held, that time has no effect.
+func (s *State) setLockTimeout(transaction reference, operationID uint32, message *groupMessage) {
+	if !s.root.Restoration.GetChecksKeys() || message.restoreNumber != s.getRestoreNumber() || message.timestamp == 0 {
+		return
+	}
+	p := s.modifyParticipation(transaction)
+	if h := p.findHold(operationID); h != nil && h.kind == operationLock && h.position != 0 && h.timeoutTime == 0 {
+		h.timeoutTime, h.blockingTimestamp = message.timestamp, h.blockingTimestamp&^waiterIsRestarted
+		s.updateLockWaitTimer(p, h, (*memory.Set).Insert)
+	}
 }

@@ -28,6 +28,8 @@ const (
 	timerHeldMessage   timerKind = 61 // The next renewal of the receipt of a granted message, by reference.
 	timerDeferral      timerKind = 62 // The end of the time in which a withdrawable grant defers timeouts, by reference.
 
+	timerResumedLockWait timerKind = 70 // The LOCK_TIMEOUT message for a transaction's wait, after a restore.
+
 	// The remaining kinds are continuations.
 	timerOutcome           timerKind = 7  // The local part of a transaction's commit or abort.
 	timerBlockedWaiters    timerKind = 8  // The answers to reservations and reads after a prepared transaction has ended.
@@ -180,6 +182,8 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.resumeWalk(s.takeContinuation(timer))
 	case timerLockWait:
 		s.expireLockWait(s.modifyParticipation(subject), uint32(timer.Rank))
+	case timerResumedLockWait:
+		s.sendLockTimeout(subject, uint32(timer.Rank))
 	case timerUndecidedWait:
 		s.expireUndecidedWait(s.findParticipation(subject), uint32(timer.Rank))
 	case timerHeldMessage:

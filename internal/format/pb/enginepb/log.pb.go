@@ -182,6 +182,9 @@ const (
 	// Precedes the answer to a barrier that asks for it: a wait of the transaction may match a prepared channel message,
 	// whose age is timestamp.
 	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_FENCE GroupMessageKind = 35
+	// To the owner of a lock, once the timers of a restored home group run. timestamp is the Hold.timeout_time of the wait
+	// operation_id.
+	GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT GroupMessageKind = 70
 )
 
 // Enum value maps for GroupMessageKind.
@@ -214,6 +217,7 @@ var (
 		62: "GROUP_MESSAGE_KIND_HOLDER_DEPTH",
 		63: "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
 		35: "GROUP_MESSAGE_KIND_REPORT_FENCE",
+		70: "GROUP_MESSAGE_KIND_LOCK_TIMEOUT",
 	}
 	GroupMessageKind_value = map[string]int32{
 		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
@@ -243,6 +247,7 @@ var (
 		"GROUP_MESSAGE_KIND_HOLDER_DEPTH":     62,
 		"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT":  63,
 		"GROUP_MESSAGE_KIND_REPORT_FENCE":     35,
+		"GROUP_MESSAGE_KIND_LOCK_TIMEOUT":     70,
 	}
 )
 
@@ -1586,7 +1591,10 @@ type GroupMessage struct {
 	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
 	// From format version 4 on: when the home group sent the REQUEST of a SELECT or a LOCK, a SUBSCRIBE, a PREPARE, the
 	// COMMIT of a sender, or the EXPIRE of a wait on topics. In an ANSWER: when the owner accepted the message.
-	StartTime     int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// LOCK_TIMEOUT, and from format version 4 on the REQUEST of a LOCK: the number of restores from which the sender
+	// descends. A further restore invalidates timestamp.
+	RestoreNumber uint32 `protobuf:"varint,15,opt,name=restore_number,json=restoreNumber,proto3" json:"restore_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1716,13 @@ func (x *GroupMessage) GetMayHaveRunInSource() bool {
 func (x *GroupMessage) GetStartTime() int64 {
 	if x != nil {
 		return x.StartTime
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetRestoreNumber() uint32 {
+	if x != nil {
+		return x.RestoreNumber
 	}
 	return 0
 }
@@ -2643,7 +2658,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"may_repeat\x18\x04 \x01(\bR\tmayRepeat\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x8a\x05\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xb1\x05\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2659,7 +2674,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x122\n" +
 	"\x16may_have_run_in_source\x18\f \x01(\bR\x12mayHaveRunInSource\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\r \x01(\x03R\tstartTime\"\xb8\x01\n" +
+	"start_time\x18\r \x01(\x03R\tstartTime\x12%\n" +
+	"\x0erestore_number\x18\x0f \x01(\rR\rrestoreNumber\"\xb8\x01\n" +
 	"\rDeadlockProbe\x121\n" +
 	"\x05waits\x18\x01 \x03(\v2\x1b.reprise.engine.v1.LockWaitR\x05waits\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x123\n" +
@@ -2747,7 +2763,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xbd\a\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe2\a\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2776,7 +2792,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1dGROUP_MESSAGE_KIND_WAIT_DEPTH\x10=\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_HOLDER_DEPTH\x10>\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12#\n" +
-	"\x1fGROUP_MESSAGE_KIND_REPORT_FENCE\x10#B?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x1fGROUP_MESSAGE_KIND_REPORT_FENCE\x10#\x12#\n" +
+	"\x1fGROUP_MESSAGE_KIND_LOCK_TIMEOUT\x10FB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once

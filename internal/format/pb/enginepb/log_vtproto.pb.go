@@ -1377,6 +1377,11 @@ func (m *GroupMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreNumber))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.StartTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTime))
 		i--
@@ -2897,6 +2902,9 @@ func (m *GroupMessage) SizeVT() (n int) {
 	}
 	if m.StartTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTime))
+	}
+	if m.RestoreNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7048,6 +7056,25 @@ func (m *GroupMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreNumber", wireType)
+			}
+			m.RestoreNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreNumber |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12579,6 +12606,25 @@ func (m *GroupMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreNumber", wireType)
+			}
+			m.RestoreNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreNumber |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
