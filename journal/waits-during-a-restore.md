@@ -49,4 +49,3 @@ request gets no reply.
 | Still open | Reason | Test |
 |---|---|---|
 | A sender's later requests do not delay `resume`. | They look like those of a poller. | `TestKnownIssueResumeIgnoresTheSecondRequestOfASender` |
-| An interrupted `resume` times out waiters. | Each group counts from its own resumption. Not a regression, and not attempted. | `TestKnownIssueInterruptedResumeTimesOutLockWaiters` |

@@ -22,13 +22,27 @@ type RestoreService struct {
 	machine       *stateMachine
 	clock         *groupclock.Clock
 	configuration *configurationManager
+	// isResuming is set while a resumption from handleTick is proposed.
+	isResuming bool
 }
 
 func newRestoreService(
 	env environment, leadership *leadership, machine *stateMachine, clock *groupclock.Clock,
 	configuration *configurationManager,
 ) *RestoreService {
-	return &RestoreService{env, leadership, machine, clock, configuration}
+	return &RestoreService{environment: env, leadership: leadership, machine: machine, clock: clock, configuration: configuration}
+}
+
+// handleTick completes a resumption that has started the timers only in other groups.
+func (s *RestoreService) handleTick() {
+	if s.isResuming || s.machine.state == nil {
+		return
+	}
+	if restoration := s.machine.state.GetRestoration(); restoration.GetIsResumptionDue() && s.leadership.checkServing() == nil {
+		s.isResuming = true
+		s.logger.Info("another group has started its timers after the restore")
+		s.ResumeRestore(&enginepb.Resumption{RepeatsRequests: restoration.RepeatsRequests}, false, func(*request.Error) { s.isResuming = false })
+	}
 }
 
 // RestoreStatus is the pause of a restored group.

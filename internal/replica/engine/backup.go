@@ -32,7 +32,7 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 		restoration.GetHoldsTimers() {
 		restoration.IsPaused, restoration.HoldsTimers, restoration.RepeatsRequests = false, resumption.HoldsTimers,
 			resumption.RepeatsRequests
-		restoration.LastSequence = s.root.Sequence
+		restoration.LastSequence, restoration.IsResumptionDue = s.root.Sequence, false
 		// Repeating what the source did after the backup takes no longer than the source can have run. Without
 		// an end, a program that keeps starting its successor could never send a request again.
 		now := max(s.root.Time, entry.Time)
@@ -40,6 +40,7 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 		restoration.LastClock = s.root.Clock
 		if !restoration.HoldsTimers && s.HasVersion4() {
 			restoration.ResumptionTime = now
+			s.announceResumption()
 		}
 	}
 }

@@ -56,6 +56,7 @@ const (
 	kindCheckCycle   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE
 	kindReportFence  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_FENCE
 	kindLockTimeout  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT
+	kindResumed      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RESUMED
 )
 
 // groupMessage is a view of an enginepb.GroupMessage. A handler copies the request and the effects if it keeps

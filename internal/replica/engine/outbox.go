@@ -149,6 +149,8 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, cases, message.timestamp,
 			message.startTime, message.mayHaveRunInSource)
 		s.setLockTimeout(transaction, message.request.id, message)
+	case kindResumed:
+		s.handleResumed(message)
 	case kindLockTimeout:
 		s.setLockTimeout(transaction, message.operationID, message)
 	case kindRelease:

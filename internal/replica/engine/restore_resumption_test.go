@@ -29,16 +29,62 @@ func (c *cluster) checkNoLockTimeout(id string) error {
 	return nil
 }
 
-func TestKnownIssueInterruptedResumeTimesOutLockWaiters(t *testing.T) {
+// runInterruptedResume applies resumption only in group 0, and acts as the leader of group 1.
+func runInterruptedResume(t *testing.T, resumption *enginepb.Resumption) error {
 	c := newOrderingCluster(t, 2)
 	c.restoreAndHoldTimers()
 	c.startLockTransaction("holder", 1, time.Minute, time.Second)
 	waiter := c.startLockTransaction("waiter", 0, time.Minute, time.Second)
-	c.next[0].Resumption = &enginepb.Resumption{}
+	c.next[0].Resumption = resumption
+	c.runUntilIdle()
+	if c.states[1].GetRestoration().IsResumptionDue {
+		c.next[1].Resumption = &enginepb.Resumption{}
+	}
 	c.advanceTime(2 * time.Minute)
 	c.resumeAllGroups(false)
 	c.advanceTime(10 * time.Second)
-	testkit.ExpectFailure(t, c.checkNoLockTimeout(waiter))
+	return c.checkNoLockTimeout(waiter)
+}
+
+func TestInterruptedResumeTimesOutNoLockWaiter(t *testing.T) {
+	testkit.RequireNoError(t, runInterruptedResume(t, &enginepb.Resumption{}))
+}
+
+func TestKnownIssueInterruptedResumeWithNewDecisionsTimesOutLockWaiters(t *testing.T) {
+	testkit.ExpectFailure(t, runInterruptedResume(t, &enginepb.Resumption{UncertainKeyPolicy: policyUnknown}))
+}
+
+func TestResumptionIsNotDueWithoutTheSameDecisions(t *testing.T) {
+	for name, test := range map[string]struct {
+		resumption *enginepb.Resumption
+		// beforeDelivery runs while the announcement of group 0 is in its outbox.
+		beforeDelivery func(*cluster)
+	}{
+		"non-idempotent requests": {resumption: &enginepb.Resumption{RepeatsRequests: true}},
+		"uncertain keys":          {resumption: &enginepb.Resumption{UncertainKeyPolicy: policyHold}},
+		"endpoint":                {resumption: &enginepb.Resumption{EndpointPolicies: newEndpointHold().EndpointPolicies}},
+		"paused":                  {&enginepb.Resumption{}, nil},
+		"further restore":         {&enginepb.Resumption{}, (*cluster).restoreAndHoldTimers},
+	} {
+		c := newOrderingCluster(t, 2)
+		c.runUntilIdle()
+		for _, state := range c.states {
+			state.MarkRestored("backup")
+		}
+		if name != "paused" {
+			c.resumeAllGroups(true)
+		}
+		c.isCutOff[1], c.next[0].Resumption = true, test.resumption
+		c.runUntilIdle()
+		if test.beforeDelivery != nil {
+			test.beforeDelivery(c)
+		}
+		c.isCutOff[1] = false
+		c.advanceTime(time.Second)
+		if c.states[1].GetRestoration().IsResumptionDue {
+			t.Errorf("%s: IsResumptionDue is true, expected false", name)
+		}
+	}
 }
 
 // runRestoredLockWaits runs test after each order of a restore's events, with the waiter's home group 1 cut off. The

@@ -185,6 +185,8 @@ const (
 	// To the owner of a lock, once the timers of a restored home group run. timestamp is the Hold.timeout_time of the wait
 	// operation_id.
 	GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT GroupMessageKind = 70
+	// To every other group, when a restored group starts its timers. timestamp is a hash of the operator's decisions.
+	GroupMessageKind_GROUP_MESSAGE_KIND_RESUMED GroupMessageKind = 71
 )
 
 // Enum value maps for GroupMessageKind.
@@ -218,6 +220,7 @@ var (
 		63: "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
 		35: "GROUP_MESSAGE_KIND_REPORT_FENCE",
 		70: "GROUP_MESSAGE_KIND_LOCK_TIMEOUT",
+		71: "GROUP_MESSAGE_KIND_RESUMED",
 	}
 	GroupMessageKind_value = map[string]int32{
 		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
@@ -248,6 +251,7 @@ var (
 		"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT":  63,
 		"GROUP_MESSAGE_KIND_REPORT_FENCE":     35,
 		"GROUP_MESSAGE_KIND_LOCK_TIMEOUT":     70,
+		"GROUP_MESSAGE_KIND_RESUMED":          71,
 	}
 )
 
@@ -1592,7 +1596,7 @@ type GroupMessage struct {
 	// From format version 4 on: when the home group sent the REQUEST of a SELECT or a LOCK, a SUBSCRIBE, a PREPARE, the
 	// COMMIT of a sender, or the EXPIRE of a wait on topics. In an ANSWER: when the owner accepted the message.
 	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	// LOCK_TIMEOUT, and from format version 4 on the REQUEST of a LOCK: the number of restores from which the sender
+	// LOCK_TIMEOUT, RESUMED, and from format version 4 on the REQUEST of a LOCK: the number of restores from which the sender
 	// descends. A further restore invalidates timestamp.
 	RestoreNumber uint32 `protobuf:"varint,15,opt,name=restore_number,json=restoreNumber,proto3" json:"restore_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2763,7 +2767,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe2\a\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x82\b\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2793,7 +2797,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1fGROUP_MESSAGE_KIND_HOLDER_DEPTH\x10>\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_REPORT_FENCE\x10#\x12#\n" +
-	"\x1fGROUP_MESSAGE_KIND_LOCK_TIMEOUT\x10FB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x1fGROUP_MESSAGE_KIND_LOCK_TIMEOUT\x10F\x12\x1e\n" +
+	"\x1aGROUP_MESSAGE_KIND_RESUMED\x10GB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once

@@ -385,8 +385,11 @@ type Restoration struct {
 	DecisionTime int64 `protobuf:"varint,18,opt,name=decision_time,json=decisionTime,proto3" json:"decision_time,omitempty"`
 	// Programs have run while uncertain_key_policy held requests.
 	HasHeldUncertainKeys bool `protobuf:"varint,19,opt,name=has_held_uncertain_keys,json=hasHeldUncertainKeys,proto3" json:"has_held_uncertain_keys,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Since the last Resumption, another group with the same decisions has started its timers. The leader then starts
+	// those of this group.
+	IsResumptionDue bool `protobuf:"varint,20,opt,name=is_resumption_due,json=isResumptionDue,proto3" json:"is_resumption_due,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -548,6 +551,13 @@ func (x *Restoration) GetDecisionTime() int64 {
 func (x *Restoration) GetHasHeldUncertainKeys() bool {
 	if x != nil {
 		return x.HasHeldUncertainKeys
+	}
+	return false
+}
+
+func (x *Restoration) GetIsResumptionDue() bool {
+	if x != nil {
+		return x.IsResumptionDue
 	}
 	return false
 }
@@ -2311,7 +2321,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
 	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
 	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\x12,\n" +
-	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\x83\a\n" +
+	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\xaf\a\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -2335,7 +2345,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x11endpoint_policies\x18\x10 \x03(\v2!.reprise.engine.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
 	"\x12has_uncertain_keys\x18\x11 \x01(\bR\x10hasUncertainKeys\x12#\n" +
 	"\rdecision_time\x18\x12 \x01(\x03R\fdecisionTime\x125\n" +
-	"\x17has_held_uncertain_keys\x18\x13 \x01(\bR\x14hasHeldUncertainKeys\"\xcb\x03\n" +
+	"\x17has_held_uncertain_keys\x18\x13 \x01(\bR\x14hasHeldUncertainKeys\x12*\n" +
+	"\x11is_resumption_due\x18\x14 \x01(\bR\x0fisResumptionDue\"\xcb\x03\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
