@@ -11,3 +11,9 @@ workers that the bank had served. A cancellation returns the message, so other w
 - Omitting the cancellations passed in the control run only because each invoice reached the same worker again. Nothing guarantees that.
 - A cancellation that consumes the received messages loses an unpaid invoice if the worker has received another one than in the source. Only the service's records show which
   invoices were paid.
+
+**A failed attempt.** The second option was built later: an abort consumed its messages if the restore may have held requests. The known issue disappeared, but
+`TestCancellationPaysOnceIfTheProcessedMessageIsNotRepeated` failed, because the unpaid invoice was lost. It was not kept.
+
+**No rule is right without more input.** The restored worker has invoice `a`, and is cancelled. If it paid `a` in the source, `a` must be consumed. If it paid another invoice that
+was not repeated, `a` must be returned. The backup and the operator's commands are the same in both cases.

@@ -15,3 +15,7 @@ also requires the alarm, and releases the endpoint before it expects the commit.
 **Rejected without being built.** Refusing the first `resume` while an endpoint is missing stops the restore of a cluster whose executable declares an endpoint that it never uses.
 
 **Cost.** Callers of the API set one more field. An operator who adds a missing endpoint must also release it. Otherwise the restored transactions wait until their deadlines, with the alarm `restore`.
+
+**An attempt that was not kept: refusing the previous release's command.** Without `hasOnlyVersion3Decision`, five reproductions of earlier bugs stopped at their first `resume`. They pass
+only `--non-idempotent-requests`, and must keep passing unchanged. Four of them then require commits without a release of the endpoint, so `hold` cannot be implied either.
+`TestKnownIssueResumeOfThePreviousReleaseImpliesSend` is thus open for compatibility, and not because a fix is impossible.

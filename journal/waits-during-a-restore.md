@@ -49,3 +49,8 @@ request gets no reply.
 | Still open | Reason | Test |
 |---|---|---|
 | A sender's later requests do not delay `resume`. | They look like those of a poller. | `TestKnownIssueResumeIgnoresTheSecondRequestOfASender` |
+
+**A failed attempt: counting a sender's later requests.** `hasDelayedRequest` ignored `precedes_release`. The known issue disappeared, but both cases of `TestReleasedRequestIsDelayedUntilItsReply`
+with a request after the release failed. A poller would block step 9 again, so it was not kept. The state does not show whether a program will send a message after its request, or poll for ever.
+
+Later fixes cover [released requests](released-request-outlasts-a-wait.md), [an unreachable waiter](restored-lock-waiter-timeout.md) and [an interrupted `resume`](interrupted-resume.md).
