@@ -22,5 +22,3 @@ and its waiters were overdue but not active. Now all overdue transactions count 
 groups, which a rerun showed, so `resume` also requires equal numbers of open transactions in two statuses a second apart. A longer stall between two groups can pass that check. The cost is that clients must pause before
 the timers start. See `TestResumeStartsNoTimersWhileOverdueTransactionsMayWaitForAnother`.
 That check was [later replaced](waits-during-a-restore.md).
-
-Like an operator, the promise check repeats `resume` after that refusal, up to four times. It had failed there once on an overloaded machine.

@@ -152,6 +152,9 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 		return nil, err
 	}
 	faults.recordCommand(record.ScanLogs, "logs", record.Success, func() error { return nodes.ScanLogs(schema.FeedSecret, nodes.Operator.AdminToken) })
+	for index := range faults.backups {
+		faults.backups[index].FollowsUpgrade = hasUpgrade
+	}
 	session.restoreBackups(ctx, load, nodes.Operator, faults.backups, output)
 	return faults.optionalClaims, ctx.Err()
 }

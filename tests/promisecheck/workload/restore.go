@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	maxResumeAttempts = 5
 	// After a restore, clients repeat the starts from repeatedIDMargin IDs before the backup began until as many
 	// after it ended, and repeatedOldIDCount of any age.
 	repeatedIDMargin   = 500
@@ -31,6 +30,8 @@ type Backup struct {
 	idCountBefore, idCountAfter int
 	// ShortensRetention makes all outcomes of the restored cluster expire, after its final state is recorded.
 	ShortensRetention bool
+	// FollowsUpgrade is true if the backup has transactions of the previous release.
+	FollowsUpgrade bool
 	// overdueProofs, if not empty, are sent to the restored cluster while it holds its timers.
 	overdueProofs []record.Write
 }
@@ -92,7 +93,7 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 			return err
 		}
 	}
-	if err := restored.resumeCluster(record.Resume, "--abort-overdue"); err != nil {
+	if err := restored.startTimers(backup); err != nil {
 		return err
 	}
 	for _, id := range repeatedIDs {
@@ -155,13 +156,19 @@ func (w *Workload) resumeCluster(kind record.CommandKind, flags ...string) error
 	arguments := append([]string{"restore", "resume", "--non-idempotent-requests=unknown", "--idempotent-requests=send"}, flags...)
 	_ = w.writer.RecordCommand(kind, "without --source-stopped", record.Failure, func() error { return w.operator.RunCommand(arguments...) })
 	return w.writer.RecordCommand(kind, "all groups", record.Success, func() error {
-		// docs/backup.md has the operator repeat the command while overdue transactions are still continuing.
-		for attemptCount := 1; ; attemptCount++ {
-			err := w.operator.RunCommand(append(arguments, "--source-stopped")...)
-			if err == nil || attemptCount == maxResumeAttempts || !strings.Contains(err.Error(), "overdue transactions may wait") {
-				return err
-			}
-			time.Sleep(time.Second)
-		}
+		return w.operator.RunCommand(append(arguments, "--source-stopped")...)
 	})
+}
+
+// startTimers moves the restored cluster to the state running without waiting for overdue transactions.
+func (w *Workload) startTimers(backup Backup) error {
+	if !backup.FollowsUpgrade && len(backup.overdueProofs) == 0 {
+		return w.resumeCluster(record.Resume, "--abort-overdue")
+	}
+	// Keys can be uncertain, and an overdue fetch with an invalid signature never ends while the timers are held.
+	// These are the commands that docs/backup.md gives for a service that is down.
+	if err := w.resumeCluster(record.Resume, "--abort-overdue", "--uncertain-keys=hold"); err != nil {
+		return err
+	}
+	return w.operator.RunCommand("restore", "resume", "--source-stopped", "--uncertain-keys=send")
 }
