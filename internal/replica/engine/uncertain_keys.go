@@ -27,9 +27,9 @@ func (s *State) beginKeyChecks(hadVersion4 bool) {
 		return
 	}
 	previous := restoration.Predecessors[len(restoration.Predecessors)-1]
-	restoration.PredatesFetchIds = previous.PredatesFetchIds && previous.HoldsTimers
+	restoration.PredatesFetchIds = previous.PredatesFetchIds
 	restoration.ChildrenPredateFetchIds = previous.ChildrenPredateFetchIds &&
-		(previous.HoldsTimers || s.root.Time < previous.InheritanceEndTime)
+		(previous.PredatesFetchIds || previous.HoldsTimers || s.root.Time < previous.InheritanceEndTime)
 	restoration.HasUncertainKeys = restoration.HasUncertainKeys || previous.HasUncertainKeys && previous.HoldsTimers
 	for _, decision := range previous.EndpointPolicies {
 		if decision.Policy != policySend {
@@ -61,14 +61,14 @@ func (s *State) markChangedProgram(t *Transaction, releaseTime int64) {
 }
 
 // chooseKeyDerivation is called for the first step of t. The source cluster of a restore may have run that step under
-// another format version or deployment.
+// another format version or deployment. PredatesFetchIds does not expire, because a client can repeat a start at any time.
 func (s *State) chooseKeyDerivation(t *Transaction, step *decodedStep) {
-	t.UsesFetchIds = step.hasFetchIDs
+	restoration := s.root.Restoration
+	t.UsesFetchIds = step.hasFetchIDs && !restoration.GetPredatesFetchIds()
 	if !s.checksKeys(t) {
 		return
 	}
-	restoration := s.root.Restoration
-	if restoration.PredatesFetchIds || t.MayHaveRunInSource && restoration.ChildrenPredateFetchIds {
+	if t.MayHaveRunInSource && restoration.ChildrenPredateFetchIds {
 		t.UsesFetchIds = false
 	}
 	if !t.UsesFetchIds {

@@ -152,7 +152,8 @@ func TestRestoredRequestHasTheKeyOfTheSourceOrIsUncertain(t *testing.T) {
 		"version 3, one timed request":      {3, payWithTimeout, "start a", "start restore a", "a"},
 		"version 3, repeated reading":       {3, payAfterReading, "start a", "start restore a", "a"},
 		"version 3, first reading":          {3, payAfterReading, "start timeout a", "start restore resume a", "a"},
-		"version 3, backup after a restore": {3, payOnce, "restore resume start a", "restore resume restore start a", ""},
+		"version 3, backup after a restore": {3, payOnce, "restore resume repeat-upgrade start a", "restore resume repeat-upgrade restore start a", ""},
+		"version 3, two restores":           {3, payOnce, "restore resume start a", "restore resume restore start a", "a"},
 		"version 3":                         {3, payOnce, "start raise a", "start restore a", "a"},
 		"version 3, held timeout":           {3, payAfterGracePeriod, "start timeout a", "start restore a", "a"},
 		"version 3, later timeout":          {3, payAfterLaterGracePeriod, "start b timeout a", "start restore b a", "a"},
@@ -180,6 +181,8 @@ func TestRepeatedStartGetsTheKeysOfItsReleaseAfterABackupOfVersion3(t *testing.T
 	run := func(tx *reprise.Tx) { payPayee(tx, "a") }
 	for source, restored := range map[string]string{
 		"start": "restore start", "deploy start": "restore deploy start", "raise deploy start": "restore repeat-upgrade deploy start",
+		"timeout start": "restore resume timeout start", "timeout timeout start": "restore resume timeout restore resume timeout start",
+		"raise start": "restore resume repeat-upgrade start",
 	} {
 		expected := newPaymentCluster(t, 3, run).runEvents(source).keys["a"]
 		if actual := newPaymentCluster(t, 3, run).runEvents(restored).keys["a"]; actual != expected || actual == "" {
