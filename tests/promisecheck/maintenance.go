@@ -112,7 +112,10 @@ func upgradeCluster(j *injector) {
 	crashClusterWhile(j, sleepFor(time.Second))
 	j.recordCommand(record.RaiseVersion, "start the present release", record.Success, func() error {
 		j.applyToNodes(j.cluster.GetNodes(), setBinary(present), start)
-		return j.waitForRecovery(context.Background())
+		if err := j.waitForRecovery(context.Background()); err != nil {
+			return err
+		}
+		return j.cluster.Operator.RunCommand("cluster", "upgrade", "--to", "4")
 	})
 	// The outage is no maintenance without aborts: the starts that it has delayed then contend for the same locks.
 	time.Sleep(faultDuration)

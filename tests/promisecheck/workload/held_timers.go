@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,11 @@ const (
 	// pendingTimerCount is the number of transactions with each kind of timer.
 	pendingTimerCount = 8
 )
+
+// hasPendingTimer reports whether start has a timer of CreateBackupWithPendingTimers.
+func hasPendingTimer(start record.Write) bool {
+	return slices.Contains([]int64{start.DeadlineMillis, start.Input.TimeoutMillis, start.Input.SleepMillis}, pendingTimerMillis)
+}
 
 // CreateBackupWithPendingTimers creates a backup whose deadlines, timeouts and sleeps are overdue when it returns, and
 // that is resumed with --hold-timers.

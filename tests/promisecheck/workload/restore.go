@@ -103,6 +103,10 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 		}
 	}
 	restored.operations.Wait()
+	// A repeated start begins its timers again. A receive in a backup with held keys keeps the time that it had left.
+	if len(backup.overdueProofs) > 0 || slices.ContainsFunc(repeatedIDs, func(id string) bool { return hasPendingTimer(w.starts[id]) }) {
+		time.Sleep(pendingTimerMillis * time.Millisecond)
+	}
 	restored.waitUntilIdle(idleDuration)
 	openIDs, err := restored.lookUpAllTransactions(record.Drained)
 	if err != nil {
