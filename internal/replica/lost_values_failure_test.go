@@ -197,6 +197,9 @@ func TestCheckpointIsRefusedUntilUnverifiedFailureIsRepeated(t *testing.T) {
 		g.config.Loop = &discardingLoop{}
 		number, id := g.logUnderivableFailure()
 		machine := g.requireReplay()
+		if g.state.FindTransaction(number) != nil || machine.state.GetUnverifiedFailures()[number] == nil {
+			t.Fatal("expected an abort on the old leader, and an unverified failure on the upgraded replica")
+		}
 		g.state, g.version = machine.state, version
 		g.applyEntry(&enginepb.Entry{})
 		checkpoints := newCheckpointer(environment{loop: g.config.Loop, logger: g.config.Logger},
@@ -210,6 +213,11 @@ func TestCheckpointIsRefusedUntilUnverifiedFailureIsRepeated(t *testing.T) {
 		checkpoints.handleCut(2, &enginepb.Entry{BackupCut: &enginepb.BackupCut{Epoch: 2}}, 0, 0)
 		if _, err := checkpoints.findCheckpoint(2, false); err != nil {
 			t.Errorf("under version %d findCheckpoint returns %v after the abort", version, err)
+		}
+		g.restoreState(machine)
+		g.applyEntry(&enginepb.Entry{Resumption: &enginepb.Resumption{}})
+		if g.state.FindTransaction(number) != nil {
+			t.Errorf("under version %d transaction %q is open after the restore, although it aborted before the backup", version, id)
 		}
 	}
 }
@@ -268,6 +276,17 @@ func TestFailureIsInheritedForValuesReadAfterSuspension(t *testing.T) {
 		state.Apply(&entry)
 	}
 	if failure := state.GetUnverifiedFailures()[number]; failure.GetCode() != abortcode.WorkerCrash {
+		t.Errorf("the unverified failure is %v, expected %s", failure, abortcode.WorkerCrash)
+	}
+}
+
+// No step has run on the large values, so the choice that follows them does not verify the record.
+func TestFailureIsInheritedIfAbsentValueFollowsMisreads(t *testing.T) {
+	g := newLossyGroup(t)
+	number := g.startReader(append(g.regrowValues(30, 0, 7, 15, 22, 29), "absent"))
+	g.logFailure(number, g.state.FindTransaction(number).Record)
+	g.blocks[len(g.blocks)-1] = nil // The replica cannot derive the abort.
+	if failure := g.requireReplay().state.GetUnverifiedFailures()[number]; failure.GetCode() != abortcode.WorkerCrash {
 		t.Errorf("the unverified failure is %v, expected %s", failure, abortcode.WorkerCrash)
 	}
 }

@@ -16,8 +16,10 @@ import (
 )
 
 // A backup has the dump of a snapshot, but not its step histories.
-func (g *lossyGroup) restoreReplayedState() {
-	machine := g.requireReplay()
+func (g *lossyGroup) restoreReplayedState() { g.restoreState(g.requireReplay()) }
+
+// restoreState continues with the restore of a backup of machine.
+func (g *lossyGroup) restoreState(machine stateMachine) {
 	directory := g.writeSnapshot(machine.state, machine.data)
 	testkit.RequireNoError(g, g.config.FileSystem.RemoveAll(filepath.Join(directory, stepHistoriesFileName)))
 	loaded, err := LoadCheckpoint(g.config, directory)
