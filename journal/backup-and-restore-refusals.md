@@ -16,3 +16,7 @@ backups fail on one follower that could write no checkpoint.
 
 The third row came back when another fix made every start create `used_slots`. The test lists the files itself, so only a rerun of the original case showed it.
 That file now counts as no data, and the test includes it.
+
+An independent check of the operator's tools, by a model, found the same refusal after SIGKILL, which leaves the data store's empty working copy in `data/1/`.
+It now counts as no data if it has no table and the directory has an empty replica's files. `TestEmptyReplicaOfAKilledNodeIsRemoved` failed before.
+In a rerun of that check's script, all three nodes were accepted and the cluster resumed.
