@@ -61,6 +61,11 @@ The tests cover new functions, so only these runs show the earlier behavior. The
 The cost is that new starts are refused while the backlog drains, and a proof for such a contract waits with it. With 150,000 inherited fetches to a failing
 endpoint, that check saw 19 of 59 starts of another program refused, for up to 4.4 s.
 
+Those refusals are fixed. The limit of 1,024 also counted the fetches that waited for attestations, and the scan itself keeps 2,048 of them loaded. It now counts only
+steps, verdicts and starts, which a failing endpoint does not cause. `TestInheritedFetchesToAFailingEndpointRefuseNoStart` failed before.
+In the simulator, with 16,000 inherited fetches and 1 ms per task, an unrelated start committed after 3.2 s instead of 11.5 s. A draft of the test guessed at most 3 s,
+which was wrong: the start shares the workers with that window, and takes 3.2 s with 8,000 fetches too. Neither that check's case nor the benchmark above was repeated.
+
 ## Still open
 
 The guess that these changes would also repair the catch-up case was wrong. In a profile of `941b408c` at 36,000/s, applying entries took 79% of one core on the leader and 76% on a

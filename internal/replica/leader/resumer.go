@@ -36,8 +36,10 @@ func copyInheritedWork(copier *stateview.Copier) inheritedWork {
 
 type resumerConfig struct {
 	link stateLink
-	// getBusyCount returns the number of transactions, fetches and starts that wait for the workers of any replica.
+	// getBusyCount returns the number of transactions and starts that wait for the workers of any replica.
 	getBusyCount func() int
+	// getHeldFetchCount returns the number of fetches that wait for attestations.
+	getHeldFetchCount func() int
 	// getChildCapacity returns how many more child starts admission may get now.
 	getChildCapacity func() int
 	startSlice       func(*stateview.BacklogSlice)
@@ -90,7 +92,7 @@ func (r *resumer) handleTick(now time.Duration) {
 	if scan != nil && scan.isQuerying {
 		return
 	}
-	limit := min(resumptionsPerTick, wakeWindow-r.getBusyCount())
+	limit := min(resumptionsPerTick, wakeWindow-r.getBusyCount()-r.getHeldFetchCount())
 	if now-r.lastSliceTime >= maxResumptionDelay {
 		limit = resumptionsPerTick
 	} else if limit <= 0 {
@@ -122,7 +124,8 @@ func (r *resumer) handleSlice(scan *resumptionScan, slice *stateview.BacklogSlic
 
 // getStartGauge limits starts to half of wakeWindow once a scan of mostly fetches has lasted for backlogGracePeriod.
 // They would otherwise keep that window full, which leaves the scan one slice per maxResumptionDelay. Inherited steps
-// and decisions do not count, because those of one slow program would refuse the starts of all others.
+// and decisions do not count, because those of one slow program would refuse the starts of all others. The value
+// omits getHeldFetchCount, because the scan itself fills the window with those fetches.
 func (r *resumer) getStartGauge(now time.Duration) gauge {
 	g := gauge{name: "transactions ahead of inherited fetches", limit: wakeWindow / 2}
 	if scan := r.scan; scan != nil && scan.fetchCount > scan.otherCount && now-scan.startTime >= backlogGracePeriod {

@@ -183,9 +183,9 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 			return min(maxAdmittedChildStarts, 1+c.Settings.MaxBacklog/2, s.load.getFreeCapacity()) - admittedCount
 		},
 		getBusyCount: func() int {
-			heldCount := s.fetches.getGate().GetHeldCount()
-			return s.load.getBusyTransactionCount() + heldCount + s.admission.getBacklog().startCount
+			return s.load.getBusyTransactionCount() + s.admission.getBacklog().startCount
 		},
+		getHeldFetchCount: func() int { return s.fetches.getGate().GetHeldCount() },
 	})
 	s.proposer = newProposer(proposerConfig{
 		term: s.term, loop: s.stage, log: c.Log, clock: s.clock, state: s.state, proposals: s.proposals,
