@@ -1,6 +1,6 @@
 # Repeated reads congest a slow link
 
-**Found by** an independent check of the fix in [resets-fail-reads](resets-fail-reads.md), by a model. It is a regression of that fix, and open.
+**Found by** an independent check of the fix in [resets-fail-reads](resets-fail-reads.md), by a model. It was a regression of that fix.
 
 **Symptom.** A node read one value of 50 kB from another group 20 times a second, through a proxy with 30 ms of latency each way.
 The table has the failed reads of one group / of two groups, of 160 each, on real processes. Each row is one run of each build.
@@ -19,6 +19,7 @@ The table has the failed reads of one group / of two groups, of 160 each, on rea
 that frame has arrived, all its replies and those behind it are lost, and the next burst is larger. In the simulator it grew from 3 replies to 63.
 Before the fix, each read was repeated by its own timer, and no frame had more than 2.
 
-**Possible fix, not built.** Limit or pace the repeated requests, and send large replies in separate frames.
+**Fix.** The repetition after a disconnect and the retained replies were undone, which reopens [resets-fail-reads](resets-fail-reads.md).
+Pacing the repeated requests, with a separate frame for each large reply, was not built: no time was left to check it independently.
 
-**Test.** `TestKnownIssueRepeatedReadsCongestASlowLink`. None of its reads fails before the fix.
+**Test.** `TestRepeatedReadsDoNotCongestASlowLink`, which fails with the repetition.

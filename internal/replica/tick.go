@@ -41,11 +41,6 @@ func (r *Replica) handleTick() {
 	r.handover.handleTick()
 	r.lostState.handleTick()
 	r.router.HandleTick()
-	for group := range r.config.GroupCount {
-		if group != r.config.Self.Group && r.peers.PollDisconnect(group) {
-			r.readCoordinator.HandleDisconnect(group)
-		}
-	}
 	// The statuses come last, so that they include the changes of this tick.
 	r.broadcastStatus()
 	// The confirmation that followed Apply may have been lost.

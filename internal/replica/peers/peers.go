@@ -103,14 +103,6 @@ func (d *Directory) SendToLeader(group int, part *peerpb.Frame) bool {
 	return slot != platform.NoSlot
 }
 
-// GetDisconnectCount counts the ended connections with peer, which may be this node.
-func (d *Directory) GetDisconnectCount(peer platform.NodeID) uint64 {
-	if peer == d.self {
-		return 0
-	}
-	return d.router.GetDisconnectCount(peer)
-}
-
 // PollDisconnect reports whether the route to the presumed leader of group is direct, and one of its connections has
 // ended since the previous call.
 func (d *Directory) PollDisconnect(group int) (hasDisconnected bool) {

@@ -3,7 +3,6 @@ package read
 import (
 	"container/list"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -34,8 +33,6 @@ type Peers interface {
 	SendToLeader(group int, part *peerpb.Frame) bool
 	// ProbeGroup asks the nodes of group for their leader.
 	ProbeGroup(group int)
-	// GetDisconnectCount counts the ended connections with peer.
-	GetDisconnectCount(peer platform.NodeID) uint64
 }
 
 // Coordinator runs snapshot reads on any node: it opens a session at the leader of each group, then completes all
@@ -169,29 +166,16 @@ func (c *Coordinator) beginPhase(pending *pendingRead) {
 
 func (c *Coordinator) sendRequests(pending *pendingRead) {
 	for _, part := range pending.parts {
-		if !part.isAnswered && !c.sendRequest(pending, &part) {
+		if part.isAnswered {
+			continue
+		}
+		message := &peerpb.ReadRequest{Id: pending.id, Timestamp: pending.timestamp}
+		if !pending.isCompleting {
+			message.Addresses, message.IsOnlyGroup = part.addresses, len(pending.parts) == 1
+		}
+		if !c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{message}}) {
 			c.handleUnreachableLeader(pending, part.group)
 			return
-		}
-	}
-}
-
-// sendRequest reports whether a leader of the group of part is known.
-func (c *Coordinator) sendRequest(pending *pendingRead, part *readPart) bool {
-	message := &peerpb.ReadRequest{Id: pending.id, Timestamp: pending.timestamp}
-	if !pending.isCompleting {
-		message.Addresses, message.IsOnlyGroup = part.addresses, len(pending.parts) == 1
-	}
-	return c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{message}})
-}
-
-// HandleDisconnect repeats the unanswered requests to group, so that they leave first on the next connection. That
-// connection may end before a request at the next readResendInterval is answered.
-func (c *Coordinator) HandleDisconnect(group int) {
-	for _, id := range slices.Sorted(maps.Keys(c.attempts)) {
-		pending := c.attempts[id]
-		if part := pending.findPart(group); part != nil && !part.isAnswered {
-			c.sendRequest(pending, part)
 		}
 	}
 }

@@ -12,7 +12,6 @@
 //     with the sample plus the collected changes at or below T.
 //
 // If one group owns all addresses, T is its clock, and its Server completes the read without a second request.
-// After a disconnect, the Coordinator repeats its unanswered requests, and a Server repeats the reply of step 2.
 //
 // A timeout or a change of leader restarts the read under a new ID. An export is a session over all counters with one
 // prefix, whose caller acts as the coordinator and reads the values in pages; see counterExport.

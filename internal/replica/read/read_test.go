@@ -37,7 +37,6 @@ type fakeGroup struct {
 	clock, prepareTimestamp int64
 	hasLeader               bool
 	probeCount              int
-	dropsReplies            bool
 }
 
 func (g *fakeGroup) GetClock() int64                { return g.clock }
@@ -73,8 +72,6 @@ type fixture struct {
 	groups      [2]fakeGroup
 	snapshot    *Snapshot
 	err         *request.Error
-
-	disconnectCount uint64
 }
 
 func (*fixture) Receive(platform.NodeID, platform.Channel, []byte) {}
@@ -87,9 +84,6 @@ type fakePeers struct {
 }
 
 func (p fakePeers) Send(_ platform.NodeID, frame *peerpb.Frame) {
-	if p.fixture.groups[p.group].dropsReplies {
-		return
-	}
 	p.fixture.loop.After(messageDelay, func() { p.fixture.coordinator.ReceiveReply(p.group, frame.ReadReplies[0]) })
 }
 
@@ -102,8 +96,6 @@ func (p fakePeers) SendToLeader(group int, frame *peerpb.Frame) bool {
 }
 
 func (p fakePeers) ProbeGroup(group int) { p.fixture.groups[group].probeCount++ }
-
-func (p fakePeers) GetDisconnectCount(platform.NodeID) uint64 { return p.fixture.disconnectCount }
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, world: simulation.NewWorld(1)}

@@ -1,7 +1,6 @@
 package read
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -65,7 +64,6 @@ type Server struct {
 	waiting        *waitingSessions
 	changes        *changeLogs
 	addressCount   int
-	replies        retainedReplies
 	// exports outlive their sessions.
 	exports []*counterExport
 }
@@ -105,7 +103,6 @@ func NewServer(config ServerConfig) *Server {
 	return &Server{
 		config: config, sessions: map[uint64]*readSession{},
 		waiting: newWaitingSessions(config.State), changes: newChangeLogs(),
-		replies: retainedReplies{byID: map[uint64]*retainedReply{}},
 	}
 }
 
@@ -145,8 +142,7 @@ func (s *Server) ReceiveRequest(from platform.NodeID, request *peerpb.ReadReques
 			s.failSession(session, "the coordinator has abandoned the read")
 		}
 	case session == nil:
-		reply := s.replies.claimRetransmission(request, s.config.Peers.GetDisconnectCount(from))
-		s.sendReply(from, cmp.Or(reply, &peerpb.ReadReply{Id: request.Id, Failure: sessionExpiryFailure}))
+		s.sendReply(from, &peerpb.ReadReply{Id: request.Id, Failure: sessionExpiryFailure})
 	case session.phase == readSampled:
 		s.beginCompletion(session, request.Timestamp)
 	}
@@ -259,11 +255,7 @@ func (s *Server) completeSession(session *readSession) {
 		s.refuseOversizedSession(session)
 		return
 	}
-	reply := &peerpb.ReadReply{Id: session.id, Clock: session.timestamp, Values: values}
-	if session.export == nil && !session.isOnlyGroup && session.coordinator != s.config.Self {
-		s.replies.addReply(reply, s.config.Peers.GetDisconnectCount(session.coordinator), s.config.Loop.Now())
-	}
-	s.closeSession(session, reply)
+	s.closeSession(session, &peerpb.ReadReply{Clock: session.timestamp, Values: values})
 }
 
 func (s *Server) refuseOversizedSession(session *readSession) {
@@ -296,7 +288,6 @@ func (s *Server) findOldestSampled() *readSession {
 // HandleTick ends the sessions and exports that have timed out.
 func (s *Server) HandleTick(now time.Duration) {
 	s.expireExports(now)
-	s.replies.evictReplies(now)
 	s.findOldestSampled()
 	for s.byAge.Len() > 0 && (s.byAge.Peek().phase == readClosed || now-s.byAge.Peek().openTime >= sessionTimeout) {
 		session := s.byAge.Pop()

@@ -1,7 +1,6 @@
 package schedules
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,46 +12,43 @@ import (
 
 // The link transmits each value in valueDuration, which models 50 kB at 2 MB/s, so the reads need half its bandwidth. A
 // reset loses the frames that have not arrived completely, and the next handshake takes one round trip.
-func TestKnownIssueRepeatedReadsCongestASlowLink(t *testing.T) {
+func TestRepeatedReadsDoNotCongestASlowLink(t *testing.T) {
 	const linkDelay, valueDuration = 30 * time.Millisecond, 25 * time.Millisecond
 	const readInterval, readCount = 50 * time.Millisecond, 160
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, hasResets bool) error {
-		account, coordinator := s.createAccount(1, 100), s.WaitForLeader(0)
-		leaders, startTime := listIDs(coordinator, s.WaitForLeader(1)), s.World.Now()
-		period := time.Hour
-		if hasResets {
-			period = 330 * time.Millisecond
-		}
-		for index := range time.Duration(50) {
-			s.World.After(index*period, func() { s.World.RecordDisconnect(leaders[0], leaders[1]) })
-		}
-		transmissionEndTimes := map[platform.NodeID]time.Duration{}
-		s.World.SetMessageFilter(func(message simulation.Message) bool {
-			if !slices.Contains(leaders, message.From) || !slices.Contains(leaders, message.To) {
-				return true
+	for _, period := range []time.Duration{time.Hour, 330 * time.Millisecond} {
+		runSchedule(t, period.String(), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			account, coordinator := s.createAccount(1, 100), s.WaitForLeader(0)
+			leaders, startTime := listIDs(coordinator, s.WaitForLeader(1)), s.World.Now()
+			for index := range time.Duration(50) {
+				s.World.After(index*period, func() { s.World.RecordDisconnect(leaders[0], leaders[1]) })
 			}
-			now := s.World.Now()
-			connectTime := now - (now-startTime)%period
-			endTime := max(now, connectTime+2*linkDelay, transmissionEndTimes[message.From])
-			for _, reply := range decodeFrame(message).ReadReplies {
-				endTime += time.Duration(len(reply.Values)) * valueDuration
+			transmissionEndTimes := map[platform.NodeID]time.Duration{}
+			s.World.SetMessageFilter(func(message simulation.Message) bool {
+				if !slices.Contains(leaders, message.From) || !slices.Contains(leaders, message.To) {
+					return true
+				}
+				now := s.World.Now()
+				connectTime := now - (now-startTime)%period
+				endTime := max(now, connectTime+2*linkDelay, transmissionEndTimes[message.From])
+				for _, reply := range decodeFrame(message).ReadReplies {
+					endTime += time.Duration(len(reply.Values)) * valueDuration
+				}
+				transmissionEndTimes[message.From] = min(endTime, connectTime+period)
+				if endTime+linkDelay < connectTime+period {
+					s.World.After(endTime+linkDelay-now, func() { s.World.Deliver(message) })
+				}
+				return false
+			})
+			defer s.World.SetMessageFilter(nil)
+			var results []*read
+			for range readCount {
+				s.World.RunFor(readInterval)
+				results = append(results, s.readOnce(coordinator, account))
 			}
-			transmissionEndTimes[message.From] = min(endTime, connectTime+period)
-			if endTime+linkDelay < connectTime+period {
-				s.World.After(endTime+linkDelay-now, func() { s.World.Deliver(message) })
+			failures := slices.DeleteFunc(results, func(result *read) bool { return s.waitForRead(result).err == nil })
+			if len(failures) > 0 {
+				s.t.Fatalf("%d of %d reads failed, the first with: %v", len(failures), readCount, failures[0].err)
 			}
-			return false
 		})
-		defer s.World.SetMessageFilter(nil)
-		var results []*read
-		for range readCount {
-			s.World.RunFor(readInterval)
-			results = append(results, s.readOnce(coordinator, account))
-		}
-		failures := slices.DeleteFunc(results, func(result *read) bool { return s.waitForRead(result).err == nil })
-		if len(failures) > 0 {
-			return fmt.Errorf("%d of %d reads failed, the first with: %v", len(failures), readCount, failures[0].err)
-		}
-		return nil
-	})
+	}
 }

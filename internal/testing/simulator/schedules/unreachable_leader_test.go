@@ -36,40 +36,36 @@ func TestLeaderFindsTheSuccessorOfAReachableDeposedLeader(t *testing.T) {
 	}
 }
 
-// Each connection carries one round trip after its handshake. A period of 500 ms equals the interval at which a read is
-// resent. With 550 ms, a connection also delivers the request of the second phase, but not its reply.
-func TestReadsSucceedDespitePeriodicResets(t *testing.T) {
-	const linkDelay, phaseCount = 100 * time.Millisecond, 10
-	for _, period := range []time.Duration{500 * time.Millisecond, 550 * time.Millisecond} {
-		runSchedule(t, period.String(), simulator.Options{GroupCount: 2}, func(s *scenario) {
-			account, localAccount, coordinator := s.createAccount(1, 100), s.createAccount(0, 100), s.WaitForLeader(0)
-			leaders, startTime := listIDs(coordinator, s.WaitForLeader(1)), s.World.Now()
+// Each connection carries one round trip after its handshake. The period equals the interval at which a read is resent.
+func TestKnownIssuePeriodicResetsFailReads(t *testing.T) {
+	const linkDelay, period = 100 * time.Millisecond, 500 * time.Millisecond
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, hasResets bool) error {
+		account, coordinator := s.createAccount(1, 100), s.WaitForLeader(0)
+		leaders, startTime := listIDs(coordinator, s.WaitForLeader(1)), s.World.Now()
+		if hasResets {
 			for index := range time.Duration(40) {
 				s.World.After(index*period, func() { s.World.RecordDisconnect(leaders[0], leaders[1]) })
 			}
-			s.World.SetMessageFilter(func(message simulation.Message) bool {
-				if !slices.Contains(leaders, message.From) || !slices.Contains(leaders, message.To) {
-					return true
-				}
-				connectionAge := (s.World.Now() - startTime) % period
-				if arrivalAge := max(connectionAge, 2*linkDelay) + linkDelay; arrivalAge < period {
-					s.World.After(arrivalAge-connectionAge, func() { s.World.Deliver(message) })
-				}
-				return false
-			})
-			defer s.World.SetMessageFilter(nil)
-			var results []*read
-			for range phaseCount {
-				s.World.RunFor(period / phaseCount)
-				results = append(results, s.readOnce(coordinator, account), s.readOnce(coordinator, account, localAccount))
+		}
+		s.World.SetMessageFilter(func(message simulation.Message) bool {
+			if !slices.Contains(leaders, message.From) || !slices.Contains(leaders, message.To) {
+				return true
 			}
-			for index, result := range results {
-				err := s.waitForRead(result).err
-				s.require(err == nil, "read %d failed: %v", index, err)
+			connectionAge := (s.World.Now() - startTime) % period
+			if arrivalAge := max(connectionAge, 2*linkDelay) + linkDelay; arrivalAge < period || !hasResets {
+				s.World.After(arrivalAge-connectionAge, func() { s.World.Deliver(message) })
 			}
-			s.requireTransferWithin(10*period, account)
+			return false
 		})
-	}
+		defer s.World.SetMessageFilter(nil)
+		s.World.RunFor(period - linkDelay)
+		result := s.waitForRead(s.readOnce(coordinator, account))
+		s.requireTransferWithin(10*period, account)
+		if result.err != nil {
+			return fmt.Errorf("the read of %s failed although transactions commit across the groups: %v", account, result.err)
+		}
+		return nil
+	})
 }
 
 // The session in group 0 expires before the coordinator's timeout for group 1.
