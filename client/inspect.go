@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
@@ -11,6 +12,15 @@ import (
 
 // The methods of this file are for administrators, because they show tentative state or all keys.
 
+const (
+	// inspectionRetryTimeout is just below the 10 s for which a node waits for a required group, so that the resulting
+	// error is final even if the node's clock runs slightly faster.
+	inspectionRetryTimeout = 9900 * time.Millisecond
+	// inspectionAttemptTimeout outlasts the node's waits for one required and three optional groups, so that the caller
+	// gets the node's answer, which names the unavailable group.
+	inspectionAttemptTimeout = 25 * time.Second
+)
+
 // runInspection calls directMethod, which needs a connection to each leader. Through a tunnel it calls gatewayMethod,
 // with which the tunnel's node does the same.
 func runInspection[Request, Response any](ctx context.Context, c *Client, directMethod func(context.Context, Request) (*Response, error),
@@ -19,7 +29,7 @@ func runInspection[Request, Response any](ctx context.Context, c *Client, direct
 		return runCall(ctx, c, directMethod, request)
 	}
 	return runCall(ctx, c, func(ctx context.Context, request Request) (*Response, error) {
-		return routing.CallAnyNode(ctx, c.router, 0, reprisev1connect.NewInspectionServiceClient,
+		return routing.CallAnyNodeWithRetryTimeout(ctx, c.router, inspectionAttemptTimeout, inspectionRetryTimeout, reprisev1connect.NewInspectionServiceClient,
 			func(ctx context.Context, service reprisev1connect.InspectionServiceClient) (*Response, error) {
 				return gatewayMethod(service, ctx, request)
 			})

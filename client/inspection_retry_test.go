@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,9 +21,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// The tunnel returns at once the error that a node returns after it has waited 10 s for the home group.
-func TestKnownIssueInspectionThroughTunnelRetriesWithoutLimit(t *testing.T) {
-	const maxAttemptCount = 4
+// Like a node, the tunnel returns an error after it has waited groupTimeout for the home group.
+func TestInspectionThroughTunnelDoesNotRetryAfterGroupTimeout(t *testing.T) {
+	t.Parallel()
+	const groupTimeout = 10 * time.Second
 	const describePath = reprisev1connect.InspectionServiceDescribeTransactionProcedure
 	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 2})
 	ctx, cancel := context.WithCancel(t.Context())
@@ -31,8 +34,10 @@ func TestKnownIssueInspectionThroughTunnelRetriesWithoutLimit(t *testing.T) {
 	mux.Handle("/", startTunnelServer(t, cluster, false).Config.Handler)
 	mux.Handle(describePath, connect.NewUnaryHandlerSimple(describePath,
 		func(context.Context, *reprisev1.DescribeTransactionRequest) (*reprisev1.TransactionDescription, error) {
-			if attemptCount.Add(1) == maxAttemptCount {
+			if attemptCount.Add(1) > 1 {
 				cancel()
+			} else {
+				time.Sleep(groupTimeout)
 			}
 			return nil, server.EncodeError(reprisev1.NewError(rpc.Unavailable, "group 1 has not answered within 10s"))
 		}))
@@ -42,9 +47,7 @@ func TestKnownIssueInspectionThroughTunnelRetriesWithoutLimit(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	defer c.Close()
 	_, err = c.DescribeTransaction(ctx, cluster.NewID("c", 1))
-	var violation error
-	if ctx.Err() != nil {
-		violation = fmt.Errorf("DescribeTransaction ended only with its context, after %d attempts: %w", attemptCount.Load(), err)
+	if attemptCount.Load() != 1 || !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "group 1 has not answered") {
+		t.Errorf("DescribeTransaction returned %v after %d attempts, expected the node's error after 1", err, attemptCount.Load())
 	}
-	testkit.ExpectFailure(t, violation)
 }

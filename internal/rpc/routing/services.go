@@ -37,7 +37,15 @@ func GetNodeClient[Client any](r *Router, id platform.NodeID, newClient rpc.Clie
 // CallAnyNode is like CallLeader for a call that every node serves. It moves on to the next group after as many
 // failures as a group has nodes. It prefers leaders, because a watchdog ends a slow attempt on a follower.
 func CallAnyNode[Client, Response any](ctx context.Context, r *Router, timeout time.Duration,
+	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) (Response, error) {
+	return CallAnyNodeWithRetryTimeout(ctx, r, timeout, 0, newClient, invoke)
+}
+
+// CallAnyNodeWithRetryTimeout is like CallAnyNode, but does not retry an attempt that fails retryTimeout or more after
+// the start of the call. A retryTimeout of zero sets no limit.
+func CallAnyNodeWithRetryTimeout[Client, Response any](ctx context.Context, r *Router, timeout, retryTimeout time.Duration,
 	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) (response Response, err error) {
+	startTime := time.Now()
 	var backoff Backoff
 	var lastErr *reprisev1.Error
 	for attemptCount := 0; ; attemptCount++ {
@@ -51,7 +59,8 @@ func CallAnyNode[Client, Response any](ctx context.Context, r *Router, timeout t
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = attemptErr
 		}
-		if !rpc.IsRetryable(attemptErr) || !backoff.Wait(ctx, attemptErr) {
+		isExpired := retryTimeout > 0 && time.Since(startTime) >= retryTimeout
+		if isExpired || !rpc.IsRetryable(attemptErr) || !backoff.Wait(ctx, attemptErr) {
 			return response, lastErr
 		}
 	}
