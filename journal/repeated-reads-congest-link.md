@@ -22,4 +22,7 @@ Before the fix, each read was repeated by its own timer, and no frame had more t
 **Fix.** The repetition after a disconnect and the retained replies were undone, which reopens [resets-fail-reads](resets-fail-reads.md).
 Pacing the repeated requests, with a separate frame for each large reply, was not built: no time was left to check it independently.
 
+Afterwards, the same script failed 0 / 33 reads at 3 MB/s and 270 ms, 0 / 62 at 2 MB/s and 330 ms, and 17 / 28 at 1.5 MB/s and 500 ms.
+The figure for two groups at 330 ms varies widely: seven further runs gave 27 to 62, and seven of the code before the repetition 26 to 66.
+
 **Test.** `TestRepeatedReadsDoNotCongestASlowLink`, which fails with the repetition.

@@ -8,7 +8,7 @@ Through a tunnel they took the whole `--timeout` of 30 s, and `Client.DescribeTr
 **Cause.** The node returns `unavailable` after it has waited 10 s for the group. `routing.CallAnyNode` treats that as a failure of the node, and repeats the call until its context ends.
 
 **Fix.** `runInspection` starts no further attempt after 9.9 s. It does not end the context then, because that would replace the node's error, which names the group.
-For the same reason, an attempt may last 25 s instead of 10 s.
+For the same reason, an attempt may last 25 s instead of 10 s. On real processes, the three calls now failed after 10.5 to 10.8 s, in one run.
 
 **Cost.** A node that answers probes but not the request delays the error for those 25 s.
 
