@@ -11,3 +11,15 @@ Found by an independent check of cancellations, by a model.
 **Test.** `TestSuspendedRequestDoesNotBlockResumptionOfTimers` failed before.
 
 **Not done.** `tx describe` and the console do not show a waiting cancellation.
+
+## A suspended request to the held endpoint
+
+Found by an independent check of clients and connectors, by a model.
+
+**Symptom.** The command was still refused if the restore held the endpoint of the suspended request.
+
+**Cause.** The leader counted that request as held, and any held request makes all overdue transactions count.
+
+**Fix.** A request that a logged cancellation suspends is not counted, since no decision would send it. The job updates that at each check, within 5 s. The original case then resumed, and its transaction was cancelled.
+
+**Test.** `TestSuspendedRequestIsNotCountedAsHeld` failed before.

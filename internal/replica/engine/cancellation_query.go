@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
@@ -20,6 +21,26 @@ func (s *State) requestBarrier(group uint32) {
 	}
 }
 
+// AwaitsInternalAnswer reports whether t waits for an answer that needs no further message, lock release or reply.
+// A read or a reservation waits only for the outcomes of transactions whose programs have ended.
+func (s *State) AwaitsInternalAnswer(t *Transaction) bool {
+	return s.answers.hasTransaction(newReference(s.group, t.Number)) ||
+		slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+			return pending.Kind == operationRead || pending.Kind == operationReserve || s.isSelectExpired(t, pending)
+		})
+}
+
+// isSelectExpired reports whether pending is a SELECT whose timer is due, or has fired and awaits its confirmation.
+func (s *State) isSelectExpired(t *Transaction, pending *enginepb.PendingOperation) bool {
+	if pending.Kind != operationSelect || pending.TimeoutTime == 0 || s.root.Restoration.GetHoldsTimers() {
+		return false
+	}
+	// After(0) has a timeout of 1 µs.
+	scan := OverdueScan{time: s.root.Time + 1, monotonicTime: s.root.MonotonicTime + 1}
+	return len(pending.UnconfirmedGroups) > 0 ||
+		s.isOverdue(&scan, newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
+}
+
 // ListMessageOwners returns the other groups that own a channel or topic key on which t waits.
 func (s *State) ListMessageOwners(t *Transaction) (owners []uint32) {
 	for _, pending := range t.Pending {
@@ -33,11 +54,14 @@ func (s *State) ListMessageOwners(t *Transaction) (owners []uint32) {
 
 // ListAwaitedLockOwners returns the other groups whose lock a message may have led t to request. The grant of a free
 // lock precedes the answer to a barrier. The result is empty if t also waits for a lock of this group, which is
-// contended, and while a restore holds the timers: cancelAtContendedLock covers neither case.
+// contended, or for a fetch that is not suspendable, and while a restore holds the timers: cancelAtContendedLock covers
+// none of these cases.
 func (s *State) ListAwaitedLockOwners(t *Transaction) (owners []uint32) {
 	for _, pending := range t.Pending {
 		if pending.Kind == operationLock {
 			owners = append(owners, pending.Groups...)
+		} else if IsFetch(pending) && !s.isSuspendable(pending) {
+			return nil
 		}
 	}
 	if len(owners) == 0 || slices.Contains(owners, uint32(s.group)) || s.root.Restoration.GetHoldsTimers() ||

@@ -130,7 +130,7 @@ func (s *State) mayHaveAwaitedWork(t *Transaction) bool {
 	if fenceSequence, _ := s.FindAwaitedFence(t); t.Runnable || fenceSequence != 0 || len(s.ListMessageOwners(t)) > 0 {
 		return true
 	}
-	return slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+	return s.AwaitsInternalAnswer(t) || slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
 		if pending.Kind == operationSelect {
 			h := t.local.findHold(pending.Id)
 			return h != nil && (h.position == 0 || h.isScanning() || s.wakeUps.GetCount() > 0)

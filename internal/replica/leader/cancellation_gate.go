@@ -7,7 +7,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -22,7 +21,7 @@ const (
 	// maxStepsBeforeCancellation bounds the steps that a cancellation waits for. A transaction that loops over
 	// operations with immediate answers has queued work at every check.
 	maxStepsBeforeCancellation = 16
-	// maxRequestWait bounds the time for which a cancellation waits for endpoints and other groups.
+	// maxRequestWait bounds the time for which a cancellation waits for endpoints, other groups and internal answers.
 	maxRequestWait = 2 * time.Second
 	// claimSuspension is the time after an attempt for which its transaction is subject to rule 1 of the gate. It
 	// exceeds the backoff of the routers. Afterwards the gate completes a logged request itself. Before format version 4,
@@ -94,6 +93,8 @@ type targetProgress struct {
 	operationCount uint32
 	isEnding       bool
 	awaitsRequest  bool
+	// ownerCount is the number of owners at the latest check.
+	ownerCount int
 	// stepCount counts the checks that found a new operationCount, which is at most one per step.
 	stepCount int
 	// requestWait sums the intervals between consecutive checks with awaitsRequest.
@@ -124,7 +125,7 @@ type cancellationTarget struct {
 	fetches        []stateview.FetchKey
 	// participants includes the owners.
 	participants []barrierStream
-	// awaitsAnswer is set if another group owes the answer to a prepare, a reservation or a read.
+	// awaitsAnswer is set if another group owes the answer to a prepare, or engine.State.AwaitsInternalAnswer holds.
 	awaitsAnswer bool
 	// messagePhase is set only together with fetches.
 	messagePhase engine.MessagePhase
@@ -293,6 +294,9 @@ func (g *cancellationGate) checkTarget(t *cancellationTarget) (isAdmitted bool) 
 	if progress.barrierTime < t.fenceReportTime {
 		progress.barrierTime, progress.awaitsBarrier = t.fenceReportTime, true
 	}
+	// The end of a fetch can add the owner of a lock without a new operation.
+	progress.awaitsBarrier = progress.awaitsBarrier || len(t.owners) > progress.ownerCount
+	progress.ownerCount = len(t.owners)
 	if hasChunk && g.term.getFormatVersion() < formatversion.Version4 {
 		hasRequest = true // Without barriers, only maxRequestWait can end this wait.
 	} else if hasChunk {
@@ -334,7 +338,8 @@ func copyCancellationTarget(
 	target = cancellationTarget{
 		id: id, number: number, deployment: t.Deployment, program: strings.Clone(t.Program), status: view.Status,
 		awaitsWakeUp: state.AwaitsWakeUp(t, wakeUps), fenceReportTime: state.GetFenceReportTime(t),
-		awaitsAnswer: view.Status == stateview.Ending, operationCount: t.OperationCount, logTime: state.GetTime(),
+		operationCount: t.OperationCount, logTime: state.GetTime(),
+		awaitsAnswer: view.Status == stateview.Ending || state.AwaitsInternalAnswer(t),
 	}
 	owners := append(state.ListMessageOwners(t), state.ListAwaitedLockOwners(t)...)
 	for _, other := range slices.Concat(owners, t.Participants) {
@@ -346,11 +351,8 @@ func copyCancellationTarget(
 	}
 	target.owners = target.participants[:len(owners)]
 	for _, operation := range t.Pending {
-		switch operation.Kind {
-		case programpb.OperationKind_OPERATION_KIND_FETCH:
+		if engine.IsFetch(operation) {
 			target.fetches = append(target.fetches, stateview.FetchKey{Transaction: number, Operation: operation.Id})
-		case programpb.OperationKind_OPERATION_KIND_RESERVE, programpb.OperationKind_OPERATION_KIND_READ:
-			target.awaitsAnswer = target.awaitsAnswer || slices.ContainsFunc(operation.Groups, isRemote)
 		}
 	}
 	if len(target.fetches) > 0 {
@@ -389,22 +391,23 @@ func (g *cancellationGate) isFetchQueued(key stateview.FetchKey) bool {
 	if job == nil {
 		return true // The resumer has not loaded it.
 	}
-	return !g.isFetchStopped(job) && job.attempt == nil &&
+	return !g.isFetchStopped(job) && job.attempt == nil && job.retry == nil &&
 		job.queue.usedSlotCount < g.fetches.getEndpoint(job.queue.name).MaxConcurrency
 }
 
 // isFetchStopped reports whether job has failed, or rule 1 prevents its request.
 func (g *cancellationGate) isFetchStopped(job *fetchJob) bool {
-	if job.retry != nil {
+	if job.retry != nil && !job.retry.hasInternalCause {
 		return true
 	}
 	if !g.fetches.getEndpoint(job.queue.name).Idempotent {
 		return !job.IsClaimed
 	}
-	return !job.isSent && !g.fetches.isExempt(job)
+	needsAttempt := !job.isSent || job.retry != nil && job.attempt == nil
+	return needsAttempt && !g.fetches.isExempt(job)
 }
 
-// hasRequestInFlight reports whether t waits for another group, or for a fetch that follows a message and is not
+// hasRequestInFlight reports whether t has awaitsAnswer, or waits for a fetch that follows a message and is not
 // stopped. Any other fetch is interrupted.
 func (g *cancellationGate) hasRequestInFlight(t *cancellationTarget) bool {
 	return t.awaitsAnswer || slices.ContainsFunc(t.fetches, func(key stateview.FetchKey) bool {

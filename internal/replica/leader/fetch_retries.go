@@ -29,7 +29,10 @@ type fetchRetry struct {
 	firstConflictTime time.Duration
 	// isStalled is set while the service refuses or defers a job that has waited for minOutageDuration.
 	isStalled bool
-	// awaitsDecision is set while applyRequestPolicy postpones the job.
+	// hasInternalCause is set if the endpoint has not failed: the next attempt confirms a final refusal from a shared
+	// connection, or replaces a revoked one.
+	hasInternalCause bool
+	// awaitsDecision is set while applyRequestPolicy postpones the job, unless isSuspendedIndefinitely holds.
 	awaitsDecision bool
 	// unverifiedReply, unless nil, does not match the value checkedKeys of Endpoint.PublicKeys.
 	unverifiedReply *platform.FetchResult
@@ -103,15 +106,22 @@ func (f *fetchScheduler) takeOverRetry(job *fetchJob) {
 	}
 	if retryTime := job.RetryTime; retryTime != 0 {
 		f.ensureRetry(job).earliestTime = f.loop.Now() + time.Duration(retryTime-f.clock.GetTime())*time.Microsecond
+		job.suspension.hasUncheckedInheritedFailure = true
 	}
 }
 
 func (f *fetchScheduler) recordFailure(job *fetchJob, result platform.FetchResult) {
+	isFirstWait := job.retry == nil
 	retry, now := f.ensureRetry(job), f.loop.Now()
 	attemptCount := retry.failure.AttemptCount + 1
 	retry.failure = FetchFailure{AttemptCount: attemptCount, Detail: result.Detail, Time: f.state.Time}
 	if result.Status == platform.FetchReplied {
 		retry.failure.HTTPStatus = int32(result.HTTPStatus)
+	}
+	if result.Status == platform.FetchRevoked {
+		retry.hasInternalCause = retry.hasInternalCause || isFirstWait
+	} else {
+		retry.hasInternalCause = httpstatus.IsFinalRefusal(result.HTTPStatus) && result.IsConnectionShared && !job.hasUnverifiedReply()
 	}
 	retry.earliestTime = max(retry.earliestTime, now+result.RetryAfter)
 	if result.HTTPStatus == httpstatus.Conflict {
@@ -178,8 +188,8 @@ func (f *fetchScheduler) waitForKeyRetention(job *fetchJob) {
 	f.retryFetch(job, platform.FetchResult{Status: platform.FetchNotSent, Detail: cause})
 }
 
-// postponeJob returns job to the backlog after a growing delay. It does so within maxRetryDelay even if no attempt is
-// due by then, so that the job notices new keys and the end of its operation.
+// postponeJob returns job to the backlog after a growing delay. It checks the job within maxRetryDelay even if no attempt
+// is due by then, so that the job notices new keys and the end of its operation.
 func (f *fetchScheduler) postponeJob(job *fetchJob) {
 	retry, now := job.retry, f.loop.Now()
 	isRefused := httpstatus.IsTemporaryRefusal(int(retry.failure.HTTPStatus)) || now < retry.earliestTime
@@ -190,5 +200,17 @@ func (f *fetchScheduler) postponeJob(job *fetchJob) {
 	jitter := time.Duration(f.loop.Random().Int64N(int64(retry.delay / 2)))
 	delay := min(max(retry.delay/2, retry.earliestTime-now)+jitter, maxRetryDelay)
 	retry.delay = min(2*retry.delay, maxRetryDelay)
-	f.term.scheduleCallback(delay, func() { job.queue.backlog.Push(job) })
+	f.term.scheduleCallback(delay, func() {
+		if f.awaitsOnlyRetryAfter(job) {
+			f.postponeJob(job) // In the backlog, it would use the backlogCredit of the jobs that are due.
+		} else {
+			job.queue.backlog.Push(job)
+		}
+	})
+}
+
+// awaitsOnlyRetryAfter reports whether startFetch would only postpone job because of its earliestTime.
+func (f *fetchScheduler) awaitsOnlyRetryAfter(job *fetchJob) bool {
+	return f.loop.Now() < job.retry.earliestTime && !job.isOperationEnded && !job.hasUnverifiedReply() &&
+		(!job.IsClaimed || job.ownsClaim) && f.getEndpoint(job.queue.name).Problem == ""
 }

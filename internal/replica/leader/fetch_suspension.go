@@ -20,6 +20,8 @@ type jobSuspension struct {
 	isExemptionProposed bool
 	// checkedAttemptCount is the FetchFailure.AttemptCount after which the gate has permitted a retry.
 	checkedAttemptCount uint32
+	// hasUncheckedInheritedFailure is set if an earlier leader has logged a RetryTime, until the gate permits a retry.
+	hasUncheckedInheritedFailure bool
 }
 
 // isExempt reports whether job may be sent to an idempotent endpoint while a cancellation waits.
@@ -47,6 +49,11 @@ func (f *fetchScheduler) isSuspended(job *fetchJob, endpoint *platform.Endpoint)
 		s.maxEndTime = now + time.Duration(job.TimeoutTime-f.clock.GetTime())/2*time.Microsecond
 	}
 	return now < job.suspension.maxEndTime
+}
+
+// isSuspendedIndefinitely reports whether a logged cancellation request suspends job, whose endpoint is idempotent.
+func (f *fetchScheduler) isSuspendedIndefinitely(job *fetchJob) bool {
+	return f.suspendedClaims[job.Transaction.ID] == math.MaxInt64 && !job.IsCancellationDisabled && !f.isExempt(job)
 }
 
 func (f *fetchScheduler) queueSuspensionCheck(job *fetchJob) {
@@ -83,7 +90,8 @@ func (g *cancellationGate) checkSuspendedJobs() {
 
 // needsRetryCheck reports whether the retry of job, which is not suspended, needs the permission of the gate.
 func (f *fetchScheduler) needsRetryCheck(job *fetchJob) bool {
-	return job.isSent && job.retry != nil && job.retry.failure.AttemptCount != job.suspension.checkedAttemptCount &&
+	hasUncheckedFailure := job.isSent && job.retry != nil && job.retry.failure.AttemptCount != job.suspension.checkedAttemptCount
+	return (hasUncheckedFailure || job.suspension.hasUncheckedInheritedFailure) &&
 		!job.ownsClaim && f.loop.Now() < f.suspendedClaims[job.Transaction.ID] &&
 		f.term.getFormatVersion() >= formatversion.Version4
 }
@@ -107,6 +115,7 @@ func (g *cancellationGate) continueRetry(job *fetchJob, t *cancellationTarget) {
 		g.fetches.suspendJob(job)
 	default:
 		job.suspension.checkedAttemptCount = job.retry.failure.AttemptCount
+		job.suspension.hasUncheckedInheritedFailure = false
 		job.queue.backlog.Push(job)
 	}
 }

@@ -22,7 +22,9 @@ func (f *fetchScheduler) applyRequestPolicy(job *fetchJob) {
 		job.clearAwaitsDecision()
 		f.proposeClaim(job) // The claim ends the hold, and starts the timeout.
 	default:
-		if retry := f.ensureRetry(job); !retry.awaitsDecision {
+		if f.isSuspendedIndefinitely(job) {
+			job.clearAwaitsDecision() // No decision would let it be sent.
+		} else if retry := f.ensureRetry(job); !retry.awaitsDecision {
 			retry.awaitsDecision = true
 			job.queue.heldCount++
 		}

@@ -40,6 +40,8 @@ type FetchFaults struct {
 	FailureProbability, SlowProbability float64
 	// HTTPStatus, unless zero, is the status of every reply.
 	HTTPStatus int
+	// RetryAfter is set in the replies with HTTPStatus.
+	RetryAfter time.Duration
 	// SurplusHTTPStatus, unless zero, is read from a shared connection in place of the reply.
 	SurplusHTTPStatus int
 	// ReplyDelay is added to the delay of every reply.
@@ -135,7 +137,7 @@ func (f fetcher) serveRequest(request platform.FetchRequest) platform.FetchResul
 		result = f.drawFailure(result.Body)
 	}
 	if status := c.FetchFaults.HTTPStatus; status != 0 {
-		result = platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: status}
+		result = platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: status, RetryAfter: c.FetchFaults.RetryAfter}
 	}
 	if result.Status != platform.FetchNotSent {
 		c.logDetail("fetch", "node", f.node.ID, "request", string(request.Body), "status", result.Status, "http_status", result.HTTPStatus)

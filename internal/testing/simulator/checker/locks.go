@@ -14,6 +14,8 @@ type lockWait struct {
 	hasArrived bool
 	// arrivalTime is the owner's time of that entry.
 	arrivalTime int64
+	// precedesVersion4 is set if the owner then had an earlier format version, in which every answer counts as contended.
+	precedesVersion4 bool
 	// followsEarlierRequest is set if a request from before its start was still queued after its arrival, or held the
 	// lock beyond its timeout.
 	followsEarlierRequest bool
@@ -33,20 +35,21 @@ func (c *Checker) noteLockArrivals(g *groupLog, chunks []*enginepb.Chunk) {
 		decodeMessage(chunk.Content, &content)
 		for _, message := range content.Messages {
 			if message.Operation.GetKind() == programpb.OperationKind_OPERATION_KIND_LOCK {
-				c.noteLockArrival(c.groups[chunk.Group], message, g.time.wall)
+				c.noteLockArrival(c.groups[chunk.Group], g, message)
 			}
 		}
 	}
 }
 
-func (c *Checker) noteLockArrival(home *groupLog, request *enginepb.GroupMessage, arrivalTime int64) {
+func (c *Checker) noteLockArrival(home, owner *groupLog, request *enginepb.GroupMessage) {
 	stored := home.state.FindTransaction(request.Transaction)
 	if stored == nil {
 		return
 	}
 	for _, wait := range c.transactions[stored.Id].locks {
 		if wait.Id == request.Operation.Id {
-			wait.hasArrived, wait.arrivalTime, wait.requestEntry = true, arrivalTime, c.entryCount
+			wait.hasArrived, wait.arrivalTime, wait.requestEntry = true, owner.time.wall, c.entryCount
+			wait.precedesVersion4 = !owner.state.HasVersion4()
 		}
 	}
 }
@@ -134,10 +137,16 @@ func checkLockGrant(wait *issuedOperation) {
 	}
 }
 
+// hasCompetingRequest reports whether another transaction has ever requested the lock of wait.
+func (c *Checker) hasCompetingRequest(wait *issuedOperation) bool {
+	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
+		return other.transaction != wait.transaction
+	})
+}
+
 // checkLockTimeout requires that a delay between the groups alone does not cause a timeout.
 func (c *Checker) checkLockTimeout(wait *issuedOperation) {
-	isCompetitor := func(other *issuedOperation) bool { return other.transaction != wait.transaction }
-	if !slices.ContainsFunc(c.requests[string(wait.Address)], isCompetitor) {
+	if !c.hasCompetingRequest(wait) {
 		Fail(CheckOrder, "operation %d of transaction %q times out on a lock that no other transaction has requested",
 			wait.Id, wait.transaction.id)
 	}

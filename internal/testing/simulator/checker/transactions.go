@@ -355,10 +355,12 @@ func (c *Checker) mayCancelForSuspension(t *transaction) bool {
 	return false
 }
 
-// mayCancelAtRemoteLock reports whether another group's answer to a lock may have completed a cancellation request of t.
+// mayCancelAtRemoteLock reports whether another group's answer to a contended lock may have completed a cancellation
+// request of t.
 func (c *Checker) mayCancelAtRemoteLock(t *transaction) bool {
 	for _, issued := range t.operations {
-		if issued.Kind == programpb.OperationKind_OPERATION_KIND_LOCK && issued.choice == nil && c.getOwner(issued.Address) != t.home {
+		if issued.Kind == programpb.OperationKind_OPERATION_KIND_LOCK && issued.choice == nil && c.getOwner(issued.Address) != t.home &&
+			issued.hasArrived && (issued.precedesVersion4 || c.hasCompetingRequest(issued)) {
 			return t.hasCancellationRequest
 		}
 	}

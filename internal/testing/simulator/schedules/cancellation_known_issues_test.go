@@ -143,3 +143,63 @@ func TestKnownIssueFailedRequestIsRetriedBesideAwaitedWork(t *testing.T) {
 		testkit.ExpectFailure(s.t, violation)
 	})
 }
+
+// Without the cancellation, the reply precedes the last lock, and the program fails.
+func TestKnownIssueRefusedCancellationDropsUnawaitedRequest(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		var updates []script.Instruction
+		for range 12 {
+			updates = append(updates, script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 0), Duration: time.Minute})
+		}
+		s.setTaskDuration(40 * time.Millisecond)
+		id, requestCount := s.attemptCancellationDuringDebit(0, script.Instruction{
+			Kind: script.KindRace, Branches: [][]script.Instruction{{newPayment(script.OneShotEndpoint, 0), {Kind: script.KindFail}}, updates},
+		})
+		var violation error
+		if s.WaitForOutcome(id).ErrorCode == committed {
+			violation = fmt.Errorf("the transaction commits with requestCount %d, expected an abort", *requestCount)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+// The log does not distinguish this failure from an attempt that was in flight when its leader stopped.
+func TestKnownIssueNewLeaderRetriesFailedRequestDuringCancellation(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		payment := newPayment(script.IdempotentEndpoint, 0)
+		id, requestCount := s.attemptCancellationDuringRequests([]simulator.FetchFaults{newSlowFailure(http.StatusServiceUnavailable)}, payment, payment)
+		countRequest, hasFailed := s.Hooks.OnFetch, false
+		s.Hooks.OnFetch = func(node *simulator.Node, stage simulator.FetchStage, request platform.FetchRequest) {
+			countRequest(node, stage, request)
+			hasFailed = hasFailed || stage == simulator.FetchDelivered
+		}
+		s.runUntil("the request has failed", func() bool { return hasFailed })
+		stoppedNodes := s.failGroup(0, false)
+		s.requireOutcome(id, abortcode.Cancelled)
+		restartNodes(stoppedNodes...)
+		var violation error
+		if *requestCount > 1 {
+			violation = fmt.Errorf("the cancelled transaction has requestCount %d, expected 1", *requestCount)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+// engine.State.ListAwaitedLockOwners is empty beside an exempt fetch, and the gate does not wait for a failed one.
+func TestKnownIssueFailedRequestLetsCancellationOvertakeRemoteLock(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		s.FetchFaults.HTTPStatus = http.StatusServiceUnavailable
+		s.dropChunks(1, 0)
+		id := s.startAfterMessage(script.Instruction{
+			Kind: script.KindRace, Branches: [][]script.Instruction{{newPayment(script.IdempotentEndpoint, 0)}, {s.newRemoteUpdate()}},
+		})
+		s.Cancel(id)
+		s.World.RunFor(settleTime)
+		s.World.SetMessageFilter(nil)
+		var violation error
+		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
+			violation = fmt.Errorf("the transaction ends with %q although its lock was free", code)
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}

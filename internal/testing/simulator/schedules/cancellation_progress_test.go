@@ -146,7 +146,7 @@ func TestNoNonIdempotentRequestFollowsCancellation(t *testing.T) {
 		id, requestCount := s.startSuspended(0, append([]script.Instruction{newReceive("key")}, payments...)...), countRequests(s)
 		s.requireProofAccepted("key")
 		s.runUntil("a request is sent", func() bool { return *requestCount > 0 })
-		s.Cancel(id)
+		s.attemptCancellation(id)
 		s.requireOutcome(id, abortcode.Cancelled)
 		s.require(*requestCount == 1, "requestCount is %d, expected 1", *requestCount)
 	})
@@ -168,7 +168,7 @@ func TestCancellationStopsSeriesOfIdempotentPayments(t *testing.T) {
 		runSchedule(t, replyDelay.String(), simulator.Options{}, func(s *scenario) {
 			s.FetchFaults.ReplyDelay = replyDelay
 			id, requestCount := s.startPaymentSeries(script.IdempotentEndpoint)
-			s.Cancel(id)
+			s.attemptCancellation(id)
 			s.requireOutcome(id, abortcode.Cancelled)
 			s.require(*requestCount == 1, "requestCount is %d, expected 1", *requestCount)
 		})

@@ -1,0 +1,88 @@
+package leader
+
+import (
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// singleTimerLoop keeps only the last timer.
+type singleTimerLoop struct {
+	manualLoop
+	fireTimer func()
+}
+
+func (*singleTimerLoop) Random() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
+
+func (l *singleTimerLoop) After(delay time.Duration, callback func()) {
+	l.fireTimer = func() {
+		l.now += delay
+		callback()
+	}
+}
+
+type idempotentFetcher struct{ platform.Fetcher }
+
+func (idempotentFetcher) GetEndpoint(string) (platform.Endpoint, bool) {
+	return platform.Endpoint{Idempotent: true, MaxConcurrency: 1}, true
+}
+
+func newSchedulerWithJob() (*fetchScheduler, *fetchJob, *singleTimerLoop) {
+	loop := &singleTimerLoop{}
+	f := &fetchScheduler{
+		fetchConfig: fetchConfig{
+			loop: loop, term: newTerm(loop, formatversion.Version4), fetcher: idempotentFetcher{},
+			state: &stateview.Summary{}, logger: slog.New(slog.DiscardHandler),
+		},
+		configuration: &enginepb.Configuration{}, suspendedClaims: map[string]time.Duration{},
+	}
+	return f, &fetchJob{queue: f.ensureQueue("bank")}, loop
+}
+
+func TestJobEntersBacklogOnlyAfterRetryAfter(t *testing.T) {
+	f, job, loop := newSchedulerWithJob()
+	f.ensureRetry(job).earliestTime = time.Minute
+	f.postponeJob(job)
+	for !f.hasBacklog() && loop.now < time.Hour {
+		loop.fireTimer()
+	}
+	if loop.now < time.Minute || loop.now > time.Minute+maxRetryDelay {
+		t.Errorf("the job enters the backlog after %v, expected within %v after 1m", loop.now, maxRetryDelay)
+	}
+}
+
+func TestEndedJobDoesNotWaitForRetryAfter(t *testing.T) {
+	f, job, loop := newSchedulerWithJob()
+	f.ensureRetry(job).earliestTime = time.Minute
+	f.postponeJob(job)
+	job.isOperationEnded = true
+	loop.fireTimer()
+	if !f.hasBacklog() {
+		t.Errorf("the ended job is not in the backlog after %v", loop.now)
+	}
+}
+
+func TestSuspendedRequestIsNotCountedAsHeld(t *testing.T) {
+	for _, c := range []struct {
+		suspensionEndTime time.Duration
+		isExempt          bool
+		expectedCount     int
+	}{{0, false, 1}, {claimSuspension, false, 1}, {math.MaxInt64, true, 1}, {math.MaxInt64, false, 0}} {
+		f, job, _ := newSchedulerWithJob()
+		job.IsHeld, job.IsExemptFromSuspension = true, c.isExempt
+		endpoint := f.getEndpoint(job.queue.name)
+		f.startFetch(job, &endpoint)
+		f.suspendClaims(job.Transaction.ID, c.suspensionEndTime)
+		f.startFetch(job, &endpoint)
+		if count := f.countHeldRequests(); count != c.expectedCount {
+			t.Errorf("%+v: countHeldRequests returns %d", c, count)
+		}
+	}
+}
