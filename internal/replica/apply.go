@@ -180,6 +180,7 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 		}
 	}
 	r.replayTasks.Flush()
+	r.replayer.DeleteReplays(result.Ended)
 	if serving := r.leadership.leader; serving != nil {
 		if r.replayCheck.isUpgradeUnconfirmed {
 			serving.RequireMajorityConfirmation()

@@ -31,6 +31,9 @@ const (
 // maxReplayWaiters bounds the repeated requests that one replay answers. The leader has deleted the older rounds.
 const maxReplayWaiters = 8
 
+// minEvictionQueueLength lets most transactions end before evictReplays reaches them, which saves a look-up in the state.
+const minEvictionQueueLength = 8192
+
 // maxUnneededAge is how long a task waits for a worker if the leader may no longer need it. Even a late replay can raise
 // an alarm.
 const maxUnneededAge = 10 * time.Second
@@ -77,7 +80,7 @@ type Replayer struct {
 	runningFetches map[stateview.FetchKey]*fetchBatch
 	// runningChecks does the same for CheckTask.
 	runningChecks map[uint64]bool
-	// replays is keyed by transaction. evictionQueue has each of its keys once.
+	// replays is keyed by transaction. evictionQueue has each of its keys, and those that DeleteReplays has removed.
 	replays       flatmap.Map[uint64, replayedTransaction]
 	evictionQueue fifo.Queue[uint64]
 	newReplays    allocator.Values[replayedTransaction]
@@ -183,12 +186,22 @@ func (p *Replayer) addReplay(number, completionHash uint64) *replayedTransaction
 	return added
 }
 
-// evictReplays checks twice as many replays as were added, so their number follows that of the undecided transactions.
+// DeleteReplays is called with the numbers of the transactions that have ended. A running replay still gets its answer.
+func (p *Replayer) DeleteReplays(numbers []uint64) {
+	for _, number := range numbers {
+		p.replays.Delete(flatmap.HashNumber(number), number)
+	}
+}
+
+// evictReplays covers the transactions that stay open after their decision, or end in a snapshot. It checks twice as many
+// replays as were added, so their number follows that of the undecided transactions.
 func (p *Replayer) evictReplays(addedCount int) {
-	for range min(2*addedCount, p.evictionQueue.Len()-addedCount) {
-		if number := p.evictionQueue.Pop(); p.config.State.IsUndecided(number) {
+	for range min(2*addedCount, p.evictionQueue.Len()-max(addedCount, minEvictionQueueLength)) {
+		switch number := p.evictionQueue.Pop(); {
+		case p.replays.Get(flatmap.HashNumber(number), number) == nil:
+		case p.config.State.IsUndecided(number):
 			p.evictionQueue.Push(number)
-		} else {
+		default:
 			p.replays.Delete(flatmap.HashNumber(number), number)
 		}
 	}

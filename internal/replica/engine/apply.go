@@ -23,6 +23,8 @@ type Result struct {
 	EndedFetches []Fetch
 	// Replays lists the transactions that each replica replays and attests, in the same order everywhere.
 	Replays []*Transaction
+	// Ended lists the numbers of the transactions whose outcomes are in Block.
+	Ended []uint64
 	// ScheduledStarts lists the sequences of new starts that committed transactions requested.
 	ScheduledStarts []uint64
 	// StartChecks lists the sequences of the starts that wait for a StartCheck before their parents can commit.
@@ -200,7 +202,7 @@ func (s *State) beginEntry() {
 	r.Block.Outcomes, r.Block.Messages = truncateSlice(r.Block.Outcomes), truncateSlice(r.Block.Messages)
 	r.Block.Audits, r.EndedFetches = truncateSlice(r.Block.Audits), truncateSlice(r.EndedFetches)
 	r.EncodedBlock, r.LastHeld, r.DeploymentsChanged = nil, nil, false
-	r.FullyAttestedCommitCount = 0
+	r.Ended, r.FullyAttestedCommitCount = r.Ended[:0], 0
 }
 
 func (s *State) endEntry() {

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -114,6 +115,10 @@ func (w *standardWorkload) startContract(c benchmarkContract, voyage string, dea
 		Shipper: fmt.Sprint("shipper-", w.shippers.Uint64()), Carrier: c.getCarrier(), Lane: "CNSHA-NLRTM",
 		Base: 90_000, FuelLitres: 300, Escrow: 160_000, Voyage: voyage,
 	}, deadline.Microseconds())
+	// Without the leader's digest, Apply would compute it.
+	starts := w.cluster.next[keyspace.GetHome(c.getID(), len(w.cluster.next))].Starts
+	start := starts[len(starts)-1]
+	start.StartDigest = deduplication.HashStart(start.Program, start.Input)
 	return c
 }
 

@@ -237,6 +237,7 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	}
 	s.result.Block.Outcomes = append(s.result.Block.Outcomes, outcome)
 	s.result.Block.Audits = append(s.result.Block.Audits, s.blockBuilder.addOutcome(outcome, audit))
+	s.result.Ended = append(s.result.Ended, t.Number)
 	s.deleteStepHistory(t.Number)
 	s.deleteCancellationRequest(t.Number)
 	s.indexes.startDays.updateCount(t, -1)

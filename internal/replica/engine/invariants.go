@@ -317,7 +317,7 @@ func (c *invariantChecker) compareContainers() {
 	compare("lockWaiters", &a.lockWaiters, &e.lockWaiters)
 	compare("scanningWaiters", &a.scanningWaiters, &e.scanningWaiters)
 	compare("scannedAddresses", &a.scannedAddresses, &e.scannedAddresses)
-	compare("undecidedAccounts", &a.undecidedAccounts, &e.undecidedAccounts)
+	compare("marks", &a.marks, &e.marks)
 	compare("undecidedAmounts", &a.undecidedAmounts, &e.undecidedAmounts)
 	compare("undecidedWaiters", &a.undecidedWaiters, &e.undecidedWaiters)
 	compare("blockedWaiters", &a.blockedWaiters, &e.blockedWaiters)

@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -89,16 +88,22 @@ func TestDisjointFiltersWithTwoTermsDelayNoOtherReceiver(t *testing.T) {
 }
 
 func TestMarkSumIsExactAfterSaturation(t *testing.T) {
-	var s State
-	for _, step := range []struct{ amount, sign, expectedSum int64 }{
-		{math.MaxUint32, 1, math.MaxUint32}, {math.MaxUint32, 1, 2 * math.MaxUint32},
-		{math.MaxInt64, 1, math.MaxInt64}, {math.MaxInt64, 1, math.MaxInt64},
-		{math.MaxInt64, -1, math.MaxInt64}, {math.MaxInt64, -1, 2 * math.MaxUint32},
-		{math.MaxUint32, -1, math.MaxUint32}, {math.MaxUint32, -1, 0},
+	var table markTable
+	address := []byte("counter")
+	table.addAmount(address, 9, 0)
+	for _, step := range []struct{ sequence, amount, sign, expectedSum int64 }{
+		{1, math.MaxUint32, 1, math.MaxUint32}, {2, math.MaxUint32, 1, 2 * math.MaxUint32},
+		{3, math.MaxInt64, 1, math.MaxInt64}, {4, math.MaxInt64, 1, math.MaxInt64},
+		{3, math.MaxInt64, -1, math.MaxInt64}, {4, math.MaxInt64, -1, 2 * math.MaxUint32},
+		{1, math.MaxUint32, -1, math.MaxUint32}, {2, math.MaxUint32, -1, 0},
 	} {
-		s.updateMarkSum(memory.Item{Key: 1, Value: uint64(step.amount)}, step.sign)
-		if sum := s.getMarkSum(1); sum != step.expectedSum {
-			t.Fatalf("getMarkSum returned %d after %+v", sum, step)
+		if step.sign > 0 {
+			table.addAmount(address, uint64(step.sequence), step.amount)
+		} else {
+			table.deleteMark(address, uint64(step.sequence))
+		}
+		if sum := table.findCounter(address).getSum(); sum != step.expectedSum {
+			t.Fatalf("getSum returned %d after %+v", sum, step)
 		}
 	}
 }

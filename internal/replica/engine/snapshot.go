@@ -38,6 +38,9 @@ func (s *State) listContainers() (containers []memory.Container) {
 	for _, set := range s.listSets() {
 		containers = append(containers, set)
 	}
+	if s.HasVersion4() {
+		containers = append(containers, &s.marks)
+	}
 	return append(containers, &s.leaderWork, &s.accounts)
 }
 

@@ -89,10 +89,11 @@ type State struct {
 	waitingHolders memory.Set
 	// matching.go describes blockedReceivers and keyFlags.
 	blockedReceivers, keyFlags memory.Set
-	// undecidedAccounts holds (fence key, Ending.sequence, amount) for each counter whose free amount the outcome of a
-	// finished transaction of this group can increase, and the items of getMarkSumPart.
+	// marks has a mark with Ending.sequence for each counter whose free amount the outcome of a finished transaction of
+	// this group can increase.
+	marks markTable
 	// undecidedWaiters has items like those of blockedWaiters.
-	undecidedAccounts, undecidedWaiters memory.Set
+	undecidedWaiters memory.Set
 	// undecidedAmounts holds (fence key, amount, position) for each item of undecidedWaiters.
 	undecidedAmounts memory.Set
 	// prepare_barrier.go describes prepares.
@@ -174,7 +175,7 @@ func (s *State) listSets() []*memory.Set {
 	sets := []*memory.Set{
 		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
-		&s.retained, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.undecidedAccounts, &s.keyFlags,
+		&s.retained, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.keyFlags,
 		&s.undecidedWaiters, &s.lockIntervals, &s.undecidedAmounts, &s.prepares, &s.cancellationRequests,
 		&s.withdrawableGrants, &s.waitingHolders,
 	}
@@ -215,6 +216,9 @@ func (s *State) hashState(includesRecords bool) uint64 {
 	}
 	for _, set := range s.listSets() {
 		buffer = appendWord(buffer, set.GetHash())
+	}
+	if s.HasVersion4() {
+		buffer = appendWord(buffer, s.marks.GetHash())
 	}
 	for _, index := range s.indexes.listHashed() {
 		buffer = appendWord(buffer, index.GetHash())

@@ -23,8 +23,6 @@ const (
 	maxUndecidedWait    = time.Second
 	// maxSummedMarks bounds the work of awaitsUndecided.
 	maxSummedMarks = 64
-	// markSumShift splits each amount into two parts, so that the sum of either part cannot overflow.
-	markSumShift = 32
 )
 
 // markUndecided is called when the program of t has ended with effects.
@@ -37,72 +35,22 @@ func (s *State) markUndecided(t *Transaction) {
 
 // insertMarks gives each mark an upper bound of the amount that the outcome of p can make available.
 func (s *State) insertMarks(p *participation, sequence uint64) {
-	addAmount := func(address []byte, amount int64) {
-		mark := s.takeMark(sequence, address)
-		mark.Value = min(mark.Value+uint64(amount), math.MaxInt64)
-		s.undecidedAccounts.Insert(mark)
-		s.updateMarkSum(mark, 1)
-	}
 	for i := range p.effects {
 		if e := &p.effects[i]; e.kind == effectAdd && e.delta > 0 {
-			addAmount(e.address, e.delta)
+			s.marks.addAmount(e.address, sequence, e.delta)
 		}
 	}
 	for _, h := range p.holds {
 		if h.isReservation() {
-			addAmount(h.address, h.amount)
+			s.marks.addAmount(h.address, sequence, h.amount)
 		}
 	}
-}
-
-// takeMark deletes and returns the mark with sequence on address. Its amount is zero if there is none.
-func (s *State) takeMark(sequence uint64, address []byte) memory.Item {
-	key := getFenceKey(address)
-	mark, exists := s.undecidedAccounts.SeekKey(key, sequence)
-	if !exists || mark.Rank != sequence {
-		return memory.Item{Key: key, Rank: sequence}
-	}
-	s.undecidedAccounts.Delete(mark)
-	s.updateMarkSum(mark, -1)
-	return mark
-}
-
-// getMarkSumPart returns the item (complement of key, shift, sum of that part of the amounts of the marks with key).
-func (s *State) getMarkSumPart(key, shift uint64) memory.Item {
-	if part, exists := s.undecidedAccounts.SeekKey(^key, shift); exists && part.Rank == shift {
-		return part
-	}
-	return memory.Item{Key: ^key, Rank: shift}
-}
-
-// updateMarkSum adds sign times the amount of mark to the sum of its counter.
-func (s *State) updateMarkSum(mark memory.Item, sign int64) {
-	for _, shift := range [...]uint64{0, markSumShift} {
-		if amount := uint32(mark.Value >> shift); amount != 0 {
-			part := s.getMarkSumPart(mark.Key, shift)
-			s.undecidedAccounts.Delete(part)
-			part.Value += uint64(sign * int64(amount))
-			if part.Value != 0 {
-				s.undecidedAccounts.Insert(part)
-			}
-		}
-	}
-}
-
-// getMarkSum returns the sum of the marks with key, or math.MaxInt64 if that is less.
-func (s *State) getMarkSum(key uint64) int64 {
-	low := s.getMarkSumPart(key, 0).Value
-	high := s.getMarkSumPart(key, markSumShift).Value + low>>markSumShift
-	if high > math.MaxInt32 {
-		return math.MaxInt64
-	}
-	return int64(high<<markSumShift | low&math.MaxUint32)
 }
 
 func (s *State) deleteMarks(p *participation, sequence uint64) {
 	for address := range p.visitAffectedAddresses {
 		if keyspace.GetKind(address) == keyspace.Counter {
-			s.takeMark(sequence, address)
+			s.marks.deleteMark(address, sequence)
 		}
 	}
 }
@@ -115,6 +63,9 @@ func (s *State) unmarkUndecided(t *Transaction) {
 	}
 	s.deleteMarks(&t.local, t.Ending.Sequence)
 	t.Ending.Sequence = 0
+	if s.undecidedWaiters.GetCount()+s.blockedWaiters.GetCount() == 0 {
+		return
+	}
 	for address := range t.local.visitAffectedAddresses {
 		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
 	}
@@ -123,24 +74,26 @@ func (s *State) unmarkUndecided(t *Transaction) {
 // awaitsUndecided reports whether h is a reservation, and the transactions of this group that had finished before its
 // request may make missingAmount available.
 func (s *State) awaitsUndecided(h *hold, missingAmount int64) bool {
-	if h.kind != operationReserve || h.amount < 0 || s.undecidedAccounts.GetCount() == 0 {
+	if h.kind != operationReserve || h.amount < 0 {
 		return false
 	}
-	key := getFenceKey(h.address)
-	if s.getMarkSum(key) < missingAmount {
+	counter := s.marks.findCounter(h.address)
+	if counter == nil || counter.getSum() < missingAmount {
 		return false
 	}
-	mark, exists := s.undecidedAccounts.SeekKey(key, 0)
 	// A waiter with noBlockingTimestamp has its own timer.
-	if h.blockingTimestamp != noBlockingTimestamp && mark.Rank < s.root.FirstAwaitedMark {
+	if h.blockingTimestamp != noBlockingTimestamp && counter.getFirstSequence() < s.root.FirstAwaitedMark {
 		return false
 	}
-	for count := 1; exists && (h.position == 0 || mark.Rank < h.position); count++ {
-		missingAmount -= int64(mark.Value)
+	count := 0
+	for mark := range counter.visitMarks {
+		if h.position != 0 && mark.sequence >= h.position {
+			break
+		}
+		missingAmount, count = missingAmount-int64(mark.amount), count+1
 		if missingAmount <= 0 || count == maxSummedMarks {
 			return true
 		}
-		mark, exists = s.undecidedAccounts.SeekKey(mark.Key, mark.Rank+1)
 	}
 	return false
 }

@@ -109,3 +109,12 @@ func (m *Map[K, V]) resizeSlots(slotCount int) {
 func (m *Map[K, V]) ContainsFunc(matches func(*V) bool) bool {
 	return slices.ContainsFunc(m.slots, func(s slot[K, V]) bool { return s.value != nil && matches(s.value) })
 }
+
+// VisitValues yields the values in an order that depends on the hashes. yield must not modify the map.
+func (m *Map[K, V]) VisitValues(yield func(*V) bool) {
+	for _, s := range m.slots {
+		if s.value != nil && !yield(s.value) {
+			return
+		}
+	}
+}

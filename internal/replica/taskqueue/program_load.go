@@ -22,11 +22,11 @@ const (
 	ClassSlowStep
 )
 
-// programKey identifies the user code of a task.
-type programKey struct {
+// programEntry has the load of one kind and class of the tasks with one name.
+type programEntry struct {
 	kind  programpb.TaskKind
-	name  string
 	class Class
+	load  ProgramLoad
 }
 
 // ProgramLoad counts the unfinished tasks of one deployment that have the same kind, name and Class.
@@ -45,7 +45,7 @@ func (l ProgramLoad) IsCongested() bool { return l.SlowCount >= MaxSlowTasks }
 // GetProgramLoad returns the load of the tasks with the given kind, name and class.
 func (q *Queue) GetProgramLoad(deployment uint32, kind programpb.TaskKind, name string, class Class) ProgramLoad {
 	if d := q.findDeploymentQueue(deployment); d != nil {
-		if load := d.programs[programKey{kind, name, class}]; load != nil {
+		if load := d.findProgram(kind, name, class); load != nil {
 			return *load
 		}
 	}
@@ -55,16 +55,26 @@ func (q *Queue) GetProgramLoad(deployment uint32, kind programpb.TaskKind, name 
 // GetSlowCount returns the sum of ProgramLoad.SlowCount.
 func (q *Queue) GetSlowCount() int { return q.slowCount }
 
-func (d *deploymentQueue) ensureProgram(kind programpb.TaskKind, name string, class Class) *ProgramLoad {
-	load := d.programs[programKey{kind, name, class}]
-	if load == nil {
-		if d.programs == nil {
-			d.programs = map[programKey]*ProgramLoad{}
+// findProgram runs for every task. A key with kind and class would lose the map's fast path for strings.
+func (d *deploymentQueue) findProgram(kind programpb.TaskKind, name string, class Class) *ProgramLoad {
+	for _, entry := range d.programs[name] {
+		if entry.kind == kind && entry.class == class {
+			return &entry.load
 		}
-		load = &ProgramLoad{}
-		d.programs[programKey{kind, strings.Clone(name), class}] = load
 	}
-	return load
+	return nil
+}
+
+func (d *deploymentQueue) ensureProgram(kind programpb.TaskKind, name string, class Class) *ProgramLoad {
+	if load := d.findProgram(kind, name, class); load != nil {
+		return load
+	}
+	if d.programs == nil {
+		d.programs = map[string][]*programEntry{}
+	}
+	entry := &programEntry{kind: kind, class: class}
+	d.programs[strings.Clone(name)] = append(d.programs[name], entry)
+	return &entry.load
 }
 
 // recordIsolation counts the task at index, which outlasts b.

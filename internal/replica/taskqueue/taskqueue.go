@@ -108,7 +108,8 @@ type deploymentQueue struct {
 	failure      error
 	failingSince time.Duration
 
-	programs map[programKey]*ProgramLoad
+	// programs is keyed by the name of a task.
+	programs map[string][]*programEntry
 
 	open batch
 	// reusable holds the buffers of finished batches.
