@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"weak"
 
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
@@ -10,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
 // outcomeBatchBytes is the amount of history behind one batch of the outcome stream.
@@ -22,12 +24,15 @@ type OutcomeService struct {
 	machine    *stateMachine
 	history    *history.Store
 	watchers   watcherSet
+	// confirmedSequence is a history position that a confirmation to confirmedLeader has covered.
+	confirmedSequence uint64
+	confirmedLeader   weak.Pointer[leader.Leader]
 }
 
 func newOutcomeService(
 	env environment, leadership *leadership, machine *stateMachine, store *history.Store, watchers watcherSet,
 ) *OutcomeService {
-	return &OutcomeService{env, leadership, machine, store, watchers}
+	return &OutcomeService{environment: env, leadership: leadership, machine: machine, history: store, watchers: watchers}
 }
 
 // WatchOutcome calls notify once, when this leader ends a transaction with the given id or stops leading.
@@ -126,18 +131,34 @@ func (s *OutcomeService) ReadOutcomes(
 		done(nil, nil) // A stream that is current asks once per entry, and needs neither a job nor a confirmation.
 		return
 	}
-	done = holdAnswer(s.leadership, request.NotLeader, done)
+	l := s.leadership
+	serving, holdBlocks := l.leader, holdAnswer(l, request.NotLeader, done)
 	s.history.ReadBlocks(cursor, outcomeBatchBytes, includeAudit, func(blocks []*historypb.Block, err error) {
-		if err != nil {
-			done(nil, s.leadership.newUnavailableError(err))
-			return
-		}
-		if !includeAudit && slices.ContainsFunc(blocks, NeedsAudits) {
+		switch {
+		case err != nil:
+			holdBlocks(nil, l.newUnavailableError(err))
+		case !includeAudit && slices.ContainsFunc(blocks, NeedsAudits):
 			s.ReadOutcomes(cursor, true, done)
-			return
+		case l.leader != serving:
+			holdBlocks(blocks, nil)
+		case s.confirmedLeader.Value() == serving && !slices.ContainsFunc(blocks, s.needsConfirmation):
+			// A round of replication for each batch would limit a stream to less than the group's rate of commits.
+			done(blocks, nil)
+		default:
+			lastSequence := s.GetOutcomeCursor()
+			serving.AwaitConfirmation(func(isConfirmed bool) {
+				if isConfirmed && l.leader == serving {
+					s.confirmedSequence, s.confirmedLeader = lastSequence, weak.Make(serving)
+				}
+			})
+			holdBlocks(blocks, nil)
 		}
-		done(blocks, nil)
 	})
+}
+
+// needsConfirmation also holds for an expired block, because its expiry follows from the present state.
+func (s *OutcomeService) needsConfirmation(block *historypb.Block) bool {
+	return block.Sequence > s.confirmedSequence || len(block.Audits) == 0 && NeedsAudits(block)
 }
 
 // NeedsAudits reports whether the audits of block are needed to detect expiry.
