@@ -1,7 +1,8 @@
 # Faults at peak load
 
 An independent check of the brief's load, by a model, found that a short fault becomes a long outage at 30,000 contracts/s with 3 million suspended.
-**That is still open, and two cases that held at `cfa96f1` no longer do.** One cause, the starvation of waiting fetches, is partly fixed.
+**That is still open.** Two cases that held at `cfa96f1` had regressed. The wake-up held again in one run, and the catch-up is [partly repaired](#partly-fixed-the-regression).
+Another cause, the starvation of waiting fetches, is partly fixed.
 
 All runs used 32 AMD EPYC vCPUs, and every finished run passed the check of outcomes and balances. A single figure is one run. Times are in seconds.
 
@@ -66,17 +67,57 @@ steps, verdicts and starts, which a failing endpoint does not cause. `TestInheri
 In the simulator, with 16,000 inherited fetches and 1 ms per task, an unrelated start committed after 3.2 s instead of 11.5 s. A draft of the test guessed at most 3 s,
 which was wrong: the start shares the workers with that window, and takes 3.2 s with 8,000 fetches too. Neither that check's case nor the benchmark above was repeated.
 
+## Partly fixed: the regression
+
+The guess that the changes above would also repair the catch-up case was wrong. In a profile of `941b408c` at 36,000/s, applying entries took 79% of one core on the leader and 76% on a
+follower, while the group admitted about 24,000 starts per second. There were two causes.
+
+### Added work in Apply
+
+At 9,000/s with 400,000 suspended, on six cores of a busy machine, five nodes spent 14.4 s of a 12 s profile in `Replica.Apply`, against 10.2 s at `cfa96f1`.
+
+| Added work | Time | Change | Test |
+|---|---|---|---|
+| The marks of `undecided.go`: about ten B-tree operations and two SHA-256 hashes per counter | 2.1 | A hash table by address, with a sorted list and a sum per counter. The snapshot and the state hash of version 4 change. | `TestUndecidedContractHasOneTreeItem` (four items before), `TestMarkTableMatchesModel`, `TestMarksRarelyAllocate` |
+| The replay cache looked up each ended transaction in the state | 0.45 | `Apply` lists the ended transactions. | `TestEvictionLooksUpNoEndedTransaction` |
+| A map with a struct key for the load of each program | 0.1, on the leader | A string key | The existing ones |
+
+A temporary build with both representations of the marks ran the engine's tests. They agreed in over 65,000 calls of `awaitsUndecided`, of which over 9,000 returned true.
+`BenchmarkApply` with 500,000 suspended took 8.0 and 8.4 µs per contract at `cfa96f1`, 13.1 and 14.5 before the change, and 10.2 and 12.5 after it, on a busy machine.
+It first blamed the start digest, wrongly: the benchmark lacked the digest that a leader computes off its loop.
+
+Indexing the marks only when a reservation fails was rejected without being built. At 60 refusals per second, nearly every mark would still be indexed.
+
+### The outcome stream
+
+The stream read about 1,024 outcomes, and then waited for a confirmation of the present state. Since that takes a log entry, a round of more than about 35 ms made the stream slower than the commits.
+The sign was a p99 of 5.9 s for proofs, which the player learns from the stream, beside 0.44 s for starts. Blocks that an earlier confirmation has covered now leave at once
+(`TestLaggingOutcomeStreamWaitsOnlyForUnconfirmedBlocks`, which fails without the change).
+
+### Results
+
+"Apply" has the first change, and "Both" also the second. Runs with the same letter shared a host, and those of B and D alternated. The runs of C had no baseline, so they do not isolate the second change.
+
+| Host | Catch-up case | Proof to commit, p99 | Start acknowledgment, p99 | Restarted follower | Empty follower | Peak GiB | Steal time |
+|---|---|---|---|---|---|---|---|
+| A | Apply | 0.31 | 0.12 | 25 | 31 | 18 | 3 |
+| B | `cfa96f1` | 1.0, 0.18, 0.09 | 0.46, 0.06, 0.03 | 19, 14, 28 | unfinished, 20, 28 | 11 | 204, 229, 23 |
+| B | Apply | 5.9, **57**, 0.19 | 0.44, 17, 0.09 | 20, 45, 25 | unfinished, unfinished, 29 | 18, 21, 18 | 21, 168, 4 |
+| C | Both | **no result**, 0.36, 5.8 | -, 0.17, 1.0 | -, 29, 65 | -, unfinished, unfinished | -, 18, 18 | -, 101, 113 |
+
+The first run of C reached its timeout of 190 s, in which the vCPUs waited 883 s for the host. The third stayed below 0.7 s for a minute, and fell behind in its last ten seconds, for an unknown reason.
+
+| Host | Wake-up case | Proof to commit, p99 | Start acknowledgment, p99 | Burst | Peak GiB | Steal time |
+|---|---|---|---|---|---|---|
+| D | `cfa96f1` | 0.13 | 0.04 | 3.2 | 14 | 8 |
+| D | Apply | 0.18 | 0.06 | 3.8 | 18 | 1 |
+
 ## Still open
 
-The guess that these changes would also repair the catch-up case was wrong. In a profile of `941b408c` at 36,000/s, applying entries took 79% of one core on the leader and 76% on a
-follower, while the group admitted about 24,000 starts per second. No function dominated. One group thus has little or no reserve at 30,000/s since the
-[corrections](cost-of-version-4.md), and cannot work off a backlog. Two suspicions have not been tested:
-
-- The outcome stream reads 2 MiB and then waits for a confirmation. Under overload it seems to fall behind the commits: the player saw about 13,000 per second, and then 628,000 in one
-  second. The latencies above would then include that lag.
-- In the partition case all groups share the CPUs, and the player stops sending to every group while one has 262,144 unanswered starts. Either can delay the third group.
-
-A comparison of profiles names most of the added work. At 4,000/s, the five nodes together spent 4.92 s of a 9 s profile in `Apply`, against 3.86 s at `cfa96f1`, in one run on a busy machine.
-0.96 s of that maintained the marks of undecided transactions in `undecided.go`, at about ten B-tree operations and two SHA-256 hashes per counter and contract.
+- One group has less reserve than at `cfa96f1`, which held with over 200 s of steal time. Nodes and workers take 393-425 µs per contract while the group keeps up, against 319-333.
+  In `BenchmarkApply`, the marks still take 7%, and the timer that renews the receipt of a held message 5%.
+- Peak memory is unchanged. The live heap was only 5% larger than at `cfa96f1` in the small profile. The probable cause is the [second state that verifies each snapshot](shared-defect-destroys-group.md), which was not isolated.
+- The feed and partition cases were not measured again. In the latter all groups share the CPUs, and the player stops sending to every group while one has 262,144 unanswered starts.
+  Either may delay the third group.
 
 `TestKnownIssueFaultAtPeakLoadDelaysOtherContracts` is a small version of the partition case. No test has the size of the other cases.
