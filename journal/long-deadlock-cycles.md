@@ -17,6 +17,7 @@ would cost n² moves per interval. Its moves are paid from the work budget. A pr
 
 **Still open.** The moves are sequential. If two laps take longer than the lock timeouts, the timeouts end the cycle:
 `TestKnownIssueLongCycleTimesOutBeforeItsDetection`. A parallel detection was not attempted.
+A prototype chose the victim after one lap, which gives up the proof that all waits existed together. That test still failed, so it was discarded.
 That test first expected one timeout in all, which no detection can achieve. Its 1,000 transactions commit one by one, and with timeouts of 1 s, 704 of them time out
 even in a chain without a cycle; in the cycle, 915 do and 85 commit. It now expects one victim before the first timeout.
 

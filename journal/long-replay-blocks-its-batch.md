@@ -14,4 +14,7 @@ delivers its results together.
 transactions active at once, steps repeat their whole record, as in the previous release:
 `TestKnownIssueLongTransactionsExceedTheRetainedWorkers`.
 
+**Failed attempt.** The guess was that stopping the oldest retained worker makes all 33 transactions of that test miss in turn. Only two repeated their steps, and two also did
+when the pool stopped the newest instead. No order of eviction reaches zero; that needs several long executions in one worker.
+
 **Test.** `TestReplayOfManyShortStepsDoesNotDelayItsBatch`, which fails without the fix.

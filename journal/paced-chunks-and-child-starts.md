@@ -14,5 +14,8 @@ Found by independent checks of overload and of the clients, by a model. The four
 **Cost.** Each chunk is scanned to count its messages. Queued chunks and children count towards `max_backlog`, so all starts are refused while a long queue drains
 (`TestKnownIssueReturningGroupRefusesLocalStarts`). Without that, sustained load would grow the queue without bound.
 
+**Failed attempt.** Removing that limit passes the test, but starves the queue. In its schedule, with 250 further starts of four steps per second, 360 of the 1,000 waiting transactions
+had ended after 16 s, against all with the limit. Starts fill the group up to `max_backlog`, while a long queue is served only below a quarter of it.
+
 **Limits.** The aborts of a mass deadline itself are still reported at the rate of the budget. An explicit deadline keeps its meaning, so a contract
 still needs the time for its remaining steps.

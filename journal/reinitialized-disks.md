@@ -20,7 +20,11 @@ new group first waits until each other group's leader, with its whole log applie
 The cost is that a new cluster needs a leader in every group. A group can commit before its first barrier has arrived, normally for less than a second.
 `TestReinitializedGroupDoesNotServeAfterOnlyLocalCommits` failed before this change.
 
-Serving only after another group has acknowledged that barrier would close this interval. That was rejected without a trial: the raise to version 4 would stop a serving group while the others are down.
+Serving only after another group has acknowledged that barrier would close this interval. Applied to all groups, the raise to version 4 would stop a serving one while the others are down.
+A prototype therefore made `isServing` false only for a group that is new or has version 4, has never had a deployment, and has no acknowledged chunk. With its chunks dropped,
+a new group then waited instead of serving after 0.2 s, and the simulator's tests and scripted schedules passed. **It was not merged.** One of 300 further random schedules, seed 3600428,
+failed with `gets a lock that became free after its timeout`, after a clock jump and several elections. The prototype shifts the timing of every schedule with several groups,
+so it probably only exposed a defect of the engine or the checker, but the cause was not found.
 
 **No fix is possible** if all disks of the cluster are initialized on new machines. Take the commands and files of the first installation, and apply them to
 new machines again: every input of every node equals that of the first time, when it had to serve. A separate command for the first formation, or a token in the topology or the
