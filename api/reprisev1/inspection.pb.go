@@ -1554,7 +1554,10 @@ type TransactionFilter struct {
 	StartedBeforeMicros int64      `protobuf:"varint,7,opt,name=started_before_micros,json=startedBeforeMicros,proto3" json:"started_before_micros,omitempty"`
 	WaitsFor            []WaitKind `protobuf:"varint,8,rep,packed,name=waits_for,json=waitsFor,proto3,enum=reprise.v1.WaitKind" json:"waits_for,omitempty"`
 	// Home groups.
-	Groups        []uint32 `protobuf:"varint,9,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Groups []uint32 `protobuf:"varint,9,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// Open transactions from before format version 4 that hold the lock of a map entry, and have read another value
+	// than its committed one. Every group must have format version 4, because earlier releases ignore this field.
+	HasWrongRead  bool `protobuf:"varint,10,opt,name=has_wrong_read,json=hasWrongRead,proto3" json:"has_wrong_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,6 +1653,13 @@ func (x *TransactionFilter) GetGroups() []uint32 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *TransactionFilter) GetHasWrongRead() bool {
+	if x != nil {
+		return x.HasWrongRead
+	}
+	return false
 }
 
 type ListTransactionsRequest struct {
@@ -2331,7 +2341,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1f\n" +
 	"\vtime_micros\x18\x03 \x01(\x03R\n" +
 	"timeMicros\x12\x1c\n" +
-	"\tscheduled\x18\x04 \x01(\bR\tscheduled\"\xf4\x02\n" +
+	"\tscheduled\x18\x04 \x01(\bR\tscheduled\"\x9a\x03\n" +
 	"\x11TransactionFilter\x128\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1c.reprise.v1.TransactionStateR\bstatuses\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2344,7 +2354,9 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x14started_after_micros\x18\x06 \x01(\x03R\x12startedAfterMicros\x122\n" +
 	"\x15started_before_micros\x18\a \x01(\x03R\x13startedBeforeMicros\x121\n" +
 	"\twaits_for\x18\b \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\x12\x16\n" +
-	"\x06groups\x18\t \x03(\rR\x06groups\"\x85\x01\n" +
+	"\x06groups\x18\t \x03(\rR\x06groups\x12$\n" +
+	"\x0ehas_wrong_read\x18\n" +
+	" \x01(\bR\fhasWrongRead\"\x85\x01\n" +
 	"\x17ListTransactionsRequest\x125\n" +
 	"\x06filter\x18\x01 \x01(\v2\x1d.reprise.v1.TransactionFilterR\x06filter\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x16\n" +

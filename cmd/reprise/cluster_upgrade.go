@@ -28,6 +28,7 @@ type upgradeOutput struct {
 func addUpgradeCommand(parent *cobra.Command) {
 	var flags clusterFlags
 	var versionText string
+	var keepsWrongReads bool
 	command := &cobra.Command{
 		Use:   "upgrade [--to VERSION]",
 		Short: "Show the nodes' releases, or raise the cluster's format version",
@@ -54,6 +55,11 @@ The upgrade from format version 2 instead stops all nodes, and needs no --to; se
 						return fmt.Errorf("raise the format version: %w", err)
 					}
 					output = summarizeVersions(cluster.ListNodeVersions(ctx))
+					if version >= formatversion.Version4 && !keepsWrongReads {
+						if err := checkOpenReads(command, cluster, flags.timeout); err != nil {
+							return fmt.Errorf("format version %d is active, but keep the deployments paused: %w", version, err)
+						}
+					}
 				}
 				if flags.printsJSON {
 					return printJSON(command, output)
@@ -64,6 +70,7 @@ The upgrade from format version 2 instead stops all nodes, and needs no --to; se
 	}
 	flags.registerFlags(command.Flags(), defaultUpgradeTimeout)
 	command.Flags().StringVar(&versionText, "to", "", "raise the active format version to `VERSION`")
+	addKeepWrongReadsFlag(command, &keepsWrongReads)
 	parent.AddCommand(command)
 }
 

@@ -306,7 +306,7 @@ type resumeFlags struct {
 	nonIdempotentRequests, uncertainKeys        string
 	idempotentRequests                          string
 	endpointRequests                            map[string]string
-	repeatsUpgrade                              bool
+	repeatsUpgrade, keepsWrongReads             bool
 }
 
 // newRequest returns a request that lacks only what completeRequest adds.
@@ -406,6 +406,12 @@ overdue transactions can still commit.`,
 				return err
 			}
 			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
+				if err := options.checkRestoredReads(ctx, command, cluster); err != nil {
+					return err
+				}
+				// The duration of that check depends on the number of locks, so --timeout starts again.
+				ctx, cancel := context.WithTimeout(command.Context(), options.timeout)
+				defer cancel()
 				status, err := options.getStatusForDecisions(ctx, cluster)
 				if err != nil {
 					return err
@@ -442,6 +448,7 @@ overdue transactions can still commit.`,
 		"`ENDPOINT=POLICY` for every request of a restored transaction to an idempotent endpoint: hold, unknown or send")
 	flags.BoolVar(&options.repeatsUpgrade, "repeat-upgrade", false,
 		"state that the source cluster raised its format version to 4 before the starts that are repeated next")
+	addKeepWrongReadsFlag(command, &options.keepsWrongReads)
 	command.MarkFlagsMutuallyExclusive("hold-timers", "abort-overdue")
 	return command
 }

@@ -84,7 +84,9 @@ func (s *Scan) IsBeginning() bool { return len(s.rest.GetCoordinates()) == 0 }
 // IsDone reports whether the response is full or the scan is complete.
 func (s *Scan) IsDone() bool { return s.rest.GetComplete() || s.isFull() }
 
-func (s *Scan) isFull() bool { return len(s.response.Transactions) >= s.maxCount }
+func (s *Scan) isFull() bool {
+	return max(len(s.response.Transactions), len(s.response.LockedReads)) >= s.maxCount
+}
 
 // Finish returns the response. At least one slice must have been added.
 func (s *Scan) Finish() *reprisev1.ScanTransactionsResponse {
@@ -145,7 +147,8 @@ func (s *Scan) AddOpen(slice replica.OpenSlice) error {
 		if err := t.UnmarshalVTUnsafe(scanned.Encoded); err != nil {
 			return reprisev1.NewError(rpc.Internal, "open transaction %d does not decode: %v", scanned.Timer.Value, err)
 		}
-		if summary := summarizeOpen(s.group, &t, deploymentIDs[t.Deployment], slice.Deployments[t.Deployment].TakesNoSteps); s.matchesSummary(summary) {
+		summary := summarizeOpen(s.group, &t, deploymentIDs[t.Deployment], slice.Deployments[t.Deployment].TakesNoSteps)
+		if s.matchesSummary(summary) && (!s.filter.GetHasWrongRead() || s.addLockedReads(scanned.Timer.Value, &t)) {
 			s.addMatch(summary, newPosition(scanned.Timer))
 		}
 	}
