@@ -522,7 +522,7 @@ type LockedRead struct {
 	Number    uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Operation uint32 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
 	// The XXH3 hash of the recorded value.
-	ValueHash uint64 `protobuf:"fixed64,3,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	ValueHash uint64 `protobuf:"varint,3,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
 	// An index of ScanTransactionsResponse.transactions.
 	TransactionIndex uint32 `protobuf:"varint,4,opt,name=transaction_index,json=transactionIndex,proto3" json:"transaction_index,omitempty"`
 	// The transaction's participants. The record does not name the owner among them.
@@ -1112,7 +1112,7 @@ const file_reprise_v1_group_inspection_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x1d\n" +
 	"\n" +
-	"value_hash\x18\x03 \x01(\x06R\tvalueHash\x12+\n" +
+	"value_hash\x18\x03 \x01(\x04R\tvalueHash\x12+\n" +
 	"\x11transaction_index\x18\x04 \x01(\rR\x10transactionIndex\x12\"\n" +
 	"\fparticipants\x18\x05 \x03(\rR\fparticipants\"h\n" +
 	"\x19CompareLockedReadsRequest\x12\x1d\n" +

@@ -5,7 +5,6 @@
 package reprisev1
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -572,10 +571,9 @@ func (m *LockedRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.ValueHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ValueHash))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueHash))
 		i--
-		dAtA[i] = 0x19
+		dAtA[i] = 0x18
 	}
 	if m.Operation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Operation))
@@ -1228,7 +1226,7 @@ func (m *LockedRead) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Operation))
 	}
 	if m.ValueHash != 0 {
-		n += 9
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValueHash))
 	}
 	if m.TransactionIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransactionIndex))
@@ -2587,15 +2585,24 @@ func (m *LockedRead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 3:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValueHash", wireType)
 			}
 			m.ValueHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueHash |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.ValueHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransactionIndex", wireType)
@@ -4872,15 +4879,24 @@ func (m *LockedRead) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 3:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValueHash", wireType)
 			}
 			m.ValueHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueHash |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.ValueHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransactionIndex", wireType)
