@@ -54,5 +54,6 @@ func TestUpgradeDoesNotRepeatLockAfterAnswersWithLostValue(t *testing.T) {
 	h.requireOutcome(holder, abortcode.Cancelled)
 	h.startTransaction(findName("writer", 0), "access", orderAccess{Key: lockedKey, Length: 10})
 	h.requireOutcome(findName("writer", 0), "")
-	h.requireCommand(true, "Format version 4 is active", "cluster", "upgrade", "--to=4")
+	// The readers of lostKey are still open.
+	h.requireCommand(true, "Format version 4 is active", "cluster", "upgrade", "--to=4", "--keep-wrong-reads")
 }
