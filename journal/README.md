@@ -195,6 +195,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A slow leader kept leading while it claimed requests](slow-leader-with-claims.md)
 - [256 slow steps stopped every transaction of their program](slow-steps-block-their-program.md)
 - [Installing a snapshot discarded acknowledged history](snapshot-discards-acknowledged-history.md)
+- [A snapshot encodes all marks on the state stage](snapshot-of-undecided-marks.md)
 - [A cached execution outlived two migrations](stale-execution-after-migration.md)
 - [Idle requests made a node refuse all writes and reads](stalled-requests.md)
 - [A renewal made a healthy cluster look unavailable](status-after-renewal.md)
