@@ -118,7 +118,11 @@ func (s *State) restartOvertakenWait(p *participation, h *hold) {
 			return
 		}
 	}
-	h.timeoutTime, h.blockingTimestamp = h.timeoutTime+excessDelay, waiterIsRestarted
+	h.blockingTimestamp = waiterIsRestarted
+	if s.findBlockingRelease(p, h) != 0 {
+		h.blockingTimestamp = waiterDependsOnSkew
+	}
+	h.timeoutTime += excessDelay
 }
 
 // refuseExpiry answers the first EXPIRE of a restarted wait with the time that remains, and reports whether any does.

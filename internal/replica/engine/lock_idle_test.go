@@ -130,3 +130,41 @@ func TestShortHoldsRetainNothingDuringAnOutage(t *testing.T) {
 		t.Fatalf("%d items are retained, expected none", count)
 	}
 }
+
+// The first release is within the maximum clock skew of the start of the wait, so the owner cannot refuse the request.
+func TestLaterHolderDoesNotRestartAnExpiredLockWait(t *testing.T) {
+	for _, hasLaterHolder := range []bool{false, true} {
+		c := newPlacementCluster(t, 2)
+		key := c.findKey("key", 1)
+		c.runBody(1, newLockerBody(time.Minute, 900*time.Millisecond, key))
+		c.isCutOff[0] = true
+		waiter := c.runBody(0, newLockerBody(300*time.Millisecond, 0, key))
+		c.advanceTime(900 * time.Millisecond)
+		c.advanceTime(5 * time.Second)
+		if hasLaterHolder {
+			c.runBody(1, newLockerBody(time.Minute, 100*time.Millisecond, key))
+		}
+		c.isCutOff[0] = false
+		c.runUntilIdle()
+		c.advanceTime(100 * time.Millisecond)
+		c.advanceTime(time.Second)
+		c.requireOutcome(waiter, "lock_timeout")
+		c.requireNoLeak()
+	}
+}
+
+// The owner has the same records as in TestLaterHolderDoesNotRestartAnExpiredLockWait, but the request is not delayed.
+func TestFastClockOfAnOwnerDoesNotEndAWaitBehindALaterHolder(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.runBody(1, newLockerBody(time.Minute, 900*time.Millisecond, key))
+	c.states[1].root.Time = c.time + second
+	c.runRound()
+	c.runUntilIdle()
+	c.runBody(1, newLockerBody(time.Minute, 100*time.Millisecond, key))
+	waiter := c.runBody(0, newLockerBody(300*time.Millisecond, 0, key))
+	c.states[1].root.Time += second / 5
+	c.advanceTime(200 * time.Millisecond)
+	c.advanceTime(2 * time.Second)
+	c.requireOutcome(waiter, "committed")
+}

@@ -31,6 +31,9 @@ const (
 	waiterIsExpiring
 	// waiterIsRestarted is set until the home group is told that a lock timeout counts from the arrival of the request.
 	waiterIsRestarted
+	// waiterDependsOnSkew is set if a lock was free before the timeout only if this group's clock is ahead. The home group
+	// keeps its timer, and checks the grant by its own clock.
+	waiterDependsOnSkew
 )
 
 // The ranks in State.keyFlags, which holds (address hash, rank, 0).

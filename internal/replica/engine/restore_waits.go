@@ -149,7 +149,7 @@ func (s *State) setLockTimeout(transaction reference, operationID uint32, messag
 	}
 	p := s.modifyParticipation(transaction)
 	if h := p.findHold(operationID); h != nil && h.kind == operationLock && h.position != 0 && h.timeoutTime == 0 {
-		h.timeoutTime, h.blockingTimestamp = message.timestamp, h.blockingTimestamp&^waiterIsRestarted
+		h.timeoutTime, h.blockingTimestamp = message.timestamp, h.blockingTimestamp&^(waiterIsRestarted|waiterDependsOnSkew)
 		s.updateLockWaitTimer(p, h, (*memory.Set).Insert)
 	}
 }

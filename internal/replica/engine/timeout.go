@@ -84,6 +84,9 @@ func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 	if h.isPermittedBySkew(acceptTime) {
 		return acceptTime
 	}
+	if h.kind == operationLock && h.blockingTimestamp&waiterDependsOnSkew != 0 {
+		return max(acceptTime, h.startTime)
+	}
 	knowsTimeoutTime := h.timeoutTime != 0 && h.position&^nonHolderPosition > s.root.LastVersion2Sequence
 	if h.position == 0 || knowsTimeoutTime {
 		return 0
