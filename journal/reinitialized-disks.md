@@ -24,7 +24,12 @@ Serving only after another group has acknowledged that barrier would close this 
 A prototype therefore made `isServing` false only for a group that is new or has version 4, has never had a deployment, and has no acknowledged chunk. With its chunks dropped,
 a new group then waited instead of serving after 0.2 s, and the simulator's tests and scripted schedules passed. **It was not merged.** One of 300 further random schedules, seed 3600428,
 failed with `gets a lock that became free after its timeout`, after a clock jump and several elections. The prototype shifts the timing of every schedule with several groups,
-so it probably only exposed a defect of the engine or the checker, but the cause was not found.
+and had only exposed [a defect of the engine](later-holder-restarted-an-expired-wait.md). With that fix, the seed passes.
+
+An independent check, by a model, then ran the prototype on real processes, and found no failure. It covered 28 end-to-end tests of `reprise dev`, restores and upgrades, a group that starts late,
+is killed or is paused during bring-up, and upgrades and restores of clusters without a deployment from both releases. Network partitions were not covered. It found two costs: a new cluster of two groups
+was healthy after 1.8 s instead of 0.7 s (one run each), and the raise of a cluster without a deployment took 1.2 to 1.4 s instead of 0.1 to 0.2 s (three runs each).
+The prototype is still not merged: every seeded test would have to be repeated with it on the current code, and that was not done.
 
 **No fix is possible** if all disks of the cluster are initialized on new machines. Take the commands and files of the first installation, and apply them to
 new machines again: every input of every node equals that of the first time, when it had to serve. A separate command for the first formation, or a token in the topology or the
