@@ -23,6 +23,9 @@ const (
 	maxStepsBeforeCancellation = 16
 	// maxRequestWait bounds the time for which a cancellation waits for endpoints, other groups and internal answers.
 	maxRequestWait = 2 * time.Second
+	// maxSlowStepWait bounds the time for which a cancellation waits for slow steps. It exceeds the CPU limit of a step,
+	// but a step can wait for a worker behind any number of endless loops.
+	maxSlowStepWait = 3 * time.Second
 	// claimSuspension is the time after an attempt for which its transaction is subject to rule 1 of the gate. It
 	// exceeds the backoff of the routers. Afterwards the gate completes a logged request itself. Before format version 4,
 	// the transaction continues.
@@ -55,8 +58,8 @@ type cancellationGateConfig struct {
 //  1. While a cancellation waits, its transaction sends no new request, except idempotent ones that it has issued
 //     between an earlier message and the next reply or later message. DisableCancellation ends this rule.
 //     A failed request is retried only while rule 3 delays the cancellation for other work.
-//  2. The wait ends. All attempts share maxStepsBeforeCancellation and maxRequestWait, and a transaction whose own code
-//     is slow or paused is cancelled at once.
+//  2. The wait ends. All attempts share maxStepsBeforeCancellation, maxRequestWait and maxSlowStepWait. A transaction
+//     that is paused, held or blocked by a congested group is cancelled at once.
 //  3. The cancellation follows the work that was enabled before its first attempt: what this group has queued, requests
 //     in flight, prepared messages, and whatever precedes a barrier from the other owners of the awaited keys and locks.
 type cancellationGate struct {
@@ -69,6 +72,8 @@ type cancellationGate struct {
 	// barrierGroups lists the groups whose barriers are queued or proposed, and not yet applied.
 	barrierGroups []uint32
 	requests      cancellationRequests
+	// proposedNumbers has the transactions for which endWait was called, until that cancellation is applied.
+	proposedNumbers map[uint64]bool
 }
 
 // progressExpiry is the time at which the targetProgress of id is deleted, unless its transaction is open.
@@ -99,6 +104,9 @@ type targetProgress struct {
 	stepCount int
 	// requestWait sums the intervals between consecutive checks with awaitsRequest.
 	requestWait time.Duration
+	// awaitsSlowStep is from the latest check. slowStepWait sums the intervals between consecutive checks with it.
+	awaitsSlowStep bool
+	slowStepWait   time.Duration
 }
 
 type gatedCancellation struct {
@@ -242,7 +250,8 @@ func (g *cancellationGate) continueAttempt(c *gatedCancellation, t *cancellation
 		c.done(false, false)
 		return
 	}
-	if g.checkTarget(t) {
+	// A proposed cancellation decides the outcome. A second request would let two attempts report the abort as their own.
+	if g.proposedNumbers[t.number] || g.checkTarget(t) {
 		c.done(true, g.requests.byID[c.id] != nil)
 		g.endWait(c.id, t)
 		return
@@ -261,6 +270,7 @@ func (g *cancellationGate) continueAttempt(c *gatedCancellation, t *cancellation
 // endWait is called when the cancellation of id is proposed.
 func (g *cancellationGate) endWait(id string, t *cancellationTarget) {
 	delete(g.requests.byID, id)
+	g.recordProposal(t.number)
 	if t.number != 0 && (len(t.fetches) > 0 || t.status == stateview.Runnable) {
 		// An idempotent request could leave before the cancellation is applied, so the suspension remains. It needs an
 		// end, because an earlier step may disable cancellation. expireProgress deletes it.
@@ -269,6 +279,18 @@ func (g *cancellationGate) endWait(id string, t *cancellationTarget) {
 	} else {
 		g.fetches.resumeClaims(id)
 	}
+}
+
+// recordProposal adds number to proposedNumbers until the open entry is applied.
+func (g *cancellationGate) recordProposal(number uint64) {
+	if number == 0 || g.proposedNumbers[number] {
+		return
+	}
+	if g.proposedNumbers == nil {
+		g.proposedNumbers = map[uint64]bool{}
+	}
+	g.proposedNumbers[number] = true
+	g.proposals.reserveEntryWithCallback(0, func(bool) { delete(g.proposedNumbers, number) })
 }
 
 // checkTarget records the progress of t, and reports whether its cancellation may be proposed.
@@ -316,9 +338,14 @@ func (g *cancellationGate) checkTarget(t *cancellationTarget) (isAdmitted bool) 
 	if progress.operationCount != t.operationCount {
 		progress.stepCount++
 	}
-	progress.awaitsRequest = awaitsRequest
+	awaitsSlowStep := g.steps.isStalled(t.number, t.deployment, t.program)
+	if awaitsSlowStep && progress.awaitsSlowStep {
+		progress.slowStepWait += now - progress.checkTime
+	}
+	progress.awaitsRequest, progress.awaitsSlowStep = awaitsRequest, awaitsSlowStep
 	progress.checkTime, progress.operationCount = now, t.operationCount
-	return progress.stepCount > maxStepsBeforeCancellation || progress.requestWait >= maxRequestWait
+	return progress.stepCount > maxStepsBeforeCancellation || progress.requestWait >= maxRequestWait ||
+		progress.slowStepWait >= maxSlowStepWait
 }
 
 func copyCancellationTarget(
@@ -362,10 +389,10 @@ func copyCancellationTarget(
 	return target
 }
 
-// isStopped reports whether t cannot be cancelled, or makes no progress because of its own code.
+// isStopped reports whether t cannot be cancelled, or is held, paused or blocked by a congested group.
 func (g *cancellationGate) isStopped(t *cancellationTarget) bool {
 	return t.number == 0 || t.status == stateview.Held || g.state.GetDeployment(t.deployment).IsPaused ||
-		g.steps.isStalled(t.number, t.deployment, t.program)
+		g.steps.awaitsCongestedGroup(t.number)
 }
 
 // updateMessagePhases passes the phase of the current record to the jobs of t that lack a copy of their own or have

@@ -113,3 +113,31 @@ func TestCancellationWaitsOnlyForChunksBeforeItsBarrier(t *testing.T) {
 		}
 	}
 }
+
+func TestAttemptBehindProposedCancellationEndsNoRequest(t *testing.T) {
+	gate := newTestGate(&manualLoop{})
+	gate.term, gate.proposals = &term{formatVersion: formatversion.Version4}, &proposalQueue{}
+	gate.fetches = &fetchScheduler{suspendedClaims: map[string]time.Duration{}}
+	admittedCount, endedRequestCount := 0, 0
+	for attemptIndex := range 2 {
+		attempt := &gatedCancellation{
+			id: "contract", maxDelay: maxCancellationDelay, onRequest: func() time.Duration { return maxCancellationDelay },
+			done: func(isAdmitted, endsRequest bool) {
+				if isAdmitted {
+					admittedCount++
+				}
+				if endsRequest {
+					endedRequestCount++
+				}
+			},
+		}
+		for _, status := range []stateview.Status{stateview.Runnable, stateview.Suspended} {
+			if admittedCount == attemptIndex {
+				gate.continueAttempt(attempt, &cancellationTarget{id: "contract", number: 1, deployment: 1, status: status})
+			}
+		}
+	}
+	if admittedCount != 2 || endedRequestCount != 1 {
+		t.Errorf("admittedCount is %d and endedRequestCount is %d, expected 2 and 1", admittedCount, endedRequestCount)
+	}
+}
