@@ -1,0 +1,86 @@
+package schedules
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+)
+
+// checkCancelledWaiter cancels a waiter, which has branch as its second branch, and then the holder of its lock. It
+// returns an error if the waiter sends the payment that follows the lock.
+func (s *scenario) checkCancelledWaiter(branch script.Instruction) error {
+	update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 0), Duration: time.Minute}
+	holder := s.startAfterMessage(update, newReceive(s.newName("release", 0)))
+	waiter := s.startAfterMessage(script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
+		{branch}, {update, newPayment(script.IdempotentEndpoint, 0)},
+	}})
+	requestCount := 0
+	s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+		if stage == simulator.FetchSending {
+			requestCount++
+		}
+	}
+	s.cancelBurst([]string{waiter, holder})
+	s.requireOutcome(waiter, abortcode.Cancelled)
+	if requestCount > 0 {
+		return fmt.Errorf("the cancelled waiter has requestCount %d, expected 0", requestCount)
+	}
+	return nil
+}
+
+func TestKnownIssueCancelledWaiterWithBlockedReadGetsItsLock(t *testing.T) {
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isReadBlocked bool) error {
+		read := s.prepareCredit()["read"]
+		defer s.World.SetMessageFilter(nil)
+		if !isReadBlocked {
+			s.World.SetMessageFilter(nil)
+			s.requireOutcome(s.startScript(0, read), committed)
+		}
+		return s.checkCancelledWaiter(read)
+	})
+}
+
+func TestKnownIssueCancelledWaiterWithRemoteReceiveGetsItsLock(t *testing.T) {
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isKeyRemote bool) error {
+		owner := 0
+		if isKeyRemote {
+			owner = 1
+		}
+		return s.checkCancelledWaiter(newReceive(s.newName("idle", owner)))
+	})
+}
+
+// The claim of the retry empties engine.State.ListAwaitedLockOwners, and the gate does not wait for a retry.
+func TestKnownIssueNonIdempotentRetryLetsCancellationOvertakeRemoteLock(t *testing.T) {
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isNextAttemptRefused bool) error {
+		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+			if stage != simulator.FetchSending {
+				return
+			}
+			s.FetchFaults = simulator.FetchFaults{ReplyDelay: 3 * time.Second}
+			if isNextAttemptRefused {
+				s.FetchFaults, isNextAttemptRefused = simulator.FetchFaults{HTTPStatus: http.StatusTooManyRequests}, false
+			}
+		}
+		key := s.newName("key", 0)
+		id := s.startSuspended(0, script.Instruction{Kind: script.KindRace, Branches: [][]script.Instruction{
+			{newPayment(script.OneShotEndpoint, 0)}, {newReceive(key), s.newRemoteUpdate()},
+		}})
+		s.World.RunFor(2 * settleTime)
+		s.dropChunks(1, 0)
+		s.sendTo(script.Source{Key: key})
+		s.Cancel(id)
+		s.World.RunFor(settleTime)
+		s.World.SetMessageFilter(nil)
+		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
+			return fmt.Errorf("the transaction ends with %q although its lock was free", code)
+		}
+		return nil
+	})
+}
