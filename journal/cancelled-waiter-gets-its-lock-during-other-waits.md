@@ -1,6 +1,6 @@
 # A cancelled waiter gets its lock while the cancellation waits for another branch
 
-Found by an independent check of [the added internal waits](cancellation-overtakes-internal-waits.md), by a model. It is open.
+Found by an independent check of [the added internal waits](cancellation-overtakes-internal-waits.md), by a model. It is partly fixed.
 
 **Symptom.** One batch cancels a waiter and then the holder of its lock, which is in their home group. The waiter gets the lock.
 One program then sends a payment and ends with `cancelled`. Another disables cancellation and sends a non-idempotent debit. The table counts the requests on real processes.
@@ -17,4 +17,11 @@ One program then sends a payment and ends with `cancelled`. Another disables can
 
 **Possible fix, not built.** Treat a contended lock whose release follows the cancellation request like a late message: exempt no later request, and complete the cancellation at `DisableCancellation`.
 
-**Tests.** `TestKnownIssueCancelledWaiterWithBlockedReadGetsItsLock` and `TestKnownIssueCancelledWaiterWithRemoteReceiveGetsItsLock`.
+**Partial fix.** `AwaitsInternalAnswer` omits the added waits for local reads, local reservations and due timeouts while a lock of the home group is pending.
+`Apply` is unaffected, because `cancelAtContendedLock` does nothing beside such a lock. The wait for a queued step or for another group still lets the waiter get its lock,
+and [the wait for slow steps](cancellation-overtakes-slow-step.md) lengthens that window.
+
+**Cost.** Beside such a lock, a cancellation again overtakes a message during those waits. Of the two behaviors, this one sends nothing, and gives the caller the abort that it asked for.
+
+**Tests.** `TestCancelledWaiterWithBlockedLocalReadGetsNoLock` is the check's own case, which showed the bug before.
+`TestKnownIssueCancelledWaiterWithRemoteReceiveGetsItsLock` shows the remainder, and `TestKnownIssueContendedLockLetsCancellationOvertakeLocalRead` the cost.

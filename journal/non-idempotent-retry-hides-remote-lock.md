@@ -8,5 +8,6 @@ On real processes, 20 of 20 transactions were cancelled. Without the 429, and be
 **Cause.** The retry is claimed, so `ListAwaitedLockOwners` returns nothing. `isFetchStopped` counts every retry after a failure as stopped, so the gate awaits neither the lock nor the reply.
 
 **Possible fix, not built.** Await a claimed attempt in flight, as for the first one.
+From the code, that trades this bug for a worse one: during the added wait, a cancelled waiter could get the lock of a cancelled holder and send a payment.
 
 **Test.** `TestKnownIssueNonIdempotentRetryLetsCancellationOvertakeRemoteLock`.

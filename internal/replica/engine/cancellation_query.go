@@ -23,10 +23,20 @@ func (s *State) requestBarrier(group uint32) {
 
 // AwaitsInternalAnswer reports whether t waits for an answer that needs no further message, lock release or reply.
 // A read or a reservation waits only for the outcomes of transactions whose programs have ended.
+// Beside a contended lock of this group, only deferred answers and the reads and reservations of other groups count:
+// while the cancellation of t waits, that of the holder could grant the lock.
 func (s *State) AwaitsInternalAnswer(t *Transaction) bool {
+	awaitsLocalLock := slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+		return pending.Kind == operationLock && slices.Contains(pending.Groups, uint32(s.group))
+	})
+	isRemote := func(group uint32) bool { return int(group) != s.group }
 	return s.answers.hasTransaction(newReference(s.group, t.Number)) ||
 		slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
-			return pending.Kind == operationRead || pending.Kind == operationReserve || s.isSelectExpired(t, pending)
+			isReadOrReservation := pending.Kind == operationRead || pending.Kind == operationReserve
+			if awaitsLocalLock {
+				return isReadOrReservation && slices.ContainsFunc(pending.Groups, isRemote)
+			}
+			return isReadOrReservation || s.isSelectExpired(t, pending)
 		})
 }
 

@@ -34,15 +34,30 @@ func (s *scenario) checkCancelledWaiter(branch script.Instruction) error {
 	return nil
 }
 
-func TestKnownIssueCancelledWaiterWithBlockedReadGetsItsLock(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isReadBlocked bool) error {
-		read := s.prepareCredit()["read"]
-		defer s.World.SetMessageFilter(nil)
-		if !isReadBlocked {
-			s.World.SetMessageFilter(nil)
-			s.requireOutcome(s.startScript(0, read), committed)
+func TestCancelledWaiterWithBlockedLocalReadGetsNoLock(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		err := s.checkCancelledWaiter(s.prepareCredit()["read"])
+		s.require(err == nil, "%v", err)
+		s.World.SetMessageFilter(nil)
+	})
+}
+
+func TestKnownIssueContendedLockLetsCancellationOvertakeLocalRead(t *testing.T) {
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isContended bool) error {
+		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 0), Duration: time.Minute}
+		if isContended {
+			defer s.cancelBurst([]string{s.startAfterMessage(update, newReceive(s.newName("release", 0)))})
 		}
-		return s.checkCancelledWaiter(read)
+		id := s.startAfterMessage(script.Instruction{Kind: script.KindRace, Branches: [][]script.Instruction{
+			{s.prepareCredit()["read"]}, {update, newReceive(s.newName("idle", 0))},
+		}})
+		s.Cancel(id)
+		s.World.RunFor(settleTime)
+		s.World.SetMessageFilter(nil)
+		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
+			return fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
+		}
+		return nil
 	})
 }
 
