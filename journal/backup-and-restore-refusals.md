@@ -20,3 +20,6 @@ That file now counts as no data, and the test includes it.
 An independent check of the operator's tools, by a model, found the same refusal after SIGKILL, which leaves the data store's empty working copy in `data/1/`.
 It now counts as no data if it has no table and the directory has an empty replica's files. `TestEmptyReplicaOfAKilledNodeIsRemoved` failed before.
 In a rerun of that check's script, all three nodes were accepted and the cluster resumed.
+
+An independent check of that fix, by a model, killed empty nodes within 18 ms after they had created `consensus/`. In 8 of 60 runs, `identity.tmp` or `used_slots.tmp`
+remained, and `restore node` refused the directory. After 300 ms, it accepted all 60. This is still open: `TestKnownIssueTemporaryFileOfAKilledEmptyNodeCountsAsData`.

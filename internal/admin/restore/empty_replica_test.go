@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -50,4 +51,16 @@ func TestEmptyReplicaOfAKilledNodeIsRemoved(t *testing.T) {
 			t.Errorf("%s: the store's directory gives the error %v, expected its removal: %t", name, err, test.isRemoved)
 		}
 	}
+}
+
+func TestKnownIssueTemporaryFileOfAKilledEmptyNodeCountsAsData(t *testing.T) {
+	directory := t.TempDir()
+	files := fstest.MapFS{"consensus/identity": {}, "consensus/log/manifest": {}, "consensus/used_slots.tmp": {}}
+	testkit.RequireNoError(t, os.CopyFS(directory, files))
+	testkit.RequireNoError(t, removeEmptyReplica(directory))
+	var violation error
+	if _, err := os.Stat(filepath.Join(directory, "consensus")); err == nil {
+		violation = errors.New("consensus/used_slots.tmp prevents the removal of an empty replica")
+	}
+	testkit.ExpectFailure(t, violation)
 }
