@@ -22,4 +22,4 @@ It now counts as no data if it has no table and the directory has an empty repli
 In a rerun of that check's script, all three nodes were accepted and the cluster resumed.
 
 An independent check of that fix, by a model, killed empty nodes within 18 ms after they had created `consensus/`. In 8 of 60 runs, `identity.tmp` or `used_slots.tmp`
-remained, and `restore node` refused the directory. After 300 ms, it accepted all 60. This is still open: `TestKnownIssueTemporaryFileOfAKilledEmptyNodeCountsAsData`.
+remained, and `restore node` refused the directory. After 300 ms, it accepted all 60. Those files now count as no data either (`TestTemporaryFileOfAKilledEmptyNodeIsRemoved`).

@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
 // EmptyDiskReason begins the Status.Reason of a node that has no replica.
@@ -19,5 +21,6 @@ func CheckOwner(fileSystem platform.FileSystem, directory, clusterID string, sel
 
 // IsFileOfEmptyReplica reports whether a node on an empty disk creates the file at relativePath of its directory.
 func IsFileOfEmptyReplica(relativePath string) bool {
+	relativePath = strings.TrimSuffix(relativePath, disk.TemporarySuffix)
 	return relativePath == identityPath || relativePath == usedSlotsPath || relativePath == logDirectory+"/manifest"
 }

@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -53,14 +52,12 @@ func TestEmptyReplicaOfAKilledNodeIsRemoved(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTemporaryFileOfAKilledEmptyNodeCountsAsData(t *testing.T) {
+func TestTemporaryFileOfAKilledEmptyNodeIsRemoved(t *testing.T) {
 	directory := t.TempDir()
 	files := fstest.MapFS{"consensus/identity": {}, "consensus/log/manifest": {}, "consensus/used_slots.tmp": {}}
 	testkit.RequireNoError(t, os.CopyFS(directory, files))
 	testkit.RequireNoError(t, removeEmptyReplica(directory))
-	var violation error
 	if _, err := os.Stat(filepath.Join(directory, "consensus")); err == nil {
-		violation = errors.New("consensus/used_slots.tmp prevents the removal of an empty replica")
+		t.Error("consensus/used_slots.tmp prevents the removal of an empty replica")
 	}
-	testkit.ExpectFailure(t, violation)
 }
