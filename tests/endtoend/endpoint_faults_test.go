@@ -168,8 +168,13 @@ func TestRestoreWithoutEndpointsAbortsNothing(t *testing.T) {
 	c.sendAll(newProof(contract))
 	h.waitForProblem("has the alarm endpoint_missing")
 	h.requireCommand(true, "--endpoint-requests=fuel-price=POLICY", "restore", "status")
-	h.reloadEndpoints(newFeedEndpoints(startQuoteFeed(t)))
+	feed := startCountedFeed(t)
+	h.reloadEndpoints(newFeedEndpoints(feed.endpoint))
 	h.waitForProblem("has the alarm restore")
+	h.requireCommand(true, "Held requests: 1.", "restore", "status")
+	if requestCount := feed.requestCount.Load(); requestCount != 0 {
+		t.Fatalf("the service has received %d requests without a decision, expected 0", requestCount)
+	}
 	h.requireCommand(true, "fuel-price=send", "restore", "resume", "--endpoint-requests=fuel-price=send")
 	h.requireOutcome(contract.ID, "")
 }

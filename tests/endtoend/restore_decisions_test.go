@@ -73,6 +73,14 @@ func TestRestoreDoesNotImplySend(t *testing.T) {
 		h.requireOutcome(contract.ID, "")
 		h.requireNoError(h.client.ResumeRestore(h.ctx, &reprisev1.ResumeRestoreRequest{}))
 	})
+	t.Run("added endpoint after send", func(t *testing.T) {
+		h, c := startRestoredCluster(t, directory, localcluster.Config{})
+		h.requireCommand(true, missingEndpointWarning, "restore", "resume", "--source-stopped", "--idempotent-requests=send")
+		c.sendAll(newProof(contract))
+		h.waitForProblem("has the alarm endpoint_missing")
+		h.reloadEndpoints(newFeedEndpoints(startQuoteFeed(t)))
+		h.requireOutcome(contract.ID, "")
+	})
 	for _, isIdempotent := range []bool{true, false} {
 		t.Run(fmt.Sprint("added endpoint, idempotent=", isIdempotent), func(t *testing.T) {
 			feed := startCountedFeed(t)

@@ -2,10 +2,14 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
+
+// maxOverdueDeadlineDelay is the time after resume within which an overdue deadline must have ended its transaction.
+const maxOverdueDeadlineDelay = 5 * time.Second
 
 // checkHeldTimers requires that no deadline, timeout or sleep that lies after the backup ends under --hold-timers, that
 // an overdue contract commits with a proof from that time, and that the other overdue timers fire after the next resume.
@@ -32,6 +36,7 @@ func checkHeldTimers(r *restoration, e *Evaluation) {
 		if isOverdue(t.start.DeadlineMillis) {
 			e.require(held.Code != "deadline", "the deadline of %s ended while timers were held", t.id)
 			e.require(t.drained.IsFinished(), "%s is past its deadline, and stayed open after the timers ran", t.id)
+			e.require(!r.isOpenAfterResume(t), "%s is past its deadline, and was open %v after resume", t.id, maxOverdueDeadlineDelay)
 		}
 		if isOverdue(input.TimeoutMillis) {
 			hasTimedOut := slices.ContainsFunc(t.fetches, func(fetch *record.Fetch) bool {
@@ -48,4 +53,13 @@ func checkHeldTimers(r *restoration, e *Evaluation) {
 				"%s was sent %s while timers were held, and has the state %+v", t.id, proof.ID, held)
 		}
 	}
+}
+
+// isOpenAfterResume reports whether t was open maxOverdueDeadlineDelay after the command that started the timers.
+func (r *restoration) isOpenAfterResume(t *transaction) bool {
+	return slices.ContainsFunc(r.own.Commands, func(command *record.Command) bool {
+		return command.Kind == record.Resume && command.Error == "" && slices.ContainsFunc(t.observations, func(observation *record.Observation) bool {
+			return observation.Status == record.Open && observation.Sent >= command.Ended.Add(maxOverdueDeadlineDelay)
+		})
+	})
 }

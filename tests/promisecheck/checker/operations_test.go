@@ -157,6 +157,9 @@ var operationDefects = []defect{
 	{"restore.holds-timers", "deadline never ends", func(f *fixture) {
 		setStatus(record.Open, "")(f.restored.getObservation("expired", record.Drained))
 	}},
+	{"restore.holds-timers", "deadline is postponed", func(f *fixture) {
+		f.restored.addObservation(resumeMillis+6000, record.Query, record.Observation{ID: "expired", Status: record.Open})
+	}},
 	{"restore.holds-timers", "timeout fired", func(f *fixture) {
 		f.getWrite("expired").Input.TimeoutMillis = 10_000
 		f.restored.addFetch(holdMillis+50, "expired", schema.IdempotentFeed, schema.TimeoutChoice, 0)

@@ -103,6 +103,13 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 		}
 	}
 	restored.operations.Wait()
+	if len(backup.overdueProofs) > 0 {
+		// A restore postpones no deadline, so the wait for pendingTimerMillis must not precede this look-up.
+		time.Sleep(idleDuration)
+		if _, err := restored.lookUpAllTransactions(record.Query); err != nil {
+			return err
+		}
+	}
 	// A repeated start begins its timers again. A receive in a backup with held keys keeps the time that it had left.
 	if len(backup.overdueProofs) > 0 || slices.ContainsFunc(repeatedIDs, func(id string) bool { return hasPendingTimer(w.starts[id]) }) {
 		time.Sleep(pendingTimerMillis * time.Millisecond)
