@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// startScheduledChild acts as the leader for a tx.Start with the ID "child".
+func (c *paymentCluster) startScheduledChild() {
+	for _, sequence := range c.states[0].ListStartChecks() {
+		c.next[0].StartChecks = append(c.next[0].StartChecks, &enginepb.StartCheck{Sequence: sequence, Deployment: 1})
+	}
+	c.runUntilIdle()
+	if _, sequences := c.states[0].ListLeaderWork(); len(sequences) > 0 {
+		c.startTransaction("child", "program", 0, 0)
+		c.next[0].Starts[0].MayHaveRunInSource = c.states[0].GetScheduledStart(sequences[0]).MayHaveRunInSource
+		c.next[0].ResolvedScheduledStarts = sequences
+		c.runUntilIdle()
+	}
+}
+
+// checkRestoredKey returns an error if restoredScript sends the request "a" under another key than sourceScript.
+func checkRestoredKey(t *testing.T, run body, sourceScript, restoredScript string) error {
+	runScript := func(script string) *paymentCluster {
+		c := newPaymentCluster(t, 3, run)
+		for event := range strings.FieldsSeq(script) {
+			c.runEvents(event).startScheduledChild()
+		}
+		return c
+	}
+	expected, restored := runScript(sourceScript).keys["a"], runScript(restoredScript)
+	actual := restored.keys["a"]
+	if expected == "" || actual == "" {
+		t.Fatalf("the keys are %q and %q, expected a request in both clusters", expected, actual)
+	}
+	if actual != expected && len(restored.uncertainBodies) == 0 {
+		return fmt.Errorf("after %q the key is %q, expected %q or a held request", restoredScript, actual, expected)
+	}
+	return nil
+}
+
+func TestKnownIssueBackupBeforeRepeatUpgradeChangesIdempotencyKeys(t *testing.T) {
+	run := func(tx *reprise.Tx) { payPayee(tx, "a") }
+	const sourceScript = "restore resume repeat-upgrade start"
+	testkit.RequireNoError(t, checkRestoredKey(t, run, sourceScript, "restore resume repeat-upgrade restore resume start"))
+	testkit.ExpectFailure(t, checkRestoredKey(t, run, sourceScript, "restore resume restore resume start"))
+}
+
+func TestKnownIssueRepeatUpgradeChangesTheKeysOfALaterChild(t *testing.T) {
+	run := func(tx *reprise.Tx) {
+		if tx.ID() == "child" {
+			payPayee(tx, "a")
+			return
+		}
+		tx.Sleep(time.Hour)
+		tx.Start(reprise.StartRequest{ID: "child", Program: "program", Input: 0})
+	}
+	testkit.RequireNoError(t, checkRestoredKey(t, run, "start timeout", "restore resume start timeout repeat-upgrade"))
+	testkit.ExpectFailure(t, checkRestoredKey(t, run, "start timeout", "restore resume start repeat-upgrade timeout"))
+}
+
+// RestoreService.completeEndpointPolicies adds the hold only in a group that uses the endpoint's deployment.
+func TestKnownIssueMissingEndpointPreventsCompletionOfAnInterruptedResume(t *testing.T) {
+	c := newOrderingCluster(t, 2)
+	c.restoreAndHoldTimers()
+	c.next[0].Resumption = &enginepb.Resumption{
+		HoldsTimers: true, EndpointPolicies: []*enginepb.EndpointPolicy{{Endpoint: "missing", Policy: policyHold}},
+	}
+	c.runUntilIdle()
+	c.next[0].Resumption = &enginepb.Resumption{}
+	c.runUntilIdle()
+	var violation error
+	if !c.states[1].GetRestoration().IsResumptionDue {
+		violation = errors.New("IsResumptionDue is false in group 1, expected true")
+	}
+	testkit.ExpectFailure(t, violation)
+}
