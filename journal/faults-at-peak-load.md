@@ -1,7 +1,7 @@
 # Faults at peak load
 
 An independent check of the brief's load, by a model, found that a short fault becomes a long outage at 30,000 contracts/s with 3 million suspended.
-**That is still open.** Two cases that held at `cfa96f1` had regressed. The wake-up held again in one run, and the catch-up is [partly repaired](#partly-fixed-the-regression).
+**That is still open.** Two cases that held at `cfa96f1` had regressed. The wake-up is [still slower](#the-wake-up-measured-again), and the catch-up is [partly repaired](#partly-fixed-the-regression).
 Another cause, the starvation of waiting fetches, is partly fixed.
 
 All runs used 32 AMD EPYC vCPUs, and every finished run passed the check of outcomes and balances. A single figure is one run. Times are in seconds.
@@ -111,6 +111,21 @@ The first run of C reached its timeout of 190 s, in which the vCPUs waited 883 s
 |---|---|---|---|---|---|---|
 | D | `cfa96f1` | 0.13 | 0.04 | 3.2 | 14 | 8 |
 | D | Apply | 0.18 | 0.06 | 3.8 | 18 | 1 |
+
+## The wake-up, measured again
+
+All six runs, in their order on one host. Each passed the check, and each missed the limit of 100 ms.
+
+| Commit | Burst | p99 of the others meanwhile, in ms | p50 in ms | p99 in ms | CPU per contract in µs | Five attestations in % | Peak GiB | Steal time |
+|---|---|---|---|---|---|---|---|---|
+| `cfa96f1` | 4.2 | 160 | 49 | 143 | 461 | 97.26 | 14.4 | 18 |
+| `970781c3` | 7.9 | 597 | 222 | 568 | 523 | 95.73 | 16.6 | 33 |
+| `cfa96f1` | 3.0 | 126 | 42 | 108 | 458 | 99.48 | 14.5 | 5.5 |
+| `970781c3` | 4.6 | 277 | 79 | 243 | 514 | 97.19 | 15.7 | 2.6 |
+| `cfa96f1` | 3.1 | 127 | 38 | 110 | 453 | 100 | 14.6 | 1.7 |
+| `970781c3` | 4.5 | 254 | 68 | 222 | 526 | 95.57 | 17.1 | 1.4 |
+
+By the medians, the burst takes about 1.5 times as long as at `cfa96f1`, and the p99 has more than doubled. The single run on host D had suggested a smaller cost.
 
 ## Still open
 
