@@ -133,6 +133,23 @@ func (s *RestoreService) listMissingEndpoints() (names []string) {
 	return slices.Compact(names)
 }
 
+// mayHaveAutomaticHold reports whether the configuration lacks endpoint, and this group or another may hold it. Unused
+// deployments count, because all groups get the same command.
+func (s *RestoreService) mayHaveAutomaticHold(endpoint string) bool {
+	for _, declaration := range s.configuration.getConfiguration().Endpoints {
+		if declaration.Name == endpoint {
+			return false
+		}
+	}
+	for _, deployment := range s.machine.state.GetDeployments() {
+		if slices.Contains(deployment.GetManifest().GetEndpoints(), endpoint) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.machine.state.GetRestoration().EndpointPolicies,
+		func(decision *enginepb.EndpointPolicy) bool { return decision.Endpoint == endpoint })
+}
+
 // completeEndpointPolicies returns an error if resumption leaves an idempotent endpoint without a policy. Otherwise it
 // adds a hold for each missing endpoint, which may be idempotent once it is added.
 func (s *RestoreService) completeEndpointPolicies(resumption *enginepb.Resumption) *request.Error {
@@ -171,7 +188,7 @@ func (s *RestoreService) ResumeRestore(resumption *enginepb.Resumption, sendsIde
 		resumption.UncertainKeyPolicy, resumption.RepeatsUpgrade = 0, false // The format version may lack these fields.
 	}
 	for _, decision := range resumption.EndpointPolicies {
-		if names := s.listIdempotentEndpoints(); !slices.Contains(names, decision.Endpoint) {
+		if names := s.listIdempotentEndpoints(); !slices.Contains(names, decision.Endpoint) && !s.mayHaveAutomaticHold(decision.Endpoint) {
 			done(request.NewError(request.InvalidArgument, "%q is not among the idempotent endpoints %q", decision.Endpoint, names))
 			return
 		}

@@ -8,13 +8,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func TestKnownIssueHoldOfAMissingEndpointCannotBeRemoved(t *testing.T) {
+func TestHoldOfAMissingEndpointCanBeRemoved(t *testing.T) {
 	t.Parallel()
 	directory := createContractBackup(t, startCountedFeed(t).newConfig(1), newLoadContract(0))
 	h, _ := startRestoredCluster(t, directory, localcluster.Config{})
 	h.requireCommand(true, "fuel-price=hold", "restore", "resume", "--source-stopped", "--hold-timers")
-	testkit.ExpectFailure(t, h.client.ResumeRestore(h.ctx, &reprisev1.ResumeRestoreRequest{
+	testkit.RequireNoError(t, h.client.ResumeRestore(h.ctx, &reprisev1.ResumeRestoreRequest{
 		HoldTimers:       true,
 		EndpointPolicies: []*reprisev1.EndpointPolicy{{Endpoint: "fuel-price", Policy: reprisev1.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND}},
 	}))
+	h.requireCommand(true, "fuel-price=send", "restore", "status")
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -50,7 +49,15 @@ func TestKnownIssueBackupBeforeRepeatUpgradeChangesIdempotencyKeys(t *testing.T)
 	run := func(tx *reprise.Tx) { payPayee(tx, "a") }
 	const sourceScript = "restore resume repeat-upgrade start"
 	testkit.RequireNoError(t, checkRestoredKey(t, run, sourceScript, "restore resume repeat-upgrade restore resume start"))
+	// The same restore must also match a source that never passed --repeat-upgrade.
+	testkit.RequireNoError(t, checkRestoredKey(t, run, "restore resume start", "restore resume restore resume start"))
 	testkit.ExpectFailure(t, checkRestoredKey(t, run, sourceScript, "restore resume restore resume start"))
+}
+
+func TestKnownIssueUnrepeatedUpgradeChangesIdempotencyKeys(t *testing.T) {
+	run := func(tx *reprise.Tx) { payPayee(tx, "a") }
+	testkit.RequireNoError(t, checkRestoredKey(t, run, "raise start", "restore resume repeat-upgrade start"))
+	testkit.ExpectFailure(t, checkRestoredKey(t, run, "raise start", "restore resume start"))
 }
 
 func TestKnownIssueRepeatUpgradeChangesTheKeysOfALaterChild(t *testing.T) {
@@ -63,22 +70,28 @@ func TestKnownIssueRepeatUpgradeChangesTheKeysOfALaterChild(t *testing.T) {
 		tx.Start(reprise.StartRequest{ID: "child", Program: "program", Input: 0})
 	}
 	testkit.RequireNoError(t, checkRestoredKey(t, run, "start timeout", "restore resume start timeout repeat-upgrade"))
+	// The same restore must also match a source that was raised to version 4 before the child started.
+	testkit.RequireNoError(t, checkRestoredKey(t, run, "start raise timeout", "restore resume start repeat-upgrade timeout"))
 	testkit.ExpectFailure(t, checkRestoredKey(t, run, "start timeout", "restore resume start repeat-upgrade timeout"))
 }
 
 // RestoreService.completeEndpointPolicies adds the hold only in a group that uses the endpoint's deployment.
-func TestKnownIssueMissingEndpointPreventsCompletionOfAnInterruptedResume(t *testing.T) {
+func TestInterruptedResumeIgnoresTheHoldOfAMissingEndpoint(t *testing.T) {
 	c := newOrderingCluster(t, 2)
 	c.restoreAndHoldTimers()
+	for _, entry := range c.next {
+		entry.Configuration = &enginepb.Configuration{}
+	}
 	c.next[0].Resumption = &enginepb.Resumption{
 		HoldsTimers: true, EndpointPolicies: []*enginepb.EndpointPolicy{{Endpoint: "missing", Policy: policyHold}},
 	}
 	c.runUntilIdle()
 	c.next[0].Resumption = &enginepb.Resumption{}
 	c.runUntilIdle()
-	var violation error
 	if !c.states[1].GetRestoration().IsResumptionDue {
-		violation = errors.New("IsResumptionDue is false in group 1, expected true")
+		t.Error("IsResumptionDue is false in group 1, expected true")
 	}
-	testkit.ExpectFailure(t, violation)
+	if c.states[0].mayHaveHeldRequests() {
+		t.Error("mayHaveHeldRequests is true in group 0, expected false")
+	}
 }
