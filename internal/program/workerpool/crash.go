@@ -9,6 +9,10 @@ import (
 // quitMarker starts the Go runtime's report of SIGQUIT, after which it exits instead of being killed.
 const quitMarker = "SIGQUIT: "
 
+// spanQueueFrame starts the stack frames of the garbage collector's queue. Go 1.26 does not check whether the kernel has
+// refused the memory for that queue, so it reports a segmentation violation there instead of the shortage.
+const spanQueueFrame = "runtime.(*spanQueue)."
+
 var (
 	// fatalMarkers start the lines with which the Go runtime explains why it ends a process.
 	fatalMarkers = []string{"fatal error: ", "panic: ", "runtime/cgo: ", quitMarker, "SIGABRT: ", "SIGILL: ", "SIGSYS: "}
@@ -40,6 +44,9 @@ func (r *crashReport) addLine(line string) {
 			r.fatalLine = line[index:]
 			return
 		}
+	}
+	if strings.HasPrefix(line, spanQueueFrame) {
+		r.fatalLine = "fatal error: out of memory in the garbage collector"
 	}
 	// A line that does not parse leaves the sizes at 0, which blames no task.
 	if _, sizes, found := strings.Cut(line, "runtime: out of memory: cannot allocate "); found {

@@ -45,6 +45,16 @@ func TestShortageOfMemoryFailsOnlyTasksAboveTheLimit(t *testing.T) {
 	}
 }
 
+func TestShortageDuringGarbageCollectionIsMachineFault(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, stableConfig)
+	call := h.submitTasks(h.newTask("collect-without-memory", faultyInput{}))
+	h.waitUntil("the task has ended", func() bool { return call.done })
+	if !errors.Is(call.err, platform.ErrMachineFault) {
+		t.Errorf("the result is %v and the error %v, expected a machine fault; log:\n%s", call.results, call.err, h.log)
+	}
+}
+
 func TestAllocationThatJustFitsTheAddressSpaceIsNoMachineFault(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, stableConfig)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"syscall"
@@ -104,6 +105,19 @@ var behaviors = map[string]func(input) string{
 		retained = [][]byte{make([]byte, mebibytes<<20)}
 		time.Sleep(20 * time.Millisecond)
 		return in.Text
+	},
+	// collect-without-memory makes the collector extend its queue of spans while the kernel refuses every new mapping.
+	"collect-without-memory": func(input) string {
+		runtime.GC() // It starts the collector's goroutines and threads.
+		debug.SetGCPercent(-1)
+		objects := make([]*[64]*byte, 100_000)
+		for index := range objects {
+			objects[index] = new([64]*byte)
+		}
+		defer runtime.KeepAlive(objects)
+		_ = syscall.Setrlimit(syscall.RLIMIT_DATA, &syscall.Rlimit{Cur: 1, Max: 1})
+		runtime.GC()
+		return strings.Repeat("x", 16<<20)[:1]
 	},
 	// fault-pages uses the CPU time in Text, nearly all of it in the kernel's page fault handler.
 	"fault-pages": func(in input) string {
