@@ -18,3 +18,6 @@ Below format version 4 no wait restarts, so nothing changes there.
 **Cost.** If the owner's clock is over 250 ms fast and the request is also delayed, such a wait can now time out, as it already did for a free lock.
 
 **Tests.** `TestLaterHolderDoesNotRestartAnExpiredLockWait`, which fails without the fix, and `TestFastClockOfAnOwnerDoesNotEndAWaitBehindALaterHolder`.
+
+**Check.** An independent check of this fix, by a model, then reproduced the bug on ten processes, with proxies between the groups: 5 of 5 expired waits got the lock without the fix, and none with it.
+`TestKnownIssueFastClockAndDelayHideAnEarlierRelease` shows the cost, which the known issues had listed only for messages.

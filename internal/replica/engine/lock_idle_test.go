@@ -168,3 +168,21 @@ func TestFastClockOfAnOwnerDoesNotEndAWaitBehindALaterHolder(t *testing.T) {
 	c.advanceTime(2 * time.Second)
 	c.requireOutcome(waiter, "committed")
 }
+
+// The lock is free at the start of the wait, but the owner's clock is 500 ms fast and the request is delayed by 1.5 s.
+func TestKnownIssueFastClockAndDelayHideAnEarlierRelease(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.runBody(1, newLockerBody(time.Minute, 450*time.Millisecond, key))
+	c.states[1].root.Time = c.time + second/2
+	c.runRound()
+	c.runUntilIdle()
+	c.isCutOff[0] = true
+	waiter := c.runBody(0, newLockerBody(100*time.Millisecond, 0, key))
+	c.advanceTime(1500 * time.Millisecond)
+	c.runBody(1, newLockerBody(time.Minute, 20*time.Millisecond, key))
+	c.isCutOff[0] = false
+	c.advanceTime(100 * time.Millisecond)
+	c.advanceTime(time.Second)
+	testkit.ExpectFailure(t, c.checkCommit(waiter))
+}
