@@ -1,13 +1,13 @@
 # A cancellation overtook a message whose step was slow
 
-Found by an independent check of the core, by a model.
+Found by an independent check of the core, by a model. **It is open: the fix below was undone.**
 
 **Symptom.** A contract with an acknowledged proof was cancelled in 10 of 10 runs if its next step computed for 400 ms,
 or if the same publication woke 12 other transactions of its program with 70 ms each.
 
 **Cause.** [The gate](cancellation-behind-backlog.md) took a step older than 250 ms for an endless loop while any task of its program was slow, and admitted the cancellation at once.
 
-**Fix.** Such a step is queued work like any other. All attempts share `maxSlowStepWait`, 3 s, which exceeds the CPU limit of a step
+**Attempt.** Such a step is queued work like any other. All attempts share `maxSlowStepWait`, 3 s, which exceeds the CPU limit of a step
 and is below the 5 s for which a node repeats a cancellation. `Apply` is unchanged.
 
 **Rejected, from the code.**
@@ -17,8 +17,10 @@ and is below the 5 s for which a node repeats a cancellation. `Apply` is unchang
 
 **Cost.** The cancellation of a looping transaction takes up to 3 s more, and again after a leader change. The transaction can abort with `cpu_limit` first, which gives `duplicate`.
 
-**Remainder.** A step that is delayed beyond the bound is still overtaken: `TestKnownIssueCancellationOvertakesLongDelayedStep`.
+**Remainder.** A step that is delayed beyond the bound was still overtaken.
 On real processes, the case with the transaction's own slow step now has 0 of 10. The case with 12 other transactions is only partly fixed:
 their 0.84 s of CPU time delayed the fast step by about 3 s on busy cores, and 9 of 10 and 6 of 10 cancellations won in two runs. A larger bound was not tried.
 
-**Tests.** `TestCancellationWaitsForSlowStep` fails without the fix. `TestCancellationWaitsForEndlessStepForBoundedTime` checks the bound.
+**Why it was undone.** The wait [let a cancelled waiter get its lock and pay](slow-step-lets-cancelled-waiter-get-its-lock.md). A payment by a cancelled transaction is worse than a cancellation that wins and moves no money.
+
+**Tests.** `TestKnownIssueCancellationOvertakesSlowStep` shows the bug. `TestCancellationWaitsForEndlessStepForBoundedTime` checks that a loop stays cancellable.

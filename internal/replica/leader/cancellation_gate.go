@@ -23,9 +23,6 @@ const (
 	maxStepsBeforeCancellation = 16
 	// maxRequestWait bounds the time for which a cancellation waits for endpoints, other groups and internal answers.
 	maxRequestWait = 2 * time.Second
-	// maxSlowStepWait bounds the time for which a cancellation waits for slow steps. It exceeds the CPU limit of a step,
-	// but a step can wait for a worker behind any number of endless loops.
-	maxSlowStepWait = 3 * time.Second
 	// claimSuspension is the time after an attempt for which its transaction is subject to rule 1 of the gate. It
 	// exceeds the backoff of the routers. Afterwards the gate completes a logged request itself. Before format version 4,
 	// the transaction continues.
@@ -58,8 +55,8 @@ type cancellationGateConfig struct {
 //  1. While a cancellation waits, its transaction sends no new request, except idempotent ones that it has issued
 //     between an earlier message and the next reply or later message. DisableCancellation ends this rule.
 //     A failed request is retried only while rule 3 delays the cancellation for other work.
-//  2. The wait ends. All attempts share maxStepsBeforeCancellation, maxRequestWait and maxSlowStepWait. A transaction
-//     that is paused, held or blocked by a congested group is cancelled at once.
+//  2. The wait ends. All attempts share maxStepsBeforeCancellation and maxRequestWait, and a transaction whose own code
+//     is slow or paused is cancelled at once.
 //  3. The cancellation follows the work that was enabled before its first attempt: what this group has queued, requests
 //     in flight, prepared messages, and whatever precedes a barrier from the other owners of the awaited keys and locks.
 type cancellationGate struct {
@@ -104,9 +101,6 @@ type targetProgress struct {
 	stepCount int
 	// requestWait sums the intervals between consecutive checks with awaitsRequest.
 	requestWait time.Duration
-	// awaitsSlowStep is from the latest check. slowStepWait sums the intervals between consecutive checks with it.
-	awaitsSlowStep bool
-	slowStepWait   time.Duration
 }
 
 type gatedCancellation struct {
@@ -338,14 +332,9 @@ func (g *cancellationGate) checkTarget(t *cancellationTarget) (isAdmitted bool) 
 	if progress.operationCount != t.operationCount {
 		progress.stepCount++
 	}
-	awaitsSlowStep := g.steps.isStalled(t.number, t.deployment, t.program)
-	if awaitsSlowStep && progress.awaitsSlowStep {
-		progress.slowStepWait += now - progress.checkTime
-	}
-	progress.awaitsRequest, progress.awaitsSlowStep = awaitsRequest, awaitsSlowStep
+	progress.awaitsRequest = awaitsRequest
 	progress.checkTime, progress.operationCount = now, t.operationCount
-	return progress.stepCount > maxStepsBeforeCancellation || progress.requestWait >= maxRequestWait ||
-		progress.slowStepWait >= maxSlowStepWait
+	return progress.stepCount > maxStepsBeforeCancellation || progress.requestWait >= maxRequestWait
 }
 
 func copyCancellationTarget(
@@ -389,10 +378,10 @@ func copyCancellationTarget(
 	return target
 }
 
-// isStopped reports whether t cannot be cancelled, or is held, paused or blocked by a congested group.
+// isStopped reports whether t cannot be cancelled, or makes no progress because of its own code.
 func (g *cancellationGate) isStopped(t *cancellationTarget) bool {
 	return t.number == 0 || t.status == stateview.Held || g.state.GetDeployment(t.deployment).IsPaused ||
-		g.steps.awaitsCongestedGroup(t.number)
+		g.steps.isStalled(t.number, t.deployment, t.program)
 }
 
 // updateMessagePhases passes the phase of the current record to the jobs of t that lack a copy of their own or have

@@ -289,17 +289,3 @@ func TestSleepOfOtherBranchDoesNotLetCancellationOvertakeMessage(t *testing.T) {
 		s.require(code == committed, "the transaction ends with %q although its message was acknowledged first", code)
 	})
 }
-
-func TestKnownIssueCancellationOvertakesLongDelayedStep(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		id := s.startBurst(1, burstSubscription)[0]
-		s.WorkerFaults.IsQueuedForever = isBurstTask
-		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
-		s.World.After(6*time.Second, func() { s.WorkerFaults.IsQueuedForever = nil })
-		var violation error
-		if s.WaitForResult(s.Cancel(id)).Error == nil {
-			violation = fmt.Errorf("transaction %q is cancelled although its publication was acknowledged first", id)
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
