@@ -26,15 +26,6 @@ func findEndpointPolicy(restoration *enginepb.Restoration, endpoint string) *eng
 	return nil
 }
 
-// mayPolicyApply is false if the configuration lacks the endpoint of decision, or declares it as not idempotent.
-func (s *State) mayPolicyApply(decision *enginepb.EndpointPolicy) bool {
-	return s.root.Configuration == nil || s.isIdempotent(decision.Endpoint)
-}
-
-func (s *State) hasApplicableEndpointPolicy() bool {
-	return slices.ContainsFunc(s.root.Restoration.GetEndpointPolicies(), s.mayPolicyApply)
-}
-
 // GetRequestPolicy returns the operator's decision about the held requests to endpoint.
 func GetRequestPolicy(restoration *enginepb.Restoration, endpoint string) enginepb.UncertainKeyPolicy {
 	return cmp.Or(findEndpointPolicy(restoration, endpoint).GetPolicy(), restoration.GetUncertainKeyPolicy())

@@ -130,7 +130,7 @@ func (s *State) isOverdue(scan *OverdueScan, timer memory.Item) bool {
 
 func (s *State) mayHaveHeldRequests() bool {
 	restoration := s.root.Restoration
-	return s.hasApplicableEndpointPolicy() || restoration.GetHasUncertainKeys() &&
+	return len(restoration.GetEndpointPolicies()) > 0 || restoration.GetHasUncertainKeys() &&
 		slices.ContainsFunc(s.GetConfiguration().GetEndpoints(), (*enginepb.EndpointDeclaration).GetIdempotent)
 }
 

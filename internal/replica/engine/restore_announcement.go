@@ -34,16 +34,12 @@ func (s *State) handleResumed(message *groupMessage) {
 	}
 }
 
-// hashDecisions covers everything that a Resumption sets, except HoldsTimers and the policies that cannot apply.
-// The result is part of the format.
+// hashDecisions covers everything that a Resumption sets, except HoldsTimers. The result is part of the format.
 func (s *State) hashDecisions() int64 {
 	restoration := s.root.Restoration
 	var policies []string
 	for _, decision := range restoration.EndpointPolicies {
-		// Only the groups that use a missing endpoint hold it automatically.
-		if s.mayPolicyApply(decision) {
-			policies = append(policies, fmt.Sprintf("%x=%d", decision.Endpoint, decision.Policy))
-		}
+		policies = append(policies, fmt.Sprintf("%x=%d", decision.Endpoint, decision.Policy))
 	}
 	slices.Sort(policies)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%t %t %d %s",

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -76,7 +77,7 @@ func TestKnownIssueRepeatUpgradeChangesTheKeysOfALaterChild(t *testing.T) {
 }
 
 // RestoreService.completeEndpointPolicies adds the hold only in a group that uses the endpoint's deployment.
-func TestInterruptedResumeIgnoresTheHoldOfAMissingEndpoint(t *testing.T) {
+func TestKnownIssueMissingEndpointPreventsCompletionOfAnInterruptedResume(t *testing.T) {
 	c := newOrderingCluster(t, 2)
 	c.restoreAndHoldTimers()
 	for _, entry := range c.next {
@@ -88,10 +89,38 @@ func TestInterruptedResumeIgnoresTheHoldOfAMissingEndpoint(t *testing.T) {
 	c.runUntilIdle()
 	c.next[0].Resumption = &enginepb.Resumption{}
 	c.runUntilIdle()
+	var violation error
+	if !c.states[1].GetRestoration().IsResumptionDue {
+		violation = errors.New("IsResumptionDue is false in group 1, expected true")
+	}
+	testkit.ExpectFailure(t, violation)
+}
+
+func TestGroupsWithDifferentConfigurationsCompleteAnInterruptedResume(t *testing.T) {
+	c := newOrderingCluster(t, 2)
+	c.restoreAndHoldTimers()
+	for _, entry := range c.next {
+		entry.Configuration, entry.Resumption = &enginepb.Configuration{}, newEndpointHold()
+	}
+	c.next[0].Configuration.Endpoints = []*enginepb.EndpointDeclaration{{Name: "bank", Idempotent: true}}
+	c.runUntilIdle()
+	c.next[0].Resumption = &enginepb.Resumption{}
+	c.runUntilIdle()
 	if !c.states[1].GetRestoration().IsResumptionDue {
 		t.Error("IsResumptionDue is false in group 1, expected true")
 	}
-	if c.states[0].mayHaveHeldRequests() {
-		t.Error("mayHaveHeldRequests is true in group 0, expected false")
+}
+
+func TestHoldOfAMissingEndpointPostponesTimeouts(t *testing.T) {
+	c := newOrderingCluster(t, 1)
+	c.startTransaction("receiver", "receive", waitInput{Keys: []string{"key"}, Timeout: 5 * time.Second}, 0)
+	c.restoreAndHoldTimers()
+	c.next[0].Configuration, c.next[0].Resumption = &enginepb.Configuration{}, newEndpointHold()
+	c.advanceTime(time.Minute)
+	c.next[0].Resumption = &enginepb.Resumption{}
+	c.runUntilIdle()
+	c.advanceTime(time.Second)
+	if c.states[0].GetUsage().OpenTransactionCount == 0 {
+		t.Error("the receiver ended 1s after the resumption, expected a timeout of 5s")
 	}
 }

@@ -81,7 +81,7 @@ func (s *State) getResumedTimeoutTime(t *Transaction, pending *enginepb.PendingO
 	case restoration.HoldsTimers:
 		return math.MaxInt64
 	case pending.Kind == operationSelect && pending.TimeoutTime-timeout <= restoration.BackupTime:
-		hadHoldPolicy := s.hasApplicableEndpointPolicy() || restoration.HasHeldUncertainKeys
+		hadHoldPolicy := len(restoration.EndpointPolicies) > 0 || restoration.HasHeldUncertainKeys
 		if !hadHoldPolicy || !s.mayHaveHeldRequests() {
 			return 0
 		}
