@@ -21,6 +21,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 These entries say who found a bug, how it showed, its cause, its fix and its test.
 
+- [The automatic hold of a missing endpoint affects timers](automatic-hold-of-missing-endpoints.md)
 - [Backups chose unusable followers, and empty nodes could neither be restored nor go back](backup-and-restore-refusals.md)
 - [Binary bytes counted as invalid text](binary-bytes-as-invalid-text.md)
 - [A blocked log stopped a group](blocked-log.md)
@@ -38,8 +39,10 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A new leader sent the payments of a transaction whose cancellation waited](cancellation-lost-with-its-leader.md)
 - [A slowly retried cancellation was always refused](cancellation-never-finishes.md)
 - [A transaction that looped over reads could not be cancelled](cancellation-of-runnable-transaction.md)
+- [A cancellation overtook a message during an internal wait](cancellation-overtakes-internal-waits.md)
 - [A cancellation overtook the message of a reported commit](cancellation-overtakes-prepared-message.md)
 - [A cancellation overtook a message whose requests were all in flight](cancellation-overtakes-requests-in-flight.md)
+- [A cancellation overtook a message whose step was slow](cancellation-overtakes-slow-step.md)
 - [A cancellation overtook a message in transit or a request in flight](cancellation-overtakes-work-in-flight.md)
 - [A cancellation reported its own abort as a duplicate](cancellation-reports-own-abort.md)
 - [The cancellations of the restore procedure paid twice](cancellation-returns-processed-work.md)
@@ -48,12 +51,15 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Waiting cancellations blocked a client's other writes](cancellations-block-client.md)
 - [A call at a shutdown was answered with `canceled`](cancelled-before-handler.md)
 - [A cancelled wait hides a message](cancelled-wait-hides-message.md)
+- [A cancelled waiter gets its lock while the cancellation waits for another branch](cancelled-waiter-gets-its-lock-during-other-waits.md)
+- [A cancelled waiter with a failed request gets its lock](cancelled-waiter-gets-its-lock.md)
 - [Values changed instead of being refused](changed-values.md)
 - [Five faults in the repair of lost map values](checking-the-map-repair.md)
 - [A rollback aborted contracts that start others](child-start-after-rollback.md)
 - [The guards against repeated chunks stopped correct groups](chunk-guards-stopped-correct-groups.md)
 - [The Go client through a tunnel](client-through-tunnel.md)
 - [A fast clock let a timeout win against an acknowledged message](clock-skew-and-short-timeouts.md)
+- [Two cancellations of one transaction both lacked `duplicate`](concurrent-cancellations-lack-duplicate.md)
 - [A change of leader opened one connection per wait](connection-per-wait.md)
 - [Failed look-ups in the console](console-failed-lookups.md)
 - [The upgrade from format version 2 stranded transactions](converted-waiters-and-proofs.md)
@@ -71,6 +77,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Deferred timeouts never fired, and saturated their group](deferred-timeouts-never-fire.md)
 - [Later holders made a delayed lock request time out](delayed-lock-requests.md)
 - [A delayed wait missed an expired message](delayed-wait-misses-message.md)
+- [`tx describe` did not show a waiting cancellation](describe-hides-waiting-cancellation.md)
 - [Diagnostics and secrets reached the wrong readers](diagnostics-and-secrets.md)
 - [A distant leader never sent a fetch](distant-leader.md)
 - [Duplicates still filled a link below 8 Mbit/s](duplicates-on-slow-links.md)
@@ -100,10 +107,15 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A buffered write ended the alarm of a failed history sync](history-sync-fault-cleared.md)
 - [A restore changed idempotency keys](idempotency-key-after-restore.md)
 - [Results did not expire in an idle group](idle-retention.md)
+- [Ignoring the policies of missing endpoints causes early timeouts](ignored-policies-of-missing-endpoints.md)
+- [The API and an added endpoint implied `send` after a restore](implied-send-after-restore.md)
+- [An interrupted resume timed out lock waiters](interrupted-resume.md)
 - [A program's invalid message committed and was never delivered](invalid-program-message.md)
 - [The client chose between tunnels at random](isolated-tunnel.md)
 - [Small search bounds spread outages, and a deadlock had two victims](isolation-beyond-small-bounds.md)
 - [A kept message outlived the deduplication of its ID](kept-message-deduplication.md)
+- [`--repeat-upgrade` changes the keys of repeated work](keys-around-repeat-upgrade.md)
+- [A later holder let a delayed request get a lock after its timeout](later-holder-restarted-an-expired-wait.md)
 - [Later messages released payments during a cancellation](later-message-releases-payments.md)
 - [A leader that could not serve kept leading](leader-that-cannot-serve.md)
 - [A lease outlasted the suspension of its machine](lease-during-suspension.md)
@@ -122,13 +134,16 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A leader in the minority repeated answers](minority-leader-repeats-answers.md)
 - [A wrongly predicted step blocked a local transaction](mispredicted-blocked-step.md)
 - [A mispredicted failure stopped an intact log](mispredicted-failure-stopped-intact-log.md)
+- [A new leader retries a failed request during a cancellation](new-leader-retries-during-cancellation.md)
 - [A new leader skipped an equally loaded replica](new-leader-skips-loaded-replica.md)
+- [A non-idempotent retry lets a cancellation overtake a remote lock](non-idempotent-retry-hides-remote-lock.md)
 - [The previous Go client reported an unknown outcome for a refused cancellation](old-client-hides-refused-cancellation.md)
 - [During a rolling upgrade, a loaded follower's dissent was skipped](old-follower-skipped.md)
 - [During a rolling upgrade, every retry paid again](old-leader-misread-paid-at-every-retry.md)
 - [A subscription of format version 3 lost a publication](old-subscription-behind-a-fence.md)
 - [One dissent behind a backlog excluded a replica](one-dissent-excludes-replica.md)
 - [One node's configuration decided outcomes](one-nodes-configuration.md)
+- [An open transaction kept its wrong read after the upgrade](open-transaction-keeps-its-misread.md)
 - [Starts that damaged other files, failed after a move, or raised an old alarm](operator-mistakes-at-start.md)
 - [Outcome count of stream batches](outcome-count-of-stream-batches.md)
 - [Overdue contracts aborted after a hold, and two undone fixes](overdue-held-requests.md)
@@ -141,6 +156,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A prepared counter blocked reads during an unrelated outage](prepared-counter-blocks-reads.md)
 - [A program's message outlived its TTL](program-message-outlives-ttl.md)
 - [The promise check lacked held timers, retention and overload](promise-check-held-timers-retention-overload.md)
+- [The promise check could not read its own values after an upgrade](promise-check-upgrade-values.md)
 - [A rebuilt node became a voter while two nodes had the history](promotion-without-history.md)
 - [A publication's TTL was wrong across groups](publication-ttl-across-groups.md)
 - [The client's writes collapsed on a slow link with a queue](queued-client-link.md)
@@ -150,16 +166,20 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [An unchanged program could not migrate to its rebuild](rebuild-cannot-migrate.md)
 - [A short retention made the files of message IDs grow without bound](receipt-segments.md)
 - [Recipient queries accumulated in the outbox during an outage](recipient-queries-fill-outbox.md)
+- [A refused cancellation drops the request of an unawaited branch](refused-cancellation-drops-unawaited-request.md)
 - [Refused starts kept the Go client from sending others](refused-writes-block-the-queue.md)
 - [Disks of the previous release did not reveal initialized peers](reinitialized-disks-after-upgrade.md)
 - [Initialized disks gave a healthy group without its commits](reinitialized-disks.md)
 - [Seventeen rejected messages aborted their receiver](rejected-payloads-fill-record.md)
 - [A relayed leader did not learn another group's new leader](relayed-leader-misses-leader-change.md)
+- [A released request outlasted a wait that was not overdue](released-request-outlasts-a-wait.md)
 - [A parent aborted because its child's group had removed its deployment](removed-parent-deployment.md)
 - [State from format version 2 lacked later fixes](repairing-converted-state.md)
 - [Upgrading data with lost map values](repairing-lost-map-values.md)
+- [Repeated reads congest a slow link](repeated-reads-congest-link.md)
 - [A repeated rollback reactivated the faulty release](repeated-rollback.md)
 - [A start that is repeated after a restore sends its request again](repeated-start-after-restore.md)
+- [A late repeated start paid twice after the restore of an older backup](repeated-start-after-version-3-restore.md)
 - [Fault tests that were changed after they failed](replaced-fault-tests.md)
 - [The replay check missed the last acknowledged entries](replay-check-missed-last-entries.md)
 - [A burst of resumptions stopped a group's commits](replay-livelock.md)
@@ -169,14 +189,17 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Fetch sent another amount than the program passed](request-encoding.md)
 - [A reservation's result depended on the holder's home](reservation-and-undecided-holder.md)
 - [A reservation waited for an unrelated group](reservation-waits-for-outage.md)
+- [Periodic resets of a connection failed reads](resets-fail-reads.md)
 - [Memory of decoding and of responses](response-memory.md)
 - [The restore procedure aborted or stranded contracts](restore-procedure.md)
 - [A restore applied the repeated chunks of an upgrade](restore-repeated-version-3-chunks.md)
 - [A restore chose to send although nobody had decided](restore-requires-decisions.md)
+- [A restored waiter got a lock after its timeout](restored-lock-waiter-timeout.md)
 - [Restored results stayed on the disk after they had expired](restored-results-stay-on-disk.md)
 - [Retained messages made a healthy group refuse work](retained-messages-cause-refusals.md)
 - [Retired credentials kept working](retired-credentials.md)
 - [A retried cancellation overtook an acknowledged message](retried-cancellation-overtakes-fetch.md)
+- [Requests that waited for Retry-After delayed other retries](retry-after-delays-other-retries.md)
 - [A dry run made the first rollback fail](rollback-after-dry-run.md)
 - [A migration skipped transactions whose deadline was extended](scan-and-extended-deadlines.md)
 - [A scanning waiter missed its message](scanning-waiter-misses-wake-up.md)
@@ -184,6 +207,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A Select with two filters on one key skipped publications](select-with-two-filters.md)
 - [A defect that all replicas share could destroy a group](shared-defect-destroys-group.md)
 - [Shared holders outside a cycle hid its deadlock](shared-holders-hide-deadlock.md)
+- [The short promise check fails on two busy cores](short-check-on-two-cores.md)
+- [A shortage of memory in the garbage collector counted as the program's crash](shortage-in-garbage-collector.md)
 - [A graceful stop counted on a follower whose disk had failed](shutdown-counts-failed-follower.md)
 - [A graceful stop lost the replies to payments](shutdown-lost-replies.md)
 - [A graceful stop during a rolling upgrade lost replies](shutdown-of-a-mixed-group.md)
@@ -193,12 +218,14 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A clock 1.9 s behind made deadlines late](slightly-slow-clock.md)
 - [On a slow link, streams delivered nothing and writes hardly drained](slow-client-links.md)
 - [A slow leader kept leading while it claimed requests](slow-leader-with-claims.md)
+- [A slow step lets a cancelled waiter get its lock](slow-step-lets-cancelled-waiter-get-its-lock.md)
 - [256 slow steps stopped every transaction of their program](slow-steps-block-their-program.md)
 - [Installing a snapshot discarded acknowledged history](snapshot-discards-acknowledged-history.md)
 - [A snapshot encodes all marks on the state stage](snapshot-of-undecided-marks.md)
 - [A cached execution outlived two migrations](stale-execution-after-migration.md)
 - [Idle requests made a node refuse all writes and reads](stalled-requests.md)
 - [A renewal made a healthy cluster look unavailable](status-after-renewal.md)
+- [A cluster that was already down paid again before it could be paused](stopped-cluster-cannot-be-paused.md)
 - [A stopped follower delayed a commit beyond the documented bound](stopped-follower-gets-allowance.md)
 - [A full pool of responses ended streams](stream-during-full-pool.md)
 - [A stream outlived the retirement of its certificate](stream-of-retired-certificate.md)
@@ -209,6 +236,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)
 - [The error of a transfer depended on the order of a loop](transfer-error-order.md)
 - [Failover between tunnels](tunnel-failover.md)
+- [Inspection through a tunnel retries without a limit](tunnel-inspection-retries.md)
 - [An unawaited branch let a cancellation overtake a message](unawaited-branch-lets-cancellation-overtake-message.md)
 - [A restored cluster sent requests whose keys had changed](uncertain-idempotency-keys.md)
 - [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)
