@@ -9,3 +9,5 @@
 **Fix.** The HTTP/2 transport has a limit of 16 connections per node. Each carries 4,096 streams, which exceeds a node's limits on requests.
 
 **Test.** `TestConcurrentWaitsShareTheirFirstConnections`, which failed before the fix.
+
+**Replacement of the test.** Its first version limited all dials to 30, and 15 of 960 runs on busy cores had 31 or 32. net/http dials again when a connection has no free stream, so the total depends on scheduling. The limit of 30 now applies to the dials before the first connection (16 in all 960 runs) and to the connections that carry requests (1 to 3). Later dials that carry no request are no longer counted.

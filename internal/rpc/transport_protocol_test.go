@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,10 +40,17 @@ func TestOnlyQueriesUseHTTP2WithTLS(t *testing.T) {
 	}
 }
 
+// The total number of dials depends on scheduling: net/http dials again whenever a connection has no free stream.
 func TestConcurrentWaitsShareTheirFirstConnections(t *testing.T) {
 	const waitCount = 300
-	var connectionCount atomic.Int64
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	var initialDialCount, usedConnectionCount atomic.Int64
+	var hasConnection atomic.Bool
+	var remoteAddresses sync.Map
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if _, isKnown := remoteAddresses.LoadOrStore(request.RemoteAddr, true); !isKnown {
+			usedConnectionCount.Add(1)
+		}
+	}))
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
@@ -50,7 +58,10 @@ func TestConcurrentWaitsShareTheirFirstConnections(t *testing.T) {
 	defer transport.CloseIdleConnections()
 	dial := transport.http2.DialTLSContext
 	transport.http2.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connectionCount.Add(1)
+		if !hasConnection.Load() {
+			initialDialCount.Add(1)
+		}
+		defer hasConnection.Store(true)
 		time.Sleep(200 * time.Millisecond)
 		return dial(ctx, network, address)
 	}
@@ -66,7 +77,10 @@ func TestConcurrentWaitsShareTheirFirstConnections(t *testing.T) {
 		})
 	}
 	testkit.RequireNoError(t, waits.Wait())
-	if count := connectionCount.Load(); count > waitCount/10 {
-		t.Errorf("%d waits have opened %d connections", waitCount, count)
+	if count := initialDialCount.Load(); count > waitCount/10 {
+		t.Errorf("%d waits have started %d dials before the first connection", waitCount, count)
+	}
+	if count := usedConnectionCount.Load(); count > waitCount/10 {
+		t.Errorf("%d waits have used %d connections", waitCount, count)
 	}
 }
