@@ -147,6 +147,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Starts that damaged other files, failed after a move, or raised an old alarm](operator-mistakes-at-start.md)
 - [Outcome count of stream batches](outcome-count-of-stream-batches.md)
 - [Overdue contracts aborted after a hold, and two undone fixes](overdue-held-requests.md)
+- [A credit overflows although a reported debit has made room](overflow-after-reported-debit.md)
 - [A growing map value overwrote its key](overwritten-map-key.md)
 - [Work that bypassed admission stopped a group](paced-chunks-and-child-starts.md)
 - [A `read` token got a panic's value through an audit's completion](panic-value-in-completion.md)
@@ -218,6 +219,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A clock 1.9 s behind made deadlines late](slightly-slow-clock.md)
 - [On a slow link, streams delivered nothing and writes hardly drained](slow-client-links.md)
 - [A slow leader kept leading while it claimed requests](slow-leader-with-claims.md)
+- [Slow first steps delay the same client's messages](slow-starts-delay-messages.md)
 - [A slow step lets a cancelled waiter get its lock](slow-step-lets-cancelled-waiter-get-its-lock.md)
 - [256 slow steps stopped every transaction of their program](slow-steps-block-their-program.md)
 - [Installing a snapshot discarded acknowledged history](snapshot-discards-acknowledged-history.md)
@@ -232,6 +234,9 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Retransmissions saturated the link between two groups](stream-retransmissions.md)
 - [One publisher with a subscriber blocked all senders](subscribed-publisher-fills-buffer.md)
 - [A large backlog left a group without a serving leader](takeover-in-one-event.md)
+- [A cancellation in `reprisetest` does not wait for a fetch](test-kit-cancellation-overtakes-fetch.md)
+- [`reprisetest` validates messages with the types of old versions](test-kit-old-message-types.md)
+- [Tests that fail on overloaded cores](tests-on-overloaded-cores.md)
 - [A power loss while the log opened destroyed its last append](torn-page-during-open.md)
 - [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)
 - [The error of a transfer depended on the order of a loop](transfer-error-order.md)

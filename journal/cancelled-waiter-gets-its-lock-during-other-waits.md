@@ -19,7 +19,7 @@ One program then sends a payment and ends with `cancelled`. Another disables can
 
 **Partial fix.** `AwaitsInternalAnswer` omits the added waits for local reads, local reservations and due timeouts while a lock of the home group is pending.
 `Apply` is unaffected, because `cancelAtContendedLock` does nothing beside such a lock. The wait for a queued step or for another group still lets the waiter get its lock,
-and [the wait for slow steps](cancellation-overtakes-slow-step.md) lengthens that window.
+and [the wait for slow steps](cancellation-overtakes-slow-step.md) lengthened that window until it was undone.
 
 **Cost.** Beside such a lock, a cancellation again overtakes a message during those waits. Of the two behaviors, this one sends nothing, and gives the caller the abort that it asked for.
 
