@@ -37,7 +37,7 @@ func addUpgradeCommand(parent *cobra.Command) {
 Restart the nodes with the new executable first, one per group at a time. Until --to raises the format version,
 any node can go back to the previous executable. Raising it needs every node of every group, and cannot be undone.
 
-The upgrade from format version 2 instead stops all nodes, and needs no --to; see docs/upgrade.md.`,
+The upgrade from format version 2 instead stops all nodes before --to; see docs/upgrade.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			parsed, err := strconv.ParseUint(versionText, 10, 32)
