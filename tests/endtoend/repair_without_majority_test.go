@@ -50,7 +50,12 @@ func TestSharedSnapshotResumesGroupWithoutMajorityState(t *testing.T) {
 			_, _ = rand.Read(padding)
 			accessOrder(orderAccess{Key: fmt.Sprint("key-", index), Length: length, Padding: padding})
 		}
+		// A commit does not wait for a slow follower, whose snapshot would then precede the deletion.
+		leader, err := h.cluster.FindLeader(h.ctx, 0)
+		h.requireNoError(err)
+		deletionIndex := h.getStatus(leader).AppliedIndex
 		for _, id := range ids {
+			h.waitUntil("the node has applied the deletion", func() bool { return h.getStatus(id).AppliedIndex >= deletionIndex })
 			allowSnapshots(id)
 		}
 		for _, id := range ids {

@@ -76,7 +76,8 @@ func (h *harness) streamUntil(
 
 func TestExpiredOutcomeIsMarkedInEveryInterface(t *testing.T) {
 	t.Parallel()
-	h := startCluster(t, localcluster.Config{Settings: topology.Settings{Retention: topology.Duration(time.Second)}})
+	const retention = time.Second
+	h := startCluster(t, localcluster.Config{Settings: topology.Settings{Retention: topology.Duration(retention)}})
 	h.deployResultPrograms("")
 	h.commitAwards("paid")
 	h.startTransaction("failed", "fail", plannedFailure{"error"})
@@ -91,12 +92,21 @@ func TestExpiredOutcomeIsMarkedInEveryInterface(t *testing.T) {
 		return found[0].ErrorMessage != "the lane is closed"
 	})
 
-	found, err := h.client.Lookup(h.ctx, "paid", "failed", lastID)
-	h.requireNoError(err)
-	streamed, _ := h.streamUntil(h.client, client.WatchOptions{}, lastID)
-	awaited := []client.Transaction{
-		h.requireOutcome("paid", ""), h.requireOutcome("failed", "program_error"), h.requireOutcome(lastID, ""),
-	}
+	// The repetition depends on the duration alone, and not on the answers.
+	var found, streamed, awaited []client.Transaction
+	h.waitUntil("an outcome is read within its retention", func() bool {
+		startTime := time.Now()
+		lastID, fillerCount = fmt.Sprint("filler-", fillerCount), fillerCount+1
+		h.commitAwards(lastID)
+		var err error
+		found, err = h.client.Lookup(h.ctx, "paid", "failed", lastID)
+		h.requireNoError(err)
+		streamed, _ = h.streamUntil(h.client, client.WatchOptions{}, lastID)
+		awaited = []client.Transaction{
+			h.requireOutcome("paid", ""), h.requireOutcome("failed", "program_error"), h.requireOutcome(lastID, ""),
+		}
+		return time.Since(startTime) < retention
+	})
 	for source, outcomes := range map[string][]client.Transaction{"Lookup": found, "stream": streamed, "Wait": awaited} {
 		paid, failed, last := outcomes[0], outcomes[1], outcomes[len(outcomes)-1]
 		var amount int64
