@@ -242,6 +242,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The error of a transfer depended on the order of a loop](transfer-error-order.md)
 - [Failover between tunnels](tunnel-failover.md)
 - [Inspection through a tunnel retries without a limit](tunnel-inspection-retries.md)
+- [An unannounced machine ran a replica if its peers were slow](unannounced-machine-with-slow-peers.md)
 - [An unawaited branch let a cancellation overtake a message](unawaited-branch-lets-cancellation-overtake-message.md)
 - [A restored cluster sent requests whose keys had changed](uncertain-idempotency-keys.md)
 - [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)

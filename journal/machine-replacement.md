@@ -29,7 +29,7 @@ These were compared by argument. Only the last was built.
 - Only nodes with a generation send version 2 of the hello, so a rolling upgrade from commit `200e6a8` still works.
 - Two processes without a generation are possible if an operator edits the file and starts the new machine first. A starting node
   therefore asks its peers for its address, and waits if all that answer name another. This catches a mistake, and is no proof:
-  if no peer answers within 300 ms, the node starts.
+  if no peer answers within 300 ms, the node starts. An empty node [waits for 10 s](unannounced-machine-with-slow-peers.md).
 - Clients merge topologies per slot by generation, so the answer of an outdated node cannot undo a change. They also poll without
   failures, because a client that only talks to the leader would not notice that the other four machines have gone.
 

@@ -68,6 +68,11 @@ func Initialize(fileSystem platform.FileSystem, directory, clusterID string, sel
 	return writeIdentity(fileSystem, directory, newIdentity(clusterID, self, getOriginalID(self.Slot)))
 }
 
+// HasIdentity reports whether directory has been initialized or opened, and not marked as corrupt since.
+func HasIdentity(fileSystem platform.FileSystem, directory string) (bool, error) {
+	return disk.Exists(fileSystem, path.Join(directory, identityPath))
+}
+
 // MarkCorrupt durably makes the next Open treat directory as empty and quarantine its data.
 func MarkCorrupt(fileSystem platform.FileSystem, directory string, cause error) error {
 	// A rename works on a full disk, and the note for the operator is optional.

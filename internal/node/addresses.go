@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
+	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
@@ -28,6 +29,8 @@ const (
 	generationFileVersion = 1
 	// addressCheckTimeout is how long a starting node waits for a peer's view of its address.
 	addressCheckTimeout = 300 * time.Millisecond
+	// emptyNodeAddressCheckTimeout replaces it for a node without a replica, which cannot join without its peers.
+	emptyNodeAddressCheckTimeout = 10 * time.Second
 )
 
 func (n *node) getClusterAddresses() *topology.Topology {
@@ -102,7 +105,11 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 	} else if registered.Generation != 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+	timeout := addressCheckTimeout
+	if hasIdentity, err := consensus.HasIdentity(disk.OS{}, n.config.DataDirectory); err == nil && !hasIdentity {
+		timeout = emptyNodeAddressCheckTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers := make(chan *reprisev1.Topology, platform.GroupSize)
 	for offset := 1; offset < platform.GroupSize; offset++ {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
@@ -94,6 +95,26 @@ func (h *harness) waitForLogText(path, expectedText string) {
 		content, err := os.ReadFile(path)
 		return err == nil && strings.Contains(string(content), expectedText)
 	})
+}
+
+func TestUnannouncedMachineWaitsForSlowPeers(t *testing.T) {
+	t.Parallel()
+	h := startReplacementHarness(t, 1)
+	replaced, next, directory := platform.NodeID{Slot: 2}, h.reserveAddresses(), t.TempDir()
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		h.requireNoError(h.cluster.Pause(id))
+	}
+	h.startMachine(replaced, h.saveEditedTopology(replaced, next), directory)
+	h.waitUntil("the machine listens", func() bool {
+		connection, err := net.Dial("tcp", next.Client)
+		return err == nil && connection.Close() == nil
+	})
+	time.Sleep(time.Second)
+	h.requireNoError(h.cluster.Recover())
+	h.waitForLogText(filepath.Join(directory, "node.log"), "not running a replica")
+	if _, err := os.Stat(filepath.Join(directory, "data", "consensus")); !os.IsNotExist(err) {
+		t.Errorf("the consensus directory has the status %v, expected that no replica has created it", err)
+	}
 }
 
 func TestReplacementWhileAnotherNodeIsDown(t *testing.T) {
