@@ -1,24 +1,20 @@
 package reprisetest_test
 
 import (
+	"errors"
 	"testing"
 
-	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/reprisetest"
 )
 
-var (
-	bidsOfVersion1 = reprise.NewChannel[map[string]int]("retyped-bids")
-	bidsOfVersion2 = reprise.NewChannel[[]int]("retyped-bids")
-)
-
-func TestKnownIssueTestKitValidatesMessagesWithOldTypes(t *testing.T) {
-	c := newCluster(t, func(tx *reprise.Tx, _ order) (int, error) {
-		return len(bidsOfVersion1.Key("port").Receive(tx).Value), nil
-	})
-	c.Deploy(reprise.NewProgram("p", func(tx *reprise.Tx, _ order) (int, error) {
-		return len(bidsOfVersion2.Key("port").Receive(tx).Value), nil
-	}))
-	testkit.ExpectFailure(t, reprisetest.TrySend(c, bidsOfVersion2.Key("port"), []int{1}))
+// All versions share the test's executable, so only its use attributes a declaration to a version.
+func TestKnownIssueTestKitAcceptsOldTypeOnUnusedChannel(t *testing.T) {
+	c := reprisetest.New(t, newReceivingProgram("p", bidsOfVersion1.Key("port").Receiver))
+	c.Deploy(newReceivingProgram("p", bidsOfVersion2.Key("port").Receiver))
+	var violation error
+	if reprisetest.TrySend(c, bidsOfVersion1.Key("port"), map[string]int{"a": 1}) == nil {
+		violation = errors.New("a map is accepted although the latest version declares a slice")
+	}
+	testkit.ExpectFailure(t, violation)
 }
