@@ -178,7 +178,6 @@ func (r Receiver[T]) buildCase(e *execution.Execution) (built execution.Case) {
 	}
 	if r.source != nil {
 		built.Address, built.Accept = e.BuildAddress(r.source.kind, r.source.name, keyParts...), r.source.checkValue
-		execution.RecordMessageType[T](e, r.source.kind, r.source.name)
 	}
 	return built
 }

@@ -234,8 +234,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Retransmissions saturated the link between two groups](stream-retransmissions.md)
 - [One publisher with a subscriber blocked all senders](subscribed-publisher-fills-buffer.md)
 - [A large backlog left a group without a serving leader](takeover-in-one-event.md)
-- [A cancellation in `reprisetest` did not wait for a fetch](test-kit-cancellation-overtakes-fetch.md)
-- [`reprisetest` validated messages with the types of old versions](test-kit-old-message-types.md)
+- [A cancellation in `reprisetest` does not wait for a fetch](test-kit-cancellation-overtakes-fetch.md)
+- [`reprisetest` validates messages with the types of old versions](test-kit-old-message-types.md)
 - [Tests that fail on overloaded cores](tests-on-overloaded-cores.md)
 - [A power loss while the log opened destroyed its last append](torn-page-during-open.md)
 - [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)

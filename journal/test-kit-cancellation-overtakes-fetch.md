@@ -1,21 +1,15 @@
-# A cancellation in `reprisetest` did not wait for a fetch
+# A cancellation in `reprisetest` does not wait for a fetch
 
-Found by an independent check of the clients, by a model.
+Found by an independent check of the clients, by a model. It is open.
 
 **Symptom.** A program received a proof and fetched a quote with 100 ms of latency. A real cluster refused the following cancellation and committed, in 4 of 4 runs. In `reprisetest` the cancellation won.
 
-**Cause.** `TryCancel` logged the cancellation at once, without the leader's wait for the fetches that follow a message.
+**Cause.** `TryCancel` logs the cancellation at once, without the leader's wait for the fetches that follow a message.
 
-**Fix.** If the record has a message and a request is in flight, `TryCancel` logs the claims of those requests and a cancellation request. It then skips
-time until no request is in flight, for at most 2 s, and withholds new requests. `engine.GetMessagePhase` and the suspension rules of Apply are the cluster's own.
-The leader's `cancellationGate` is not reused, because it needs the leader's schedulers and proposal queue. The kit repeats its limit of 2 s.
+**Failed attempt.** Commit `53c07b2a` let `TryCancel` skip up to 2 s for the requests in flight. An independent check, by a model, found that 29 of 32 single cancellations
+then matched a cluster. But of two cancellations in `RunConcurrently`, the first skipped time before the second was logged, so the second contract paid and committed.
+A cluster and the earlier kit cancel both. A mock also cannot be declared idempotent, which the cluster's wait depends on. The commit was undone.
 
-**Comparison.** Ten programs ran once each on five node processes of one group, with an endpoint that is not idempotent: the nine cases of the first test below,
-with latencies of 0.3 to 3 s, and a fetch without a message. In all ten, the answer to the cancellation, the status and the number of requests were the kit's.
-With an idempotent endpoint, nine were.
+The same check found that `Sleep(0)` or `After(0)` after the reply commits on a cluster, and is cancelled in the kit with or without that commit.
 
-**What remains.** A mock cannot be declared idempotent, so the kit suspends every new request. In the tenth case, a second branch issued a request after the message and
-before any reply. The cluster sent it and committed, and the kit cancels. That needs a new setting of `Mock`.
-
-**Tests.** `TestCancellationWaitsForFetchAfterMessage` and `TestConcurrentCancellationWaitsOnlyForEarlierMessages` fail without the fix.
-`TestCancellationInterruptsFetchWithoutMessage` covers the case that must not wait.
+**Test.** `TestKnownIssueTestKitCancellationOvertakesFetch`.

@@ -89,7 +89,6 @@ func (c *Cluster) Deploy(programs ...reprise.Program) {
 
 func (c *Cluster) registerDeployment(programs ...reprise.Program) []byte {
 	runtime := unlockedRuntime{execution.NewRuntime(programs...)}
-	runtime.TrackMessageTypes()
 	c.runtimes = append(c.runtimes, runtime)
 	digest := sha256.Sum256(fmt.Append(nil, len(c.runtimes)))
 	c.queueDeploymentChange(&enginepb.DeploymentChange{Digest: digest[:], Manifest: runtime.GetManifest()})

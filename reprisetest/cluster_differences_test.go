@@ -10,35 +10,32 @@ import (
 	"github.com/gendry-freight/reprise/reprisetest"
 )
 
-// All versions share the test's executable, so only its use attributes a declaration to a version.
-func TestKnownIssueTestKitAcceptsOldTypeOnUnusedChannel(t *testing.T) {
-	c := reprisetest.New(t, newReceivingProgram("p", bidsOfVersion1.Key("port").Receiver))
-	c.Deploy(newReceivingProgram("p", bidsOfVersion2.Key("port").Receiver))
+var (
+	bidsOfVersion1 = reprise.NewChannel[map[string]int]("retyped-bids")
+	bidsOfVersion2 = reprise.NewChannel[[]int]("retyped-bids")
+)
+
+func TestKnownIssueTestKitCancellationOvertakesFetch(t *testing.T) {
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (int, error) {
+		orders.Key("port").Receive(tx)
+		return doubler.Fetch(tx, 1)
+	})
+	reprisetest.MockEndpoint(c, doubler, func(value int) (int, error) { return 2 * value, nil }).Latency = 100 * time.Millisecond
+	transaction := c.Start("t", "p", order{})
+	reprisetest.Send(c, orders.Key("port"), order{})
 	var violation error
-	if reprisetest.TrySend(c, bidsOfVersion1.Key("port"), map[string]int{"a": 1}) == nil {
-		violation = errors.New("a map is accepted although the latest version declares a slice")
+	if transaction.TryCancel() == nil {
+		violation = errors.New("the cancellation succeeded although the message was acknowledged first")
 	}
 	testkit.ExpectFailure(t, violation)
 }
 
-// A mock cannot be declared idempotent. A cluster sends the second request to such an endpoint, and commits.
-func TestKnownIssueTestKitSuspendsIdempotentRequests(t *testing.T) {
+func TestKnownIssueTestKitValidatesMessagesWithOldTypes(t *testing.T) {
 	c := newCluster(t, func(tx *reprise.Tx, _ order) (int, error) {
-		orders.Key("port").Receive(tx)
-		tx.Go(func() error {
-			_, err := fetchOnce(tx)
-			return err
-		})
-		tx.Select(reprise.After(300 * time.Millisecond))
-		_, _ = doubler.WithTimeout(200*time.Millisecond).Fetch(tx, 2)
-		return 0, nil
+		return len(bidsOfVersion1.Key("port").Receive(tx).Value), nil
 	})
-	mockDoubler(c, time.Second)
-	x := c.Start("t", "p", order{})
-	reprisetest.Send(c, orders.Key("port"), order{})
-	var violation error
-	if x.TryCancel() == nil {
-		violation = errors.New("the cancellation succeeded, expected the refusal of a cluster with an idempotent endpoint")
-	}
-	testkit.ExpectFailure(t, violation)
+	c.Deploy(reprise.NewProgram("p", func(tx *reprise.Tx, _ order) (int, error) {
+		return len(bidsOfVersion2.Key("port").Receive(tx).Value), nil
+	}))
+	testkit.ExpectFailure(t, reprisetest.TrySend(c, bidsOfVersion2.Key("port"), []int{1}))
 }

@@ -92,7 +92,7 @@ func (c *Cluster) handleResult(g *group, result *engine.Result) {
 		g.runnableNumbers = append(g.runnableNumbers, t.Number)
 	}
 	for _, fetch := range result.Fetches {
-		if fetch.Transaction.FindPending(fetch.Operation.Id) != nil && !c.suspendsFetches(fetch.Transaction) {
+		if fetch.Transaction.FindPending(fetch.Operation.Id) != nil {
 			c.answerFetch(fetch)
 		}
 	}

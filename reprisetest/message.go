@@ -20,8 +20,6 @@ type messageReceipt struct {
 // Send sends value to a channel key as a client does. Name the sender with [reprise.WithSender].
 // A message that repeats the [reprise.WithMessageID] of an earlier one is dropped, or refused if its
 // value, attributes or consumers differ.
-//
-// value must be valid as T, and as each type with which the latest version has used the channel so far.
 func Send[T any](c *Cluster, key reprise.ChannelKey[T], value T, options ...reprise.MessageOption) {
 	c.t.Helper()
 	c.requireNoError(TrySend(c, key, value, options...))
@@ -75,8 +73,7 @@ func (c *Cluster) admitMessage(validationKind programpb.TaskKind, emit func(*rep
 		return nil
 	}
 	name, _ := keyspace.SplitAddress(effect.Address)
-	latest := c.runtimes[len(c.runtimes)-1]
-	if rejection := latest.Execute(&programpb.Task{Kind: validationKind, Name: name, Input: effect.Value}).Rejection; rejection != "" {
+	if rejection := runtime.Execute(&programpb.Task{Kind: validationKind, Name: name, Input: effect.Value}).Rejection; rejection != "" {
 		return errors.New("the message is refused: " + rejection)
 	}
 	c.receipts[digest] = &messageReceipt{expiryTime: math.MaxInt64, contentDigest: contentDigest}

@@ -32,8 +32,6 @@ type Transaction struct {
 	lastWait           string
 	isNondeterministic bool
 	outcome            *Outcome
-	// hasCancellationRequest is set once a cancellation has begun to wait for a fetch.
-	hasCancellationRequest bool
 }
 
 // Outcome is the end of a transaction.
@@ -172,10 +170,6 @@ func (x *Transaction) RequireAbort(expectedCode string) Outcome {
 }
 
 // Cancel aborts the transaction with the code cancelled, unless it has already aborted.
-//
-// If the transaction has received a message, Cancel first skips up to 2 s for the replies to its requests in flight,
-// as a real cluster waits for them. Meanwhile the transaction may commit, and sends no new request unless it disables
-// cancellation. Inside [Cluster.RunConcurrently], such a wait applies the writes that precede it.
 func (x *Transaction) Cancel() {
 	x.cluster.t.Helper()
 	x.cluster.requireNoError(x.TryCancel())
@@ -186,7 +180,6 @@ func (x *Transaction) Cancel() {
 func (x *Transaction) TryCancel() error {
 	c := x.cluster
 	c.t.Helper()
-	x.awaitFetchesBeforeCancellation()
 	number, isOpen := x.home.state.FindTransactionNumber(x.id)
 	if isOpen && x.home.state.FindTransaction(number).CancellationDisabled {
 		return fmt.Errorf("the program of transaction %q has disabled cancellation", x.id)

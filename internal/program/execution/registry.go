@@ -18,13 +18,6 @@ type declarationKey struct {
 	name string
 }
 
-// typedDeclaration identifies a channel or topic together with one of its payload types.
-type typedDeclaration struct {
-	kind   keyspace.Kind
-	name   string
-	goType reflect.Type
-}
-
 // messageType is one payload type with which a channel or topic was declared.
 type messageType struct {
 	goType   reflect.Type
@@ -65,14 +58,6 @@ func DeclareMessageType[T any](kind keyspace.Kind, name string) {
 		return err
 	}
 	registry.declarations[key] = append(declared, messageType{goType, validate})
-}
-
-// RecordMessageType notes that a program uses a channel or topic with the type T. See [Runtime.TrackMessageTypes].
-// e must be active.
-func RecordMessageType[T any](e *Execution, kind keyspace.Kind, name string) {
-	if used := e.workspace.usedMessageTypes; used != nil {
-		used[typedDeclaration{kind, name, reflect.TypeFor[T]()}] = true
-	}
 }
 
 func requireName(name string) {

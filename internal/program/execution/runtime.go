@@ -45,14 +45,6 @@ func NewRuntime(programs ...Program) *Runtime {
 	return r
 }
 
-// TrackMessageTypes makes r validate messages only with the types that its programs have used since this call. It serves
-// reprisetest, whose process has the declarations of several deployments. A worker must not call it.
-func (r *Runtime) TrackMessageTypes() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.workspace.usedMessageTypes = map[typedDeclaration]bool{}
-}
-
 // GetManifest lists the runtime's programs and the declarations of the whole process, sorted by name.
 func (r *Runtime) GetManifest() *programpb.Manifest {
 	return &programpb.Manifest{
@@ -153,9 +145,6 @@ func (r *Runtime) validateMessage(
 	}
 	result.Rejection = "payload: " + goexitDescription // It remains only if validate does not return.
 	for _, declared := range messageTypes {
-		if used := r.workspace.usedMessageTypes; used != nil && !used[typedDeclaration{kind, task.Name, declared.goType}] {
-			continue
-		}
 		if err := declared.validate(task.Input, &r.workspace.strings); err != nil {
 			result.Rejection = truncateMessage(fmt.Sprintf("payload: %v", err))
 			return

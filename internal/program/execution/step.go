@@ -21,8 +21,6 @@ type workspace struct {
 	// shortBuffer is its initial freeBuffer. strings serves it and the validation of messages.
 	shortBuffer [4096]byte
 	strings     payload.StringArena
-	// usedMessageTypes is nil unless Runtime.TrackMessageTypes was called.
-	usedMessageTypes map[typedDeclaration]bool
 
 	// choice is the choice delivered last. Its waiter runs before another is delivered.
 	choice programpb.Choice
