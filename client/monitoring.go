@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
@@ -14,6 +16,7 @@ const statusHedgeDelay = time.Second
 
 // GetClusterStatus returns the health and the activity of every group and node. It needs no leader. It asks the
 // nodes at addresses in order, or all nodes if there are none, and moves on when one fails or is silent for a second.
+// After an answer from a node that reaches no majority of any group, it seeks a better one for up to two seconds.
 func (c *Client) GetClusterStatus(ctx context.Context, addresses ...string) (*reprisev1.ClusterStatus, error) {
 	if len(addresses) == 0 {
 		for _, group := range c.GetTopology().Groups {
@@ -28,6 +31,8 @@ func (c *Client) GetClusterStatus(ctx context.Context, addresses ...string) (*re
 	}
 	answers := make(chan answer, len(addresses))
 	var lastErr error
+	var minorityStatus *reprisev1.ClusterStatus
+	var searchTimeout <-chan time.Time
 	for pendingCount := 0; pendingCount+len(addresses) > 0; {
 		if len(addresses) > 0 {
 			address := addresses[0]
@@ -39,14 +44,32 @@ func (c *Client) GetClusterStatus(ctx context.Context, addresses ...string) (*re
 		}
 		select {
 		case next := <-answers:
-			if next.err == nil {
+			if next.err == nil && slices.ContainsFunc(next.status.Groups, hasMajorityOfReports) {
 				return next.status, nil
+			}
+			if next.err == nil && minorityStatus == nil {
+				minorityStatus, searchTimeout = next.status, time.After(2*statusHedgeDelay)
 			}
 			lastErr, pendingCount = next.err, pendingCount-1
 		case <-time.After(statusHedgeDelay):
+		case <-searchTimeout:
+			return minorityStatus, nil
 		}
 	}
+	if minorityStatus != nil {
+		return minorityStatus, nil
+	}
 	return nil, convertError(ctx, lastErr)
+}
+
+func hasMajorityOfReports(group *reprisev1.GroupReport) bool {
+	reportCount := 0
+	for _, replica := range group.Replicas {
+		if replica.State != nil {
+			reportCount++
+		}
+	}
+	return reportCount >= platform.Majority
 }
 
 func (c *Client) requestClusterStatus(ctx context.Context, address string) (*reprisev1.ClusterStatus, error) {

@@ -243,6 +243,10 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Failover between tunnels](tunnel-failover.md)
 - [Inspection through a tunnel retries without a limit](tunnel-inspection-retries.md)
 - [An unannounced machine ran a replica if its peers were slow](unannounced-machine-with-slow-peers.md)
+- [An unannounced machine retired the certificate of a running node](unannounced-machine-retires-certificate.md)
+- [Unannounced machines confirmed each other](unannounced-machines-confirm-each-other.md)
+- [A retired machine reported a healthy cluster as unavailable](retired-machine-answers-status.md)
+- [`restore node` refused the registry of an empty node](restore-refuses-registry.md)
 - [An unawaited branch let a cancellation overtake a message](unawaited-branch-lets-cancellation-overtake-message.md)
 - [A restored cluster sent requests whose keys had changed](uncertain-idempotency-keys.md)
 - [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)

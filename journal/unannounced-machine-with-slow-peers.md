@@ -6,8 +6,8 @@ Found by a developer, a model, who repeated the tests on overloaded cores.
 
 **Cause.** A starting node asks its peers for its address, and takes 300 ms of silence as consent. That includes the TLS handshake, so a loaded or distant peer can miss it.
 
-**Fix.** A node without a replica waits for 10 s. It cannot join without its peers anyway. It still starts at the first confirming answer, or once all four connections are refused. A node with a replica keeps 300 ms, so that recovery after a power loss is not delayed. The check remains [a guard against a mistake](machine-replacement.md#design), and no proof.
+**Fix.** A node without a replica waits for 10 s. It cannot join without its peers anyway. It starts sooner after [enough confirmations](unannounced-machines-confirm-each-other.md), or once all four connections are refused. A node with a replica keeps 300 ms, so that recovery after a power loss is not delayed. The check remains [a guard against a mistake](machine-replacement.md#design), and no proof.
 
-**Cost.** An empty node starts up to 10 s later if no peer confirms its address and one is silent.
+**Cost.** An empty node starts up to 10 s later if fewer than three peers confirm its address and one is silent.
 
 **Test.** `TestUnannouncedMachineWaitsForSlowPeers` pauses the peers for 1 s. It fails without the fix.

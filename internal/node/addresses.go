@@ -105,9 +105,10 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 	} else if registered.Generation != 0 {
 		return nil
 	}
-	timeout := addressCheckTimeout
+	timeout, missingCount := addressCheckTimeout, 1
 	if hasIdentity, err := consensus.HasIdentity(disk.OS{}, n.config.DataDirectory); err == nil && !hasIdentity {
-		timeout = emptyNodeAddressCheckTimeout
+		// One confirmation may come from another new machine with the same edited file.
+		timeout, missingCount = emptyNodeAddressCheckTimeout, platform.Majority
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -124,10 +125,14 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 	for range platform.GroupSize - 1 {
 		if groups := (<-answers).GetGroups(); self.Group < len(groups) && self.Slot < len(groups[self.Group].Addresses) {
 			address := groups[self.Group].Addresses[self.Slot]
-			if address == n.addresses.Client {
+			if address != n.addresses.Client {
+				err = errors.New(n.describeForeignAddress(address))
+				continue
+			}
+			missingCount--
+			if missingCount == 0 {
 				return nil
 			}
-			err = errors.New(n.describeForeignAddress(address))
 		}
 	}
 	return err
@@ -138,6 +143,7 @@ func (n *node) waitUntilSlotIsOwned(ctx context.Context) bool {
 	for lastReason := ""; ; {
 		changed := n.registryStore.GetChangeSignal()
 		err := n.checkSlotOwnership(ctx)
+		n.ownsSlot.Store(err == nil && ctx.Err() == nil)
 		if err == nil {
 			return ctx.Err() == nil
 		}

@@ -66,6 +66,8 @@ type node struct {
 	pendingLookupIDs *semaphore.Weighted
 	// isShardMapStored belongs to the goroutine that runs the instances.
 	isShardMapStored bool
+	// ownsSlot is the result of the latest checkSlotOwnership.
+	ownsSlot atomic.Bool
 	// credentials is nil on a cluster without credentials.
 	credentials *credentials.Node
 	// instance is nil between two instances, and lastFailure is then the reason.
@@ -153,6 +155,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	api := server.New(server.Config{
 		Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger,
 		Interceptors: []connect.Interceptor{n.metrics.NewInterceptor()}, AddRoutes: n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
+		OwnsSlot: n.ownsSlot.Load,
 	})
 	addressesChanged := n.applyAddresses(api)
 	config.Logger.Info("node is listening", "version", buildinfo.GetVersion(), "client", addresses.Client, "peer", addresses.Peer, "tls", n.credentials != nil)

@@ -16,7 +16,7 @@ func Restore(ctx context.Context, config Config, source *restore.Source) error {
 		return err
 	}
 	defer unlock()
-	if err := source.RestoreNode(ctx, config.Topology, config.Self, config.DataDirectory); err != nil {
+	if err := source.RestoreNode(ctx, config.Topology, config.Self, config.DataDirectory, listRegistryFiles(config)...); err != nil {
 		if ownerErr := consensus.CheckOwner(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self); ownerErr != nil {
 			return fmt.Errorf("%w; %w", err, ownerErr)
 		}

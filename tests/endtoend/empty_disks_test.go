@@ -3,8 +3,13 @@ package endtoend
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/admin/restore"
+	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -49,4 +54,30 @@ func TestGroupWithoutNodeInitRecoversByTheRemedy(t *testing.T) {
 		h.requireNoError(h.cluster.Restart(id))
 	}
 	h.requireCommand(true, "is healthy", "cluster", "status", "--wait", "--timeout=1m")
+}
+
+func TestRestoreKeepsTheRegistryOfAnEmptyNode(t *testing.T) {
+	t.Parallel()
+	h, backupDirectory := startCluster(t, localcluster.Config{}), t.TempDir()
+	_, err := h.client.CreateBackup(h.ctx, backupDirectory, client.BackupOptions{})
+	h.requireNoError(err)
+	source, err := restore.Open(backupDirectory)
+	h.requireNoError(err)
+	target := h.cluster.GetTopology().Clone()
+	target.ClusterID = source.GetRestoredClusterID()
+	topologyPath := filepath.Join(t.TempDir(), "topology.toml")
+	h.requireNoError(target.Save(topologyPath))
+	for clusterID, expectedText := range map[string]string{target.ClusterID: "Restored", source.ClusterID: "it contains registry"} {
+		config := registry.StoreConfig{ClusterID: clusterID, DataDirectory: t.TempDir()}
+		store, err := registry.OpenStore(config)
+		h.requireNoError(err)
+		h.requireNoError(store.Merge([]*reprisev1.RegistryEntry{{Name: "entry", Revision: 1}}))
+		requireCommand(t, clusterID == target.ClusterID, expectedText,
+			"restore", "node", backupDirectory, "--topology", topologyPath, "--group=0", "--slot=0", "--data-dir", config.DataDirectory)
+		store, err = registry.OpenStore(config)
+		h.requireNoError(err)
+		if store.FindEntry("entry") == nil {
+			t.Errorf("the registry of cluster %q has lost its entry", clusterID)
+		}
+	}
 }

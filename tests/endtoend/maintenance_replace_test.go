@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
@@ -24,13 +23,16 @@ import (
 type replacementHarness struct {
 	*harness
 	topologyPath string
-	ports        loopback.Reservations
+	// credentialsDirectory serves the machines of startMachine.
+	credentialsDirectory string
+	ports                loopback.Reservations
 }
 
 func startReplacementHarness(t *testing.T, groupCount int) *replacementHarness {
 	config := startCountedFeed(t).newConfig(groupCount)
 	config.Secure = true
 	h := &replacementHarness{harness: startCluster(t, config), topologyPath: filepath.Join(t.TempDir(), "topology.toml")}
+	h.credentialsDirectory = h.cluster.GetCredentialsDirectory()
 	t.Cleanup(h.ports.Release)
 	h.requireNoError(h.cluster.GetTopology().Save(h.topologyPath))
 	return h
@@ -78,7 +80,7 @@ func (h *replacementHarness) startMachine(id platform.NodeID, topologyPath, dire
 	ctx, cancel := context.WithCancel(h.ctx)
 	command := exec.CommandContext(ctx, filepath.Join(binaryDirectory, "reprise"), "node", "--topology", topologyPath,
 		"--group", fmt.Sprint(id.Group), "--slot", fmt.Sprint(id.Slot), "--data-dir", directory+"/data", "--runtime-dir", directory+"/runtime",
-		"--credentials", credentials.GetNodeDirectory(h.cluster.GetCredentialsDirectory(), id))
+		"--credentials", credentials.GetNodeDirectory(h.credentialsDirectory, id))
 	command.Stderr, command.Env = logFile, append(os.Environ(), "GOMAXPROCS=2")
 	h.requireNoError(command.Start())
 	kill = func() {
@@ -95,26 +97,6 @@ func (h *harness) waitForLogText(path, expectedText string) {
 		content, err := os.ReadFile(path)
 		return err == nil && strings.Contains(string(content), expectedText)
 	})
-}
-
-func TestUnannouncedMachineWaitsForSlowPeers(t *testing.T) {
-	t.Parallel()
-	h := startReplacementHarness(t, 1)
-	replaced, next, directory := platform.NodeID{Slot: 2}, h.reserveAddresses(), t.TempDir()
-	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
-		h.requireNoError(h.cluster.Pause(id))
-	}
-	h.startMachine(replaced, h.saveEditedTopology(replaced, next), directory)
-	h.waitUntil("the machine listens", func() bool {
-		connection, err := net.Dial("tcp", next.Client)
-		return err == nil && connection.Close() == nil
-	})
-	time.Sleep(time.Second)
-	h.requireNoError(h.cluster.Recover())
-	h.waitForLogText(filepath.Join(directory, "node.log"), "not running a replica")
-	if _, err := os.Stat(filepath.Join(directory, "data", "consensus")); !os.IsNotExist(err) {
-		t.Errorf("the consensus directory has the status %v, expected that no replica has created it", err)
-	}
 }
 
 func TestReplacementWhileAnotherNodeIsDown(t *testing.T) {

@@ -4,14 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 )
 
-// CheckEmptyDirectory returns an error if directory has an entry other than that of a new file system.
-func CheckEmptyDirectory(directory string) error {
+// CheckEmptyDirectory returns an error if directory has an entry other than allowedNames and that of a new file system.
+func CheckEmptyDirectory(directory string, allowedNames ...string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if entry.Name() != "lost+found" {
+		if entry.Name() != "lost+found" && !slices.Contains(allowedNames, entry.Name()) {
 			return fmt.Errorf("the directory %s is not empty: it contains %s", directory, entry.Name())
 		}
 	}

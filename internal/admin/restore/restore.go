@@ -105,7 +105,10 @@ func (s *Source) CheckTopology(target *topology.Topology) error {
 
 // RestoreNode fills the empty dataDirectory of the node self, which the caller has locked. It reads only the
 // files of that node's group. After a failure or a crash, the directory holds no replica and the call can be repeated.
-func (s *Source) RestoreNode(ctx context.Context, target *topology.Topology, self platform.NodeID, dataDirectory string) (err error) {
+// Files with keptNames may exist, and stay unchanged.
+func (s *Source) RestoreNode(
+	ctx context.Context, target *topology.Topology, self platform.NodeID, dataDirectory string, keptNames ...string,
+) (err error) {
 	if err := s.CheckTopology(target); err != nil {
 		return err
 	}
@@ -118,7 +121,7 @@ func (s *Source) RestoreNode(ctx context.Context, target *topology.Topology, sel
 			return err
 		}
 	}
-	if err := backup.CheckEmptyDirectory(dataDirectory); err != nil {
+	if err := backup.CheckEmptyDirectory(dataDirectory, keptNames...); err != nil {
 		return err
 	}
 	if err := disk.MakeDirectoriesDurably(disk.OS{}, stagingDirectory); err != nil {

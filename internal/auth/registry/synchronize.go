@@ -39,7 +39,7 @@ type Config struct {
 	GroupCount int
 	// GetPeer is called for each exchange, so a node's address may change.
 	GetPeer func(platform.NodeID) Peer
-	// GetOwnEntry, unless nil, returns an entry that this node adds once it is synchronized.
+	// GetOwnEntry, unless nil, returns an entry that this node adds once it is synchronized, or nil.
 	GetOwnEntry func() *reprisev1.RegistryEntry
 }
 
@@ -127,7 +127,7 @@ func (r *Registry) addOwnEntry() (isAdded bool) {
 		return false
 	}
 	entry := r.config.GetOwnEntry()
-	if entry.Revision <= r.FindEntry(entry.Name).GetRevision() {
+	if entry == nil || entry.Revision <= r.FindEntry(entry.Name).GetRevision() {
 		return false
 	}
 	_ = r.Merge([]*reprisev1.RegistryEntry{entry}) // ExchangeEntries reports and retries a failed write.

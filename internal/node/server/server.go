@@ -33,6 +33,8 @@ type Config struct {
 	Credentials *credentials.Node
 	// RegistryStore, unless nil, makes the server take part in the cluster registry. See Server.GetRegistry.
 	RegistryStore *registry.Store
+	// OwnsSlot, unless nil, must return true before the server retires the earlier certificates of Self.
+	OwnsSlot func() bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// ForwardTimeout is how long a node retries a request for a group that has no leader. The default
@@ -93,7 +95,12 @@ func New(config Config) *Server {
 			},
 		}
 		if config.Credentials != nil {
-			registryConfig.GetOwnEntry = config.Credentials.NewCertificateEntry
+			registryConfig.GetOwnEntry = func() *reprisev1.RegistryEntry {
+				if config.OwnsSlot != nil && !config.OwnsSlot() {
+					return nil
+				}
+				return config.Credentials.NewCertificateEntry()
+			}
 		}
 		server.registry = registry.New(registryConfig)
 		if config.Credentials != nil {

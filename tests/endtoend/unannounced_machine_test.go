@@ -1,0 +1,144 @@
+package endtoend
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
+	"github.com/gendry-freight/reprise/internal/auth/registry"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// renewCredentialsOfNewMachines leaves the files of the original nodes unchanged.
+func (h *replacementHarness) renewCredentialsOfNewMachines() {
+	directory := filepath.Join(h.TempDir(), "credentials")
+	h.requireNoError(os.CopyFS(directory, os.DirFS(h.credentialsDirectory)))
+	time.Sleep(time.Second) // A certificate's times have whole seconds.
+	requireCommand(h.T, true, "Renewed", "credentials", "renew", "--topology", h.topologyPath, "--credentials", directory)
+	h.credentialsDirectory = directory
+}
+
+// hasNewCertificate reports whether the registry in dataDirectory has the certificate of the new machine of id.
+func (h *replacementHarness) hasNewCertificate(dataDirectory string, id platform.NodeID) bool {
+	clusterID := h.cluster.GetTopology().ClusterID
+	renewed, err := credentials.LoadNode(credentials.GetNodeDirectory(h.credentialsDirectory, id), clusterID, id)
+	h.requireNoError(err)
+	store, err := registry.OpenStore(registry.StoreConfig{ClusterID: clusterID, DataDirectory: dataDirectory, Logger: slog.Default()})
+	h.requireNoError(err)
+	entry := renewed.NewCertificateEntry()
+	return store.FindEntry(entry.Name).GetRevision() == entry.Revision
+}
+
+func (h *replacementHarness) requireNoReplica(directory string) {
+	h.Helper()
+	h.waitUntil("the machine refuses to run a replica", func() bool {
+		content, err := os.ReadFile(filepath.Join(directory, "node.log"))
+		h.requireNoError(err)
+		if _, err := os.Stat(filepath.Join(directory, "data", "consensus")); err == nil {
+			h.Fatalf("the machine has opened a replica:\n%s", content)
+		}
+		return strings.Contains(string(content), "not running a replica")
+	})
+}
+
+func (h *replacementHarness) waitUntilListening(address string) {
+	h.Helper()
+	h.waitUntil(address+" accepts connections", func() bool {
+		connection, err := net.Dial("tcp", address)
+		return err == nil && connection.Close() == nil
+	})
+}
+
+func (h *replacementHarness) pauseOriginalNodes() {
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		h.requireNoError(h.cluster.Pause(id))
+	}
+}
+
+func TestUnannouncedMachineWaitsForSlowPeers(t *testing.T) {
+	t.Parallel()
+	h := startReplacementHarness(t, 1)
+	replaced, next, directory := platform.NodeID{Slot: 2}, h.reserveAddresses(), t.TempDir()
+	h.pauseOriginalNodes()
+	h.startMachine(replaced, h.saveEditedTopology(replaced, next), directory)
+	h.waitUntilListening(next.Client)
+	time.Sleep(time.Second)
+	h.requireNoError(h.cluster.Recover())
+	h.requireNoReplica(directory)
+}
+
+func TestUnannouncedMachinesDoNotConfirmEachOther(t *testing.T) {
+	t.Parallel()
+	h := startReplacementHarness(t, 1)
+	edited, path := h.cluster.GetTopology().Clone(), filepath.Join(t.TempDir(), "topology.toml")
+	directories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	for slot := range directories {
+		edited.Groups[0].Nodes[slot] = h.reserveAddresses()
+	}
+	h.requireNoError(edited.Save(path))
+	for slot, directory := range directories {
+		h.startMachine(platform.NodeID{Slot: slot}, path, directory)
+		h.requireNoReplica(directory)
+	}
+}
+
+func TestUnannouncedMachineDoesNotRetireTheCertificateOfItsSlot(t *testing.T) {
+	t.Parallel()
+	h := startReplacementHarness(t, 1)
+	h.renewCredentialsOfNewMachines()
+	replaced, next, directory := platform.NodeID{Slot: 2}, h.reserveAddresses(), t.TempDir()
+	isPublished := func() bool { return h.hasNewCertificate(filepath.Join(directory, "data"), replaced) }
+	h.startMachine(replaced, h.saveEditedTopology(replaced, next), directory)
+	h.requireNoReplica(directory)
+	time.Sleep(2 * time.Second) // The registry synchronizes every second.
+	if isPublished() {
+		t.Fatal("the machine has published its certificate before it owns the slot")
+	}
+	h.requireNoError(h.cluster.Kill(replaced))
+	h.runReplace(true, "votes and has its history", replaced, next)
+	h.waitUntil("the machine has published its certificate", isPublished)
+}
+
+// restartRetiredMachine replaces node 0/0, and restarts its old machine once the peers refuse that certificate.
+func restartRetiredMachine(t *testing.T) *replacementHarness {
+	h := startReplacementHarness(t, 1)
+	replaced, next := platform.NodeID{}, h.reserveAddresses()
+	h.requireNoError(h.cluster.Kill(replaced))
+	h.renewCredentialsOfNewMachines()
+	h.startMachine(replaced, h.saveEditedTopology(replaced, next), t.TempDir())
+	h.runReplace(true, "votes and has its history", replaced, next)
+	for _, id := range h.cluster.GetTopology().ListNodeIDs()[1:] {
+		h.waitUntil("the peer has the new certificate", func() bool { return h.hasNewCertificate(h.cluster.GetPaths(id).DataDirectory, replaced) })
+	}
+	h.requireNoError(h.cluster.Restart(replaced))
+	h.waitForClusterStatus(h.cluster.GetClientAddresses()[0], "the old machine answers", func(*reprisev1.ClusterStatus) bool { return true })
+	return h
+}
+
+func TestStatusSkipsARetiredMachine(t *testing.T) {
+	t.Parallel()
+	h := restartRetiredMachine(t)
+	h.waitUntil("the status is healthy", func() bool {
+		status, err := h.client.GetClusterStatus(h.ctx, h.cluster.GetClientAddresses()...)
+		return err == nil && isClusterHealthy(status)
+	})
+}
+
+func TestKnownIssueRetiredMachineDoesNotLearnOfItsReplacement(t *testing.T) {
+	t.Parallel()
+	h := restartRetiredMachine(t)
+	time.Sleep(2 * time.Second) // The registry synchronizes every second.
+	var violation error
+	if _, body := h.callWithToken(platform.NodeID{}, "", "/livez", ""); !strings.Contains(body, "if its machine was replaced") {
+		violation = errors.New("/livez of the old machine does not mention its replacement")
+	}
+	testkit.ExpectFailure(t, violation)
+}
