@@ -34,10 +34,8 @@ RACE_PACKAGES := . ./client ./reprisetest $(addprefix ./internal/, \
 RACE_CLUSTER_TESTS := TestBackupUnderLoadRestores|TestJSONLogOfFailoverAndRebuild|TestMetricsCountEachEventOnce
 
 # Needs a C compiler. GOFLAGS also reaches the builds of the nodes, and a report of any process fails the run.
-# The client runs alone, because its tests of batching fail on overloaded CPUs.
 test-race:
-	$(GO) test -race -short $(filter-out ./client,$(RACE_PACKAGES))
-	$(GO) test -race -short ./client
+	$(GO) test -race -short $(RACE_PACKAGES)
 	reports=$$(mktemp -d) && trap 'find "$$reports" -type f -exec cat {} +; rm -rf "$$reports"' EXIT && \
 	GOFLAGS="$$GOFLAGS -race" GORACE="log_path=$$reports/race atexit_sleep_ms=0" \
 	$(GO) test -count 1 -run '$(RACE_CLUSTER_TESTS)' ./tests/endtoend && test -z "$$(ls "$$reports")"

@@ -14,29 +14,30 @@ import (
 
 func TestUnansweredCancellationsDoNotBlockOtherWrites(t *testing.T) {
 	const maxBatchesInFlight = 20
-	cluster, connection := startCluster(t, servertest.Config{GroupCount: 1})
-	var receivedCount, endedCount atomic.Int64
-	cluster.Groups[0].SetSubmitHook(func(ctx context.Context, request *reprisev1.SubmitRequest, apply applyFunc) (*reprisev1.SubmitResponse, error) {
-		if len(request.Cancellations) == 0 {
-			return apply(request), nil
+	runInVirtualTime(t, 1, func(t *testing.T, cluster *servertest.Cluster, connection *client.Client) {
+		var receivedCount, endedCount atomic.Int64
+		cluster.Groups[0].SetSubmitHook(func(ctx context.Context, request *reprisev1.SubmitRequest, apply applyFunc) (*reprisev1.SubmitResponse, error) {
+			if len(request.Cancellations) == 0 {
+				return apply(request), nil
+			}
+			receivedCount.Add(1)
+			<-ctx.Done()
+			endedCount.Add(1)
+			return nil, ctx.Err()
+		})
+		for index := range int64(maxBatchesInFlight) {
+			go connection.Cancel(t.Context(), fmt.Sprint("c-", index))
+			testkit.WaitUntil(t, "the cancellation has arrived", func() bool { return receivedCount.Load() > index })
 		}
-		receivedCount.Add(1)
-		<-ctx.Done()
-		endedCount.Add(1)
-		return nil, ctx.Err()
+		ctx := newTimeoutContext(t, testkit.Timeout)
+		_, err := connection.Start(ctx, newStart("local"))
+		testkit.RequireNoError(t, err)
+		_, err = connection.Send(ctx, client.Message{ID: "m", Name: "proofs"})
+		testkit.RequireNoError(t, err)
+		if count := endedCount.Load(); count != 0 {
+			t.Errorf("the writes waited until %d attempts of cancellations had timed out", count)
+		}
 	})
-	for index := range int64(maxBatchesInFlight) {
-		go connection.Cancel(t.Context(), fmt.Sprint("c-", index))
-		testkit.WaitUntil(t, "the cancellation has arrived", func() bool { return receivedCount.Load() > index })
-	}
-	ctx := newTimeoutContext(t, testkit.Timeout)
-	_, err := connection.Start(ctx, newStart("local"))
-	testkit.RequireNoError(t, err)
-	_, err = connection.Send(ctx, client.Message{ID: "m", Name: "proofs"})
-	testkit.RequireNoError(t, err)
-	if count := endedCount.Load(); count != 0 {
-		t.Errorf("the writes waited until %d attempts of cancellations had timed out", count)
-	}
 }
 
 func TestCancellationThatCausedAbortIsNoDuplicate(t *testing.T) {

@@ -33,6 +33,8 @@ type config struct {
 	maxPendingWrites int
 	maxPendingBytes  int
 	refuseWhenFull   bool
+	// dial is nil except in tests.
+	dial rpc.DialFunc
 }
 
 // Option configures a Client.
@@ -83,6 +85,9 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 		addresses = credentials.GetEnvironmentAddresses()
 	}
 	client := &Client{transport: rpc.NewTransport(loaded)}
+	if settings.dial != nil {
+		client.transport.SetDialer(settings.dial)
+	}
 	var seedAddress string
 	client.topology, seedAddress, err = discoverTopology(ctx, client.transport, addresses)
 	if err != nil {

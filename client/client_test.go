@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -52,54 +53,62 @@ func requireError(t *testing.T, err error, code client.Code, message string) {
 }
 
 func TestCallsReachTheLeaderOfTheirGroup(t *testing.T) {
-	cluster, connection := startCluster(t, servertest.Config{GroupCount: 3, DownSlots: []int{0, 1}})
-	ctx := t.Context()
-	for index, group := range cluster.Groups {
-		group.SetLeader(2 + index)
-	}
-	for index, group := range cluster.Groups {
-		id := cluster.NewID("c", index)
-		request := newStart(id)
-		request.Deadline = time.Microsecond
-		for _, expectedDuplicate := range []bool{false, true} {
-			if result, err := connection.Start(ctx, request); err != nil || result.Duplicate != expectedDuplicate {
-				t.Fatalf("got %v, %v", result, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster, handlersByAddress := newInMemoryCluster(t, 3)
+		for _, group := range cluster.Groups {
+			delete(handlersByAddress, group.Nodes[0].Address)
+			delete(handlersByAddress, group.Nodes[1].Address)
+		}
+		connection := connectInMemory(t, handlersByAddress, cluster.Groups[0].Nodes[4].Address)
+		ctx := t.Context()
+		for index, group := range cluster.Groups {
+			group.SetLeader(2 + index)
+		}
+		for index, group := range cluster.Groups {
+			id := cluster.NewID("c", index)
+			request := newStart(id)
+			request.Deadline = time.Microsecond
+			for _, expectedDuplicate := range []bool{false, true} {
+				if result, err := connection.Start(ctx, request); err != nil || result.Duplicate != expectedDuplicate {
+					t.Fatalf("got %v, %v", result, err)
+				}
+			}
+			if connection.GetHomeGroup(id) != index || group.GetStart(id).DeadlineMs != 1 {
+				t.Errorf("got home group %d and start %v", connection.GetHomeGroup(id), group.GetStart(id))
+			}
+			_, err := connection.Send(ctx, client.Message{ID: "m", Name: "proofs", Key: []string{id}, Sender: "s", TTL: time.Second, Consumers: 2})
+			testkit.RequireNoError(t, err)
+			if message := group.GetMessage("m"); message.Sender != "s" || message.TtlMs != 1000 || message.Consumers != 2 {
+				t.Errorf("got %v", message)
+			}
+			_, err = connection.Publish(ctx, client.Message{ID: "p", Name: "arrivals", Key: []string{id, "voyage"}, Payload: json.RawMessage(`{"a":1}`)})
+			testkit.RequireNoError(t, err)
+
+			snapshot, err := connection.Read(ctx, client.ReadKey{Counter: "accounts", Key: "abc"}, client.ReadKey{Map: "terms", Key: id})
+			testkit.RequireNoError(t, err)
+			if text, _ := json.Marshal(snapshot.Values[1].Value); snapshot.Values[0].Amount != 3 || snapshot.Values[1].Group != index || string(text) != `{"escrow":9007199254740993}` {
+				t.Errorf("got %+v", snapshot)
+			}
+
+			_, err = connection.Cancel(ctx, id)
+			testkit.RequireNoError(t, err)
+			if transaction, err := connection.Wait(ctx, id); err != nil || transaction.Status != client.StatusAborted || transaction.ErrorCode != "cancelled" {
+				t.Errorf("got %+v, %v", transaction, err)
+			}
+			if status, err := connection.GetNodeStatus(ctx, group.Nodes[2+index].Address); err != nil || !status.Serving {
+				t.Errorf("got %v, %v", status, err)
 			}
 		}
-		if connection.GetHomeGroup(id) != index || group.GetStart(id).DeadlineMs != 1 {
-			t.Errorf("got home group %d and start %v", connection.GetHomeGroup(id), group.GetStart(id))
-		}
-		_, err := connection.Send(ctx, client.Message{ID: "m", Name: "proofs", Key: []string{id}, Sender: "s", TTL: time.Second, Consumers: 2})
-		testkit.RequireNoError(t, err)
-		if message := group.GetMessage("m"); message.Sender != "s" || message.TtlMs != 1000 || message.Consumers != 2 {
-			t.Errorf("got %v", message)
-		}
-		_, err = connection.Publish(ctx, client.Message{ID: "p", Name: "arrivals", Key: []string{id, "voyage"}, Payload: json.RawMessage(`{"a":1}`)})
-		testkit.RequireNoError(t, err)
-
-		snapshot, err := connection.Read(ctx, client.ReadKey{Counter: "accounts", Key: "abc"}, client.ReadKey{Map: "terms", Key: id})
-		testkit.RequireNoError(t, err)
-		if text, _ := json.Marshal(snapshot.Values[1].Value); snapshot.Values[0].Amount != 3 || snapshot.Values[1].Group != index || string(text) != `{"escrow":9007199254740993}` {
-			t.Errorf("got %+v", snapshot)
-		}
-
-		_, err = connection.Cancel(ctx, id)
-		testkit.RequireNoError(t, err)
-		if transaction, err := connection.Wait(ctx, id); err != nil || transaction.Status != client.StatusAborted || transaction.ErrorCode != "cancelled" {
-			t.Errorf("got %+v, %v", transaction, err)
-		}
-		if status, err := connection.GetNodeStatus(ctx, group.Nodes[2+index].Address); err != nil || !status.Serving {
-			t.Errorf("got %v, %v", status, err)
-		}
-	}
-	_, err := connection.Wait(ctx, "unknown")
-	requireError(t, err, client.ErrNotFound, `"unknown"`)
-	_, err = connection.Cancel(ctx, "unknown")
-	requireError(t, err, client.ErrNotFound, `"unknown"`)
-	_, err = connection.Start(ctx, client.StartRequest{ID: "c", Program: "other"})
-	requireError(t, err, client.ErrInvalidArgument, `"other" is not deployed`)
-	_, err = connection.GetNodeStatus(ctx, cluster.Groups[0].Nodes[0].Address)
-	requireError(t, err, client.ErrUnavailable, "connection refused")
+		_, err := connection.Wait(ctx, "unknown")
+		requireError(t, err, client.ErrNotFound, `"unknown"`)
+		_, err = connection.Cancel(ctx, "unknown")
+		requireError(t, err, client.ErrNotFound, `"unknown"`)
+		_, err = connection.Start(ctx, client.StartRequest{ID: "c", Program: "other"})
+		requireError(t, err, client.ErrInvalidArgument, `"other" is not deployed`)
+		_, err = connection.GetNodeStatus(ctx, cluster.Groups[0].Nodes[0].Address)
+		requireError(t, err, client.ErrUnavailable, "connection refused")
+	})
 }
 
 func TestNewUsesAnyNodeThatAnswers(t *testing.T) {
@@ -184,16 +193,17 @@ func TestWaitAndReadOutlastAPausedLeader(t *testing.T) {
 }
 
 func TestQueryErrorsNameTheUnavailableGroup(t *testing.T) {
-	cluster, connection := startCluster(t, servertest.Config{GroupCount: 2})
-	cluster.Groups[1].SetLeader(platform.NoSlot)
-	healthyID, failedID := cluster.NewID("c", 0), cluster.NewID("c", 1)
-	_, err := connection.Lookup(newTimeoutContext(t, refusalTimeout), healthyID, failedID)
-	requireError(t, err, client.ErrUnavailable, "group 1 is unavailable")
-	_, err = connection.Read(newTimeoutContext(t, refusalTimeout), client.ReadKey{Counter: "a", Key: healthyID}, client.ReadKey{Counter: "a", Key: failedID})
-	requireError(t, err, client.ErrUnavailable, "unavailable: group 1 did not answer")
-	if !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("%v does not match the context's error", err)
-	}
+	runInVirtualTime(t, 2, func(t *testing.T, cluster *servertest.Cluster, connection *client.Client) {
+		cluster.Groups[1].SetLeader(platform.NoSlot)
+		healthyID, failedID := cluster.NewID("c", 0), cluster.NewID("c", 1)
+		_, err := connection.Lookup(newTimeoutContext(t, refusalTimeout), healthyID, failedID)
+		requireError(t, err, client.ErrUnavailable, "group 1 is unavailable")
+		_, err = connection.Read(newTimeoutContext(t, refusalTimeout), client.ReadKey{Counter: "a", Key: healthyID}, client.ReadKey{Counter: "a", Key: failedID})
+		requireError(t, err, client.ErrUnavailable, "unavailable: group 1 did not answer")
+		if !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%v does not match the context's error", err)
+		}
+	})
 }
 
 func TestDeployActivatesOnlyAfterStagingEverywhere(t *testing.T) {

@@ -50,22 +50,25 @@ func TestWritesAreBatchedWithinTheRequestLimits(t *testing.T) {
 		"few large":  {300, limits.MaxPayloadBytes - 8},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster, connection := startCluster(t, servertest.Config{GroupCount: 1})
-			callCount, release := blockSubmits(cluster.Groups[0])
-			var results []<-chan error
-			for index := range test.writeCount {
-				results = append(results, enqueueStart(t, t.Context(), connection, client.StartRequest{
-					ID: fmt.Sprint("c-", index), Program: servertest.Program, Input: make([]byte, test.inputBytes),
-				}))
-			}
-			testkit.WaitUntil(t, "several batches are in flight", func() bool { return callCount.Load() > 1 })
-			release()
-			for _, result := range results {
-				testkit.RequireNoError(t, <-result)
-			}
-			if callCount.Load() > 50 {
-				t.Errorf("%d writes took %d calls", test.writeCount, callCount.Load())
-			}
+			runInVirtualTime(t, 1, func(t *testing.T, cluster *servertest.Cluster, connection *client.Client) {
+				callCount, release := blockSubmits(cluster.Groups[0])
+				var results []<-chan error
+				for index := range test.writeCount {
+					results = append(results, enqueueStart(t, t.Context(), connection, client.StartRequest{
+						ID: fmt.Sprint("c-", index), Program: servertest.Program, Input: make([]byte, test.inputBytes),
+					}))
+					// Small batches reach the in-flight limit early, so the queue grows beyond the limits of one request.
+					time.Sleep(time.Second / time.Duration(test.writeCount))
+				}
+				testkit.WaitUntil(t, "several batches are in flight", func() bool { return callCount.Load() > 1 })
+				release()
+				for _, result := range results {
+					testkit.RequireNoError(t, <-result)
+				}
+				if callCount.Load() > 50 {
+					t.Errorf("%d writes took %d calls", test.writeCount, callCount.Load())
+				}
+			})
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/url"
@@ -64,6 +65,12 @@ func NewTransport(credentials Credentials) *Transport {
 	http1.DialTLSContext, http2.DialTLSContext = newTLSDialer(credentials.TLS, "http/1.1"), newTLSDialer(credentials.TLS, "h2")
 	return &Transport{http1: http1, http2: http2, hasTLS: true, getToken: credentials.GetToken}
 }
+
+// DialFunc opens a connection, like net.Dialer.DialContext.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// SetDialer makes t open its unencrypted connections with dial. It is for tests, and must precede the first request.
+func (t *Transport) SetDialer(dial DialFunc) { t.http1.DialContext, t.http2.DialContext = dial, dial }
 
 // CloseIdleConnections closes the connections that carry no request.
 func (t *Transport) CloseIdleConnections() {
