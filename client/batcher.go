@@ -25,7 +25,8 @@ const (
 // goroutine schedules the batches, and each batch in flight has its own.
 //
 // Starts have their own queue, capacity and backoff, because an overloaded group refuses starts and
-// needs the other writes to finish its open transactions.
+// needs the other writes to finish its open transactions. Because of selectBatcher, each batcher uses
+// only one of its two queues.
 //
 // Invariant: each unfinished write is in exactly one of a queue and a batch in flight.
 type batcher struct {
@@ -33,9 +34,9 @@ type batcher struct {
 	group    int
 	settings config
 	wakeup   chan struct{}
-	// cancellations is a second batcher for the group, in which this field is nil. The answer to a cancellation can
-	// take seconds, so it shares no batch, backoff or in-flight limit with other kinds of writes.
-	cancellations *batcher
+	// cancellations and messages are further batchers for the group, in which these fields are nil. The answer to a start
+	// or a cancellation can take seconds, so neither shares a batch, backoff or in-flight limit with other kinds of writes.
+	cancellations, messages *batcher
 
 	mutex              sync.Mutex
 	starts, others     writeQueue
@@ -48,12 +49,16 @@ type batcher struct {
 func startBatcher(client *Client, group int, settings config) *batcher {
 	b := startScheduler(client, group, settings)
 	b.cancellations = startScheduler(client, group, settings)
+	b.messages = startScheduler(client, group, settings)
 	return b
 }
 
 func (b *batcher) selectBatcher(write *pendingWrite) *batcher {
 	if write.Kind == request.Cancellation {
 		return b.cancellations
+	}
+	if write.IsMessage() {
+		return b.messages
 	}
 	return b
 }

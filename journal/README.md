@@ -220,7 +220,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A clock 1.9 s behind made deadlines late](slightly-slow-clock.md)
 - [On a slow link, streams delivered nothing and writes hardly drained](slow-client-links.md)
 - [A slow leader kept leading while it claimed requests](slow-leader-with-claims.md)
-- [Slow first steps delay the same client's messages](slow-starts-delay-messages.md)
+- [Slow first steps delayed the same client's messages](slow-starts-delay-messages.md)
 - [A slow step lets a cancelled waiter get its lock](slow-step-lets-cancelled-waiter-get-its-lock.md)
 - [256 slow steps stopped every transaction of their program](slow-steps-block-their-program.md)
 - [Installing a snapshot discarded acknowledged history](snapshot-discards-acknowledged-history.md)
