@@ -131,7 +131,9 @@ func (s *State) commitIfReady(t *Transaction) {
 		return
 	}
 	if failure := s.checkEffects(&t.local, t.local.effects); failure != nil {
-		s.abortTransaction(t, failure.Code, failure.Message)
+		if isWaiting := s.startOverflowWait(&t.local, t.local.effects, failure); !isWaiting {
+			s.abortTransaction(t, failure.Code, failure.Message)
+		}
 		return
 	}
 	if t.hasWithdrawnPositions() {

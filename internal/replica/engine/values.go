@@ -92,7 +92,11 @@ func (s *State) answerWithoutGrant(p *participation, h *hold) {
 	}
 	s.removeWaiter(p, h)
 	p.dropHold(h)
-	s.answerHold(p, h, choice, 0, 0)
+	if s.isOverflowWait(p, h) {
+		s.scheduleOverflowCheck(p)
+	} else {
+		s.answerHold(p, h, choice, 0, 0)
+	}
 }
 
 func (s *State) resumeBlockedWaiters(c continuation) {
