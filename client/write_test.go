@@ -102,37 +102,38 @@ func TestRefusalAfterALostAnswerIsUnknown(t *testing.T) {
 }
 
 func TestEndOfContextDistinguishesRefusedFromUnknown(t *testing.T) {
-	cluster, connection := startCluster(t, servertest.Config{GroupCount: 1})
-	callCount, release := blockSubmits(cluster.Groups[0])
-	ctx, cancel := context.WithCancel(t.Context())
-	blocking := make(chan error)
-	go func() {
-		_, err := connection.Start(ctx, newStart("blocking"))
-		blocking <- err
-	}()
-	// The limit of 20 batches in flight keeps the last write in the queue.
-	inFlight := []<-chan error{blocking}
-	for index := int64(1); ; index++ {
-		testkit.WaitUntil(t, "the batch has arrived", func() bool { return callCount.Load() >= index })
-		if index == 20 {
-			break
+	runInVirtualTime(t, 1, func(t *testing.T, cluster *servertest.Cluster, connection *client.Client) {
+		callCount, release := blockSubmits(cluster.Groups[0])
+		ctx, cancel := context.WithCancel(t.Context())
+		blocking := make(chan error)
+		go func() {
+			_, err := connection.Start(ctx, newStart("blocking"))
+			blocking <- err
+		}()
+		// The limit of 20 batches in flight keeps the last write in the queue.
+		inFlight := []<-chan error{blocking}
+		for index := int64(1); ; index++ {
+			testkit.WaitUntil(t, "the batch has arrived", func() bool { return callCount.Load() >= index })
+			if index == 20 {
+				break
+			}
+			inFlight = append(inFlight, enqueueStart(t, ctx, connection, newStart(fmt.Sprint("c-", index))))
 		}
-		inFlight = append(inFlight, enqueueStart(t, ctx, connection, newStart(fmt.Sprint("c-", index))))
-	}
-	queued := enqueueStart(t, ctx, connection, newStart("queued"))
-	cancel()
-	for _, result := range inFlight {
-		err := <-result
-		requireError(t, err, client.ErrOutcomeUnknown, "group 0")
-		if !errors.Is(err, context.Canceled) {
-			t.Errorf("%v does not match the context's error", err)
+		queued := enqueueStart(t, ctx, connection, newStart("queued"))
+		cancel()
+		for _, result := range inFlight {
+			err := <-result
+			requireError(t, err, client.ErrOutcomeUnknown, "group 0")
+			if !errors.Is(err, context.Canceled) {
+				t.Errorf("%v does not match the context's error", err)
+			}
 		}
-	}
-	requireError(t, <-queued, client.ErrUnavailable, "not sent")
-	release()
-	if result, err := connection.Start(t.Context(), newStart("queued")); err != nil || result.Duplicate {
-		t.Errorf("got %v, %v", result, err)
-	}
+		requireError(t, <-queued, client.ErrUnavailable, "not sent")
+		release()
+		if result, err := connection.Start(t.Context(), newStart("queued")); err != nil || result.Duplicate {
+			t.Errorf("got %v, %v", result, err)
+		}
+	})
 }
 
 func TestPausedLeaderDelaysOnlyItsGroupUntilReplaced(t *testing.T) {

@@ -21,6 +21,9 @@ The failures are those of 10 processes on 4 cores, each running the package twic
 | `TestUnansweredCancellationsDoNotBlockOtherWrites` | 1, 0 | Cancellations in the batcher of starts |
 | `TestCallsReachTheLeaderOfTheirGroup` | 1 (in a second series), 0 | `Duplicate` always false |
 
+In the last series, `TestEndOfContextDistinguishesRefusedFromUnknown` failed in 1 of 20 runs: its final start reported `Duplicate`, presumably after
+the client's own retry. It now runs in virtual time too, and passed 100 runs with `-race`. The series with 10 processes was not repeated for it.
+
 **Wrong guesses.** Slow answers do not shrink the window; only attempts without an answer do. One further planted defect, a redundant prefix in
 the error of a read, went undetected, because that assertion has always matched a substring.
 
