@@ -34,8 +34,10 @@ RACE_PACKAGES := . ./client ./reprisetest $(addprefix ./internal/, \
 RACE_CLUSTER_TESTS := TestBackupUnderLoadRestores|TestJSONLogOfFailoverAndRebuild|TestMetricsCountEachEventOnce
 
 # Needs a C compiler. GOFLAGS also reaches the builds of the nodes, and a report of any process fails the run.
+# The client runs alone, because some of its tests use the real clock.
 test-race:
-	$(GO) test -race -short $(RACE_PACKAGES)
+	$(GO) test -race -short $(filter-out ./client,$(RACE_PACKAGES))
+	$(GO) test -race -short ./client
 	reports=$$(mktemp -d) && trap 'find "$$reports" -type f -exec cat {} +; rm -rf "$$reports"' EXIT && \
 	GOFLAGS="$$GOFLAGS -race" GORACE="log_path=$$reports/race atexit_sleep_ms=0" \
 	$(GO) test -count 1 -run '$(RACE_CLUSTER_TESTS)' ./tests/endtoend && test -z "$$(ls "$$reports")"
