@@ -9,7 +9,7 @@ and an unanswered batch reduces the send window. That is the documented behavior
 **Fix.** The five tests run under `testing/synctest`, with the real client and API handlers on in-memory connections. The clock advances only while
 every goroutine is blocked. The only change outside tests is a replaceable dialer. Assertions, limits and numbers of writes are the same.
 The batching test spreads its writes over one virtual second, so that the queue always exceeds the limits of a request.
-`make test-race` runs the package with the others again.
+`make test-race` still runs the package alone, because its other tests use the real clock.
 
 The failures are those of 10 processes on 4 cores, each running the package twice with `-race -short`. Each planted defect fails the new test.
 
