@@ -48,7 +48,7 @@ func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions)
 	}
 	target, refusal := deploy.FindByPrefix(deployments, id)
 	if refusal == nil {
-		refusal = deploy.CheckStored(target, c.router.GetGroupCount())
+		refusal = deploy.CheckStoredInAllGroups(target, c.router.GetGroupCount())
 	}
 	if refusal != nil {
 		return MigrationReport{}, newError(refusal, nil)

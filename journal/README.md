@@ -248,6 +248,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Unannounced machines confirmed each other](unannounced-machines-confirm-each-other.md)
 - [A retired machine reported a healthy cluster as unavailable](retired-machine-answers-status.md)
 - [`restore node` refused the registry of an empty node](restore-refuses-registry.md)
+- [A migration to an archived deployment moved only some groups](migration-to-archived-deployment.md)
 - [An unawaited branch let a cancellation overtake a message](unawaited-branch-lets-cancellation-overtake-message.md)
 - [A restored cluster sent requests whose keys had changed](uncertain-idempotency-keys.md)
 - [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)

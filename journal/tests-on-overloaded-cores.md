@@ -1,11 +1,13 @@
 # Tests that fail on overloaded cores
 
-Two developers, both models, repeated the tests with several suites at once on a few cores, to find intermittent failures. **The causes below are not fixed.**
+Developers, all models, repeated the tests with several suites at once on a few cores, to find intermittent failures. No limit or workload was changed.
 
-| Test | Failures | Suspected cause |
-|---|---|---|
-| `TestWritesAreBatchedWithinTheRequestLimits/few_large` | 16 of 35 runs with `-race` and 10 processes on 6 cores, and none without `-race`. Those that were examined took 95 to 118 calls, against a limit of 50. | Slow answers shrink the send window, and with it the batches. |
-| `TestInspectionThroughTunnelDoesNotRetryAfterGroupTimeout` | 1 of the same 35 | The status probe exceeded 1.5 s, so the client retried. |
-| Several tests in `tests/endtoend`, such as `TestRollingRestartFinishesFetchesThatAreNotIdempotent`, `TestExpiredOutcomeIsMarkedInEveryInterface` and `TestSharedSnapshotResumesGroupWithoutMajorityState` | Repeatedly, with three suites on 10 cores | Not established. Some reached the timeout of 180 s. |
-
-No limit or workload was changed. `make test-race` now runs the client's package by itself, which only reduces the contention.
+| Test | Failures | Cause | State |
+|---|---|---|---|
+| Six tests of the client | Up to 20 of 20 runs with `-race` | They depended on the real clock. | [Fixed](client-tests-in-virtual-time.md) |
+| `TestReplacementWhileAnotherNodeIsDown` | 1 of 18 | A defect of the product | [Fixed](unannounced-machine-with-slow-peers.md) |
+| `TestExpiredOutcomeIsMarkedInEveryInterface` | 3 of 10, and later 0 of 18 | Reading the retained outcome took longer than its retention of 1 s. | The test repeats the commit and the reads until they take less. |
+| `TestSharedSnapshotResumesGroupWithoutMajorityState` | 4 of 10, and later 0 of 18 | From the code: a slow follower's snapshot preceded the deletion, so three nodes agreed. | The test waits until that follower has applied the deletion. |
+| `TestRollingRestartFinishesFetchesThatAreNotIdempotent`, `TestValuesMeanWhatEncodingJSONSays` | 2 of 18 for the first | The timeout of 180 s, while contracts took several seconds each | Open |
+| `TestEndpointsAndKeysChangeUnderLoad` | 1 of 10, and later 0 of 18 | Not established. A contract got the documented `ErrOutcomeUnknown` of an endpoint that is no longer idempotent. | Open |
+| `TestShortCheck` | 1 of 26 | Not established | Open |

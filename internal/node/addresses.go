@@ -117,8 +117,7 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 		go func() {
 			peer := platform.NodeID{Group: self.Group, Slot: (self.Slot + offset) % platform.GroupSize}
 			// A peer that does not answer has no objection.
-			answer, _ := routing.GetNodeClient(n.router, peer, reprisev1connect.NewRepriseServiceClient).GetTopology(ctx, &reprisev1.GetTopologyRequest{})
-			answers <- answer
+			answers <- n.requestTopology(ctx, peer)
 		}()
 	}
 	var err error
@@ -136,6 +135,18 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// requestTopology returns nil if peer refuses the call, or ctx ends. It repeats a call that fails slowly, because a
+// dial's timeout can be shorter than that of ctx.
+func (n *node) requestTopology(ctx context.Context, peer platform.NodeID) *reprisev1.Topology {
+	for {
+		startTime := time.Now()
+		answer, err := routing.GetNodeClient(n.router, peer, reprisev1connect.NewRepriseServiceClient).GetTopology(ctx, &reprisev1.GetTopologyRequest{})
+		if err == nil || ctx.Err() != nil || time.Since(startTime) < addressCheckTimeout {
+			return answer
+		}
+	}
 }
 
 // waitUntilSlotIsOwned returns false if ctx ends first.

@@ -43,6 +43,7 @@ func TestRollbackToAnArchivedReleaseOfAChild(t *testing.T) {
 
 	h.removeFromChildGroup(first.id)
 	h.requireDeployment(first, "archived, 0 open, 0 held")
+	h.requireCommand(false, "only 1 of 2 groups store", "deployment", "migrate", first.id)
 	h.requireCommand(true, "Activated deployment "+first.id, "deployment", "rollback")
 	h.requireDeployment(first, "active, 0 open, 0 held")
 	h.requireCommand(false, "has already replaced the later release", "deployment", "rollback")

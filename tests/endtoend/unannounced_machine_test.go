@@ -70,7 +70,7 @@ func TestUnannouncedMachineWaitsForSlowPeers(t *testing.T) {
 	h.pauseOriginalNodes()
 	h.startMachine(replaced, h.saveEditedTopology(replaced, next), directory)
 	h.waitUntilListening(next.Client)
-	time.Sleep(time.Second)
+	time.Sleep(4 * time.Second) // A TLS handshake times out after 3 s.
 	h.requireNoError(h.cluster.Recover())
 	h.requireNoReplica(directory)
 }

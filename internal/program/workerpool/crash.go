@@ -45,7 +45,7 @@ func (r *crashReport) addLine(line string) {
 			return
 		}
 	}
-	if strings.HasPrefix(line, spanQueueFrame) {
+	if strings.HasPrefix(line, spanQueueFrame) && !r.hasPrefix("panic: ") {
 		r.fatalLine = "fatal error: out of memory in the garbage collector"
 	}
 	// A line that does not parse leaves the sizes at 0, which blames no task.

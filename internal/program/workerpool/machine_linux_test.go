@@ -103,3 +103,12 @@ func TestCrashReportTellsShortageFromPanic(t *testing.T) {
 		}
 	}
 }
+
+func TestPanicThatQuotesTheGarbageCollectorIsNoShortage(t *testing.T) {
+	var report crashReport
+	report.addLine("panic: defect")
+	report.addLine(spanQueueFrame + "drain()")
+	if report.isShortage() {
+		t.Errorf("the report %+v is a shortage, expected the program's panic", report)
+	}
+}

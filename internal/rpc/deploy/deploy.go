@@ -155,7 +155,15 @@ func IsPausedInAnyGroup(status *reprisev1.DeploymentStatus) bool {
 // CheckStored returns an error if a group lacks a deployment that a rollback must not copy: one that was never
 // activated, or whose copy would lack its pause.
 func CheckStored(status *reprisev1.DeploymentStatus, groupCount int) *reprisev1.Error {
-	if len(status.Groups) < groupCount && (status.ActivationTimeMicros == 0 || IsPausedInAnyGroup(status)) {
+	if status.ActivationTimeMicros == 0 || IsPausedInAnyGroup(status) {
+		return CheckStoredInAllGroups(status, groupCount)
+	}
+	return nil
+}
+
+// CheckStoredInAllGroups returns an error if a group lacks the deployment.
+func CheckStoredInAllGroups(status *reprisev1.DeploymentStatus, groupCount int) *reprisev1.Error {
+	if len(status.Groups) < groupCount {
 		return reprisev1.NewError(failedPrecondition, "only %d of %d groups store deployment %.12s; deploy its executable again", len(status.Groups), groupCount, status.Id)
 	}
 	return nil
