@@ -249,6 +249,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A retired machine reported a healthy cluster as unavailable](retired-machine-answers-status.md)
 - [`restore node` refused the registry of an empty node](restore-refuses-registry.md)
 - [A migration to an archived deployment moved only some groups](migration-to-archived-deployment.md)
+- [A group without a majority state names no remedy if one replica has halted](missing-alarm-after-halted-replica.md)
 - [An unawaited branch let a cancellation overtake a message](unawaited-branch-lets-cancellation-overtake-message.md)
 - [A restored cluster sent requests whose keys had changed](uncertain-idempotency-keys.md)
 - [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)
