@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/admin/inspection"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
@@ -134,6 +135,12 @@ func (f *transactionListFlags) printPages(command *cobra.Command, cluster *clien
 	request := &reprisev1.ListTransactionsRequest{Filter: &f.filter, Cursor: f.cursor, PageSize: validation.MaxPageSize}
 	unreachable := []map[string]any{}
 	var failures []string
+	addUnreachableGroups := func(groups []*reprisev1.UnreachableGroup) {
+		for _, group := range groups {
+			unreachable, failures = append(unreachable, map[string]any{"group": group.Group, "error": group.Error}), append(failures, group.Error)
+		}
+	}
+	addUnreachableGroups(inspection.ListOmittedGroups(f.cursor))
 	var scannedCount uint64
 	for hasMore := true; hasMore; hasMore = request.Cursor != "" && (f.limit == 0 || uint(printer.itemCount) < f.limit) {
 		if f.limit > 0 {
@@ -147,9 +154,7 @@ func (f *transactionListFlags) printPages(command *cobra.Command, cluster *clien
 		if err := printer.addPage(page.Transactions); err != nil {
 			return err
 		}
-		for _, group := range page.UnreachableGroups {
-			unreachable, failures = append(unreachable, map[string]any{"group": group.Group, "error": group.Error}), append(failures, group.Error)
-		}
+		addUnreachableGroups(page.UnreachableGroups)
 		request.Cursor, scannedCount = page.Cursor, scannedCount+page.ScannedCount
 		progress.reportProgress("Scanned %d transactions, listed %d...", scannedCount, printer.itemCount)
 	}

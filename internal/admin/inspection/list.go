@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"fmt"
 	"slices"
 	"time"
 
@@ -80,6 +81,22 @@ func (l *listing) loadCursor(text string) *reprisev1.Error {
 		return validation.NewError("cursor", "it belongs to another filter")
 	}
 	return nil
+}
+
+// ListOmittedGroups returns the groups that failed on a page before cursorText. The later responses of ListTransactions
+// omit them without naming them. The result is nil for an undecodable cursorText, which ListTransactions refuses.
+func ListOmittedGroups(cursorText string) (groups []*reprisev1.UnreachableGroup) {
+	var cursor reprisev1.TransactionListCursor
+	encoded, err := base64.RawURLEncoding.DecodeString(cursorText)
+	if err != nil || cursor.UnmarshalVT(encoded) != nil {
+		return nil
+	}
+	for _, group := range cursor.UnreachableGroups {
+		groups = append(groups, &reprisev1.UnreachableGroup{
+			Group: group, Error: fmt.Sprintf("the cursor omits group %d, which did not answer for an earlier page", group),
+		})
+	}
+	return groups
 }
 
 // canMatch reports whether the filter admits any transaction of the present phase.
