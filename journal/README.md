@@ -63,6 +63,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Two cancellations of one transaction both lacked `duplicate`](concurrent-cancellations-lack-duplicate.md)
 - [A change of leader opened one connection per wait](connection-per-wait.md)
 - [Failed look-ups in the console](console-failed-lookups.md)
+- [The console rounded decimal amounts](console-rounds-decimals.md)
 - [A continued list omitted a group and reported success](continued-list-omits-group.md)
 - [The upgrade from format version 2 stranded transactions](converted-waiters-and-proofs.md)
 - [A parent with costly children made its counters unreadable](costly-start-checks.md)

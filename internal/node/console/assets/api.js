@@ -23,11 +23,17 @@ export class CallError extends Error {
   }
 }
 
-/** Parses integers outside the exact range of a number as bigint. @param {string} text */
+/**
+ * Parses integers outside the exact range of a number as bigint. Any other number whose text would change becomes raw JSON;
+ * only payloads have such numbers.
+ * @param {string} text
+ */
 function parseExactJSON(text) {
-  return JSON.parse(text, (_, value, /** @type {{source: string}} */ context) =>
-    typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(context.source) ? BigInt(context.source) : value,
-  );
+  return JSON.parse(text, (_, value, /** @type {{source: string}} */ context) => {
+    if (typeof value !== "number") return value;
+    if (!Number.isSafeInteger(value) && /^-?\d+$/.test(context.source)) return BigInt(context.source);
+    return String(value) === context.source ? value : JSON.rawJSON?.(context.source);
+  });
 }
 
 /**
