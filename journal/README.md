@@ -62,6 +62,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A fast clock let a timeout win against an acknowledged message](clock-skew-and-short-timeouts.md)
 - [Two cancellations of one transaction both lacked `duplicate`](concurrent-cancellations-lack-duplicate.md)
 - [A change of leader opened one connection per wait](connection-per-wait.md)
+- [The console collapsed repeated spaces](console-collapses-spaces.md)
 - [Failed look-ups in the console](console-failed-lookups.md)
 - [The console rounded decimal amounts](console-rounds-decimals.md)
 - [A continued list omitted a group and reported success](continued-list-omits-group.md)

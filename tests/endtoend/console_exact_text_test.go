@@ -37,3 +37,18 @@ func TestConsoleKeepsTheDigitsOfNumbers(t *testing.T) {
 	b := openMockTransaction(t, &reprisev1.TransactionDescription{}, "[99999999999999.99,1.000000000000000001,19.90,1e400,-0,9007199254740993,19.5]")
 	b.waitForTexts("pre", "99999999999999.99,", "1.000000000000000001,", "19.90,", "1e400,", "-0,", "9007199254740993,", "19.5")
 }
+
+func TestConsoleKeepsRepeatedSpaces(t *testing.T) {
+	b := openMockTransaction(t, &reprisev1.TransactionDescription{
+		Waits: []*reprisev1.TransactionWait{{
+			Kind:              reprisev1.WaitKind_WAIT_KIND_MESSAGE,
+			Description:       "wait a  b",
+			UnmatchedMessages: []*reprisev1.UnmatchedMessage{{Key: &reprisev1.ObjectKey{}, Reason: "reason a  b"}},
+		}},
+		Participants: []*reprisev1.ParticipantDescription{{Error: "hold a  b"}},
+		Timeline:     []*reprisev1.TimelineEvent{{Kind: "start", Description: "event a  b"}},
+		Effects:      []string{"effect a  b"},
+	}, "null")
+	// Unlike textContent, innerText has only the spaces that are rendered.
+	b.waitForCondition(`["wait", "reason", "hold", "event", "effect"].every((name) => document.body.innerText.includes(name + " a  b"))`)
+}
