@@ -168,6 +168,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The raise to version 4 succeeded in a stalled group](raise-succeeded-without-majority-state.md)
 - [Reads of an unavailable group used up the memory of all reads](read-budget-during-outage.md)
 - [A read across groups ended the leader's process](read-reply-size.md)
+- [The retry of a read named the healthy group](read-retry-names-healthy-group.md)
 - [An unchanged program could not migrate to its rebuild](rebuild-cannot-migrate.md)
 - [A short retention made the files of message IDs grow without bound](receipt-segments.md)
 - [Recipient queries accumulated in the outbox during an outage](recipient-queries-fill-outbox.md)

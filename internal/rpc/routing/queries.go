@@ -2,6 +2,8 @@ package routing
 
 import (
 	"context"
+	"errors"
+	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -121,13 +123,23 @@ func (r *Router) Read(ctx context.Context, request *reprisev1.ReadRequest) (resp
 	if r.config.LocalOnly {
 		group = r.config.LocalID.Group
 	}
+	// A coordinator's answer names the group that has failed. A later attempt without an answer must not replace it,
+	// because the watchdog cancels each slow attempt on a follower.
+	var lastAnswer *reprisev1.Error
 	err = r.runCall(ctx, call{group: group, acceptsFollower: true, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
 		response, err = node.Read(ctx, request)
 		if err == nil && len(response.Values) != len(request.Keys) {
 			return reprisev1.NewError(rpc.Internal, "group %d returned %d values for %d keys", group, len(response.Values), len(request.Keys))
 		}
+		_, isNetworkError := errors.AsType[*net.OpError](err)
+		if decoded := rpc.DecodeError(err); decoded.GetCode() == rpc.Unavailable && !isNetworkError {
+			lastAnswer = decoded
+		}
 		return err
 	}})
+	if lastAnswer != nil && rpc.DecodeError(err).GetCode() == rpc.Unavailable {
+		return nil, lastAnswer
+	}
 	return response, err
 }
 
