@@ -280,4 +280,5 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A waiting cancellation blocked the resumption of timers](waiting-cancellation-blocks-restore-resume.md)
 - [Watches lost their cursor, and waits hid or ignored a change of token](waits-and-watches.md)
 - [A restore ran out the timeouts of waits that it had delayed](waits-during-a-restore.md)
+- [A watch printed no cursor while a group was unavailable](watch-with-unavailable-group.md)
 - [Fault tests that had become weaker](weakened-fault-tests.md)

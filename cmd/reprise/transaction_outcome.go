@@ -197,7 +197,13 @@ func (f watchFlags) printOutcomes(command *cobra.Command, flags *clusterFlags, c
 		}
 		return nil
 	})
-	if hasBatch && !slices.Contains(positions, nil) {
+	if hasBatch {
+		for group, position := range positions {
+			if position == nil { // Only the cursor 0 is certain to omit no outcome of the group.
+				positions[group] = new(watchPosition)
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: group %d has not answered, so a continuation begins with the first outcome of its history.\n", group)
+			}
+		}
 		fmt.Fprintf(command.ErrOrStderr(), "Continue with --cursor %s\n", formatWatchPositions(positions))
 	}
 	if errors.Is(err, errWatchLimit) || command.Context().Err() != nil {

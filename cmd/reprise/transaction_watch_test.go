@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -31,6 +32,8 @@ type outcomeService struct {
 	waitCount   atomic.Int64
 	// batchDuration is the time that the transfer of the batch takes.
 	batchDuration time.Duration
+	// hasUnavailableGroup makes group 1 send no batch, and interrupts the command at its first output.
+	hasUnavailableGroup bool
 }
 
 func (s *outcomeService) GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
@@ -49,7 +52,11 @@ func (s *outcomeService) Wait(context.Context, *reprisev1.WaitRequest) (*reprise
 	return nil, rpc.EncodeError(reprisev1.NewError(rpc.Unauthenticated, "the token is no longer valid"))
 }
 
-func (*outcomeService) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, stream *connect.ServerStream[reprisev1.OutcomeBatch]) error {
+func (s *outcomeService) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, stream *connect.ServerStream[reprisev1.OutcomeBatch]) error {
+	if request.Group == 1 && s.hasUnavailableGroup {
+		<-ctx.Done()
+		return nil
+	}
 	time.Sleep(time.Duration(request.Group) * 100 * time.Millisecond)
 	_ = stream.Send(&reprisev1.OutcomeBatch{Cursor: request.Cursor})
 	if request.Group == 0 && request.Cursor == 0 {
@@ -83,6 +90,14 @@ func (w slowWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// cancellingWriter cancels a context at each write.
+type cancellingWriter context.CancelFunc
+
+func (cancel cancellingWriter) Write(data []byte) (int, error) {
+	cancel()
+	return len(data), nil
+}
+
 // runCommand returns the standard output and error of `reprise tx`.
 func (s *outcomeService) runCommand(t *testing.T, arguments ...string) (output, diagnostics string, err error) {
 	mux := http.NewServeMux()
@@ -104,6 +119,9 @@ func (s *outcomeService) runCommand(t *testing.T, arguments ...string) (output, 
 	root.SetErr(&diagnosticBuffer)
 	ctx, cancel := context.WithTimeout(t.Context(), testkit.Timeout)
 	defer cancel()
+	if s.hasUnavailableGroup {
+		root.SetOut(io.MultiWriter(&outputBuffer, cancellingWriter(cancel)))
+	}
 	err = root.ExecuteContext(ctx)
 	return outputBuffer.String(), diagnosticBuffer.String(), err
 }
@@ -123,6 +141,14 @@ func TestLimitedWatchesPrintEachOutcomeOnce(t *testing.T) {
 		if actual := strings.Join(ids, " "); actual != "c-0 c-1 c-2 c-3 c-4" || position != "--cursor=1,0" {
 			t.Errorf("the watches printed %s and %s, expected each ID once and --cursor=1,0", actual, position)
 		}
+	}
+}
+
+func TestInterruptedWatchPrintsACursorWhileAGroupIsUnavailable(t *testing.T) {
+	_, diagnostics, err := (&outcomeService{hasUnavailableGroup: true}).runCommand(t, "watch")
+	testkit.RequireNoError(t, err)
+	if !strings.Contains(diagnostics, "group 1 has not answered") || !strings.HasSuffix(diagnostics, "--cursor 1,0\n") {
+		t.Errorf("the watch printed %q, expected a warning about group 1 and --cursor 1,0", diagnostics)
 	}
 }
 
