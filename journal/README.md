@@ -206,6 +206,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Retired credentials kept working](retired-credentials.md)
 - [A retried cancellation overtook an acknowledged message](retried-cancellation-overtakes-fetch.md)
 - [Requests that waited for Retry-After delayed other retries](retry-after-delays-other-retries.md)
+- [`Retry-After` was ignored in oversized headers](retry-after-in-oversized-headers.md)
 - [A dry run made the first rollback fail](rollback-after-dry-run.md)
 - [A migration skipped transactions whose deadline was extended](scan-and-extended-deadlines.md)
 - [A scanning waiter missed its message](scanning-waiter-misses-wake-up.md)

@@ -93,6 +93,7 @@ func (c *connection) readResponse() error {
 var (
 	headerEndPattern     = regexp.MustCompile(`\n\r?\n`)
 	chunkedHeaderPattern = regexp.MustCompile(`(?im)^transfer-encoding\s*:.*chunked`)
+	retryHeaderPattern   = regexp.MustCompile(`(?m)^(?i:retry-after|date):[\t -~]*\r\n`)
 )
 
 // peekInvalidFraming reports whether the next reply is HTTP/1.0 and chunked (RFC 9112, section 6.1). fasthttp drops
@@ -115,11 +116,14 @@ func (c *connection) peekInvalidFraming() bool {
 const chunkedContentLength = -1
 
 // parseBufferedStatusLine reports whether the unread input begins with the status line of a final reply.
+// It also parses the complete buffered headers that parseRetryAfter uses.
 func (c *connection) parseBufferedStatusLine() bool {
 	header := &c.response.Header
 	buffered, _ := c.reader.Peek(c.reader.Buffered())
-	line, _, isComplete := bytes.Cut(buffered, []byte("\r\n"))
-	return isComplete && header.Read(bufio.NewReader(strings.NewReader(string(line)+"\r\n\r\n"))) == nil &&
+	line, headerLines, isComplete := bytes.Cut(buffered, []byte("\r\n"))
+	retryHeaders := bytes.Join(retryHeaderPattern.FindAll(headerLines, -1), nil)
+	text := string(line) + "\r\n" + string(retryHeaders) + "\r\n"
+	return isComplete && header.Read(bufio.NewReaderSize(strings.NewReader(text), len(text))) == nil &&
 		checkStatusLine(header) == nil && header.StatusCode() >= http.StatusOK
 }
 

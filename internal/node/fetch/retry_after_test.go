@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,4 +28,39 @@ func TestRetryAfterIsReadAsSecondsOrDate(t *testing.T) {
 			t.Errorf("Retry-After %q gives %v, expected %v", value, delay, expected)
 		}
 	}
+}
+
+const rateLimitStatusLine = "HTTP/1.1 429 Too Many Requests\r\n"
+
+// formatPaddingHeader returns a header line of byteCount bytes.
+func formatPaddingHeader(byteCount int) string {
+	return "X: " + strings.Repeat("a", byteCount-len("X: \r\n")) + "\r\n"
+}
+
+// checkRetryAfter answers a request with the status 429 and headers.
+func checkRetryAfter(t *testing.T, headers string, expected time.Duration) error {
+	url, requests := startScriptedServer(t)
+	results := startFetch(newClient(t, Config{}, topology.Endpoint{URL: url}), "key")
+	testkit.Receive(t, requests).sendReply(rateLimitStatusLine + headers + "Content-Length: 0\r\n\r\n")
+	if delay := expectStatus(t, results, platform.FetchReplied).RetryAfter; delay != expected {
+		return fmt.Errorf("RetryAfter is %v, expected %v", delay, expected)
+	}
+	return nil
+}
+
+func TestRetryAfterIsReadFromOversizedHeaders(t *testing.T) {
+	for headers, expected := range map[string]time.Duration{
+		"Retry-After: 30\r\n": 30 * time.Second,
+		"date: Sun, 06 Nov 1994 08:49:37 GMT\r\nretry-after: Sun, 06 Nov 1994 08:50:37 GMT\r\n": time.Minute,
+		"X-Retry-After: 30\r\n": 0,
+		"Retry-After: soon\r\n": 0,
+		// The limit truncates this value after its first digit.
+		formatPaddingHeader(maxReplyHeaderBytes-len(rateLimitStatusLine+"Retry-After: 3")) + "Retry-After: 3x\r\n": 0,
+	} {
+		testkit.RequireNoError(t, checkRetryAfter(t, headers+formatPaddingHeader(maxReplyHeaderBytes), expected))
+	}
+}
+
+func TestKnownIssueRetryAfterBeyondTheHeaderLimitIsIgnored(t *testing.T) {
+	testkit.ExpectFailure(t, checkRetryAfter(t, formatPaddingHeader(maxReplyHeaderBytes)+"Retry-After: 30\r\n", 30*time.Second))
 }
