@@ -100,6 +100,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A fence blocked its whole key](fence-blocks-its-key.md)
 - [A fence delayed receivers that could not receive its message](fence-ignores-filters.md)
 - [An undecided sender spread an outage to other groups](fence-spreads-an-outage.md)
+- [Deduplication compares a 32-bit float by its shortest digits](float32-deduplication.md)
 - [A node deleted and moved files that were not its own](foreign-files-in-data-directory.md)
 - [A request was sent after the service had forgotten its key](forgotten-idempotency-key.md)
 - [A delayed request timed out on a lock that had been free](free-lock-times-out.md)
