@@ -69,7 +69,10 @@ func (c *Client) refreshTopology(seedAddresses []string, hasFailure, isRetry boo
 	topology, err := c.transport.NewNode(address, c.topology.ClusterId, 0).GetTopology(ctx, &reprisev1.GetTopologyRequest{})
 	if err == nil {
 		c.router.MergeTopology(topology)
-		if index >= len(seedAddresses) && address != c.gatewayAddress {
+		if index >= len(seedAddresses) {
+			if isSameAddress(address, c.gatewayAddress) {
+				return true
+			}
 			address = ""
 		}
 		if c.gatewayAddress != "" && c.gatewayAddress != address && (hasFailure || address == "") {
@@ -124,14 +127,15 @@ func discoverTopology(ctx context.Context, transport *rpc.Transport, addresses [
 // reachesTopology reports whether an address of the topology other than seedAddress answers. Otherwise seedAddress is a
 // tunnel or a load balancer, and the only route to the cluster. A tunnel can have the address of its node.
 func (c *Client) reachesTopology(ctx context.Context, seedAddress string) bool {
+	isSeed := func(address string) bool { return isSameAddress(address, seedAddress) }
 	var addresses, peerAddresses []string
 	for _, group := range c.topology.Groups {
 		addresses = append(addresses, group.Addresses...)
-		if slices.Contains(group.Addresses, seedAddress) {
+		if slices.ContainsFunc(group.Addresses, isSeed) {
 			peerAddresses = group.Addresses
 		}
 	}
-	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == seedAddress })
+	addresses = slices.DeleteFunc(addresses, isSeed)
 	if len(addresses) == 0 {
 		return true
 	}
@@ -155,6 +159,16 @@ func (c *Client) reachesTopology(ctx context.Context, seedAddress string) bool {
 		}
 	}
 	return false
+}
+
+// isSameAddress reports whether a and b differ at most in their name for localhost.
+func isSameAddress(a, b string) bool { return normalizeLocalhost(a) == normalizeLocalhost(b) }
+
+func normalizeLocalhost(address string) string {
+	if host, port, _ := net.SplitHostPort(address); host == "127.0.0.1" || host == "::1" || strings.EqualFold(host, "localhost") {
+		return net.JoinHostPort("localhost", port)
+	}
+	return address
 }
 
 func fetchTopology(ctx context.Context, node *rpc.Node) (*reprisev1.Topology, error) {
