@@ -58,6 +58,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A rollback aborted contracts that start others](child-start-after-rollback.md)
 - [The guards against repeated chunks stopped correct groups](chunk-guards-stopped-correct-groups.md)
 - [The client's tests depended on the load of the machine](client-tests-in-virtual-time.md)
+- [A padded chunk size or a forbidden trailer loses a reply](chunk-sizes-and-trailers.md)
 - [The Go client through a tunnel](client-through-tunnel.md)
 - [A fast clock let a timeout win against an acknowledged message](clock-skew-and-short-timeouts.md)
 - [Two cancellations of one transaction both lacked `duplicate`](concurrent-cancellations-lack-duplicate.md)
