@@ -14,6 +14,9 @@ import (
 // statusHedgeDelay exceeds the time in which a working node answers.
 const statusHedgeDelay = time.Second
 
+// searchHedgeDelay replaces statusHedgeDelay after the answer of a node without a majority.
+const searchHedgeDelay = 100 * time.Millisecond
+
 // GetClusterStatus returns the health and the activity of every group and node. It needs no leader. It asks the
 // nodes at addresses in order, or all nodes if there are none, and moves on when one fails or is silent for a second.
 // After an answer from a node that reaches no majority of any group, it seeks a better one for up to two seconds.
@@ -33,6 +36,7 @@ func (c *Client) GetClusterStatus(ctx context.Context, addresses ...string) (*re
 	var lastErr error
 	var minorityStatus *reprisev1.ClusterStatus
 	var searchTimeout <-chan time.Time
+	hedgeDelay := statusHedgeDelay
 	for pendingCount := 0; pendingCount+len(addresses) > 0; {
 		if len(addresses) > 0 {
 			address := addresses[0]
@@ -49,9 +53,10 @@ func (c *Client) GetClusterStatus(ctx context.Context, addresses ...string) (*re
 			}
 			if next.err == nil && minorityStatus == nil {
 				minorityStatus, searchTimeout = next.status, time.After(2*statusHedgeDelay)
+				hedgeDelay = searchHedgeDelay
 			}
 			lastErr, pendingCount = next.err, pendingCount-1
-		case <-time.After(statusHedgeDelay):
+		case <-time.After(hedgeDelay):
 		case <-searchTimeout:
 			return minorityStatus, nil
 		}

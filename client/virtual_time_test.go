@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -49,6 +50,7 @@ func connectInMemory(t *testing.T, handlersByAddress map[string]http.Handler, se
 	for address, handler := range handlersByAddress {
 		listeners[address] = &pipeListener{connections: make(chan net.Conn), closed: make(chan struct{})}
 		httpServer := &http.Server{Handler: handler, Protocols: new(http.Protocols)}
+		httpServer.ErrorLog = slog.NewLogLogger(servertest.NewFailingLogger(t).Handler(), slog.LevelError)
 		httpServer.Protocols.SetHTTP1(true)
 		httpServer.Protocols.SetUnencryptedHTTP2(true)
 		go httpServer.Serve(listeners[address])
@@ -78,7 +80,7 @@ func newInMemoryCluster(t *testing.T, groupCount int) (*servertest.Cluster, map[
 	handlersByAddress := map[string]http.Handler{}
 	for groupIndex, group := range cluster.Groups {
 		for slot, node := range group.Nodes {
-			config := server.Config{Self: platform.NodeID{Group: groupIndex, Slot: slot}, Topology: cluster.Topology, Backend: node}
+			config := server.Config{Logger: servertest.NewFailingLogger(t), Self: platform.NodeID{Group: groupIndex, Slot: slot}, Topology: cluster.Topology, Backend: node}
 			handlersByAddress[node.Address] = server.New(config).Handler()
 		}
 	}

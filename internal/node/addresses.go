@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,29 +113,33 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	answers := make(chan *reprisev1.Topology, platform.GroupSize)
-	for offset := 1; offset < platform.GroupSize; offset++ {
-		go func() {
-			peer := platform.NodeID{Group: self.Group, Slot: (self.Slot + offset) % platform.GroupSize}
-			// A peer that does not answer has no objection.
-			answers <- n.requestTopology(ctx, peer)
-		}()
+	type answer struct {
+		slot     int
+		topology *reprisev1.Topology
 	}
-	var err error
+	answers := make(chan answer, platform.GroupSize)
+	for offset := 1; offset < platform.GroupSize; offset++ {
+		peer := platform.NodeID{Group: self.Group, Slot: (self.Slot + offset) % platform.GroupSize}
+		go func() { answers <- answer{peer.Slot, n.requestTopology(ctx, peer)} }()
+	}
 	for range platform.GroupSize - 1 {
-		if groups := (<-answers).GetGroups(); self.Group < len(groups) && self.Slot < len(groups[self.Group].Addresses) {
+		// A peer that does not answer neither raises nor withdraws an objection.
+		next := <-answers
+		if groups := next.topology.GetGroups(); self.Group < len(groups) && self.Slot < len(groups[self.Group].Addresses) {
 			address := groups[self.Group].Addresses[self.Slot]
 			if address != n.addresses.Client {
-				err = errors.New(n.describeForeignAddress(address))
+				n.addressObjections[next.slot] = errors.New(n.describeForeignAddress(address))
 				continue
 			}
+			n.addressObjections[next.slot] = nil
 			missingCount--
 			if missingCount == 0 {
+				clear(n.addressObjections[:])
 				return nil
 			}
 		}
 	}
-	return err
+	return cmp.Or(n.addressObjections[:]...)
 }
 
 // requestTopology returns nil if peer refuses the call, or ctx ends. It repeats a call that fails slowly, because a

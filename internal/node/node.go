@@ -66,6 +66,8 @@ type node struct {
 	pendingLookupIDs *semaphore.Weighted
 	// isShardMapStored belongs to the goroutine that runs the instances.
 	isShardMapStored bool
+	// addressObjections has the latest answer of each slot to checkSlotOwnership, which alone uses it.
+	addressObjections [platform.GroupSize]error
 	// ownsSlot is the result of the latest checkSlotOwnership.
 	ownsSlot atomic.Bool
 	// credentials is nil on a cluster without credentials.

@@ -37,16 +37,35 @@ func (h *replacementHarness) hasNewCertificate(dataDirectory string, id platform
 	return store.FindEntry(entry.Name).GetRevision() == entry.Revision
 }
 
-func (h *replacementHarness) requireNoReplica(directory string) {
+// checkNoReplica waits for the first decision of the machine in directory.
+func (h *replacementHarness) checkNoReplica(directory string) (violation error) {
 	h.Helper()
-	h.waitUntil("the machine refuses to run a replica", func() bool {
+	h.waitUntil("the machine opens or refuses a replica", func() bool {
 		content, err := os.ReadFile(filepath.Join(directory, "node.log"))
 		h.requireNoError(err)
 		if _, err := os.Stat(filepath.Join(directory, "data", "consensus")); err == nil {
-			h.Fatalf("the machine has opened a replica:\n%s", content)
+			violation = errors.New("an unannounced machine has opened a replica")
 		}
-		return strings.Contains(string(content), "not running a replica")
+		return violation != nil || strings.Contains(string(content), "not running a replica")
 	})
+	return violation
+}
+
+// startUnannouncedMachines starts machineCount machines in turn with one edited file, and returns checkNoReplica's first error.
+func (h *replacementHarness) startUnannouncedMachines(machineCount int) error {
+	edited, path := h.cluster.GetTopology().Clone(), filepath.Join(h.TempDir(), "topology.toml")
+	for slot := range machineCount {
+		edited.Groups[0].Nodes[slot] = h.reserveAddresses()
+	}
+	h.requireNoError(edited.Save(path))
+	for slot := range machineCount {
+		directory := h.TempDir()
+		h.startMachine(platform.NodeID{Slot: slot}, path, directory)
+		if err := h.checkNoReplica(directory); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h *replacementHarness) waitUntilListening(address string) {
@@ -72,22 +91,30 @@ func TestUnannouncedMachineWaitsForSlowPeers(t *testing.T) {
 	h.waitUntilListening(next.Client)
 	time.Sleep(4 * time.Second) // A TLS handshake times out after 3 s.
 	h.requireNoError(h.cluster.Recover())
-	h.requireNoReplica(directory)
+	h.requireNoError(h.checkNoReplica(directory))
+}
+
+func TestUnannouncedMachineRemembersTheObjectionsOfStoppedPeers(t *testing.T) {
+	t.Parallel()
+	h := startReplacementHarness(t, 1)
+	replaced, directory := platform.NodeID{Slot: 2}, t.TempDir()
+	h.startMachine(replaced, h.saveEditedTopology(replaced, h.reserveAddresses()), directory)
+	h.requireNoError(h.checkNoReplica(directory))
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		h.requireNoError(h.cluster.Kill(id))
+	}
+	time.Sleep(2 * time.Second) // The check is repeated twice per second.
+	h.requireNoError(h.checkNoReplica(directory))
 }
 
 func TestUnannouncedMachinesDoNotConfirmEachOther(t *testing.T) {
 	t.Parallel()
-	h := startReplacementHarness(t, 1)
-	edited, path := h.cluster.GetTopology().Clone(), filepath.Join(t.TempDir(), "topology.toml")
-	directories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
-	for slot := range directories {
-		edited.Groups[0].Nodes[slot] = h.reserveAddresses()
-	}
-	h.requireNoError(edited.Save(path))
-	for slot, directory := range directories {
-		h.startMachine(platform.NodeID{Slot: slot}, path, directory)
-		h.requireNoReplica(directory)
-	}
+	testkit.RequireNoError(t, startReplacementHarness(t, 1).startUnannouncedMachines(3))
+}
+
+func TestKnownIssueFourUnannouncedMachinesConfirmEachOther(t *testing.T) {
+	t.Parallel()
+	testkit.ExpectFailure(t, startReplacementHarness(t, 1).startUnannouncedMachines(4))
 }
 
 func TestUnannouncedMachineDoesNotRetireTheCertificateOfItsSlot(t *testing.T) {
@@ -97,7 +124,7 @@ func TestUnannouncedMachineDoesNotRetireTheCertificateOfItsSlot(t *testing.T) {
 	replaced, next, directory := platform.NodeID{Slot: 2}, h.reserveAddresses(), t.TempDir()
 	isPublished := func() bool { return h.hasNewCertificate(filepath.Join(directory, "data"), replaced) }
 	h.startMachine(replaced, h.saveEditedTopology(replaced, next), directory)
-	h.requireNoReplica(directory)
+	h.requireNoError(h.checkNoReplica(directory))
 	time.Sleep(2 * time.Second) // The registry synchronizes every second.
 	if isPublished() {
 		t.Fatal("the machine has published its certificate before it owns the slot")
@@ -129,6 +156,12 @@ func TestStatusSkipsARetiredMachine(t *testing.T) {
 	h.waitUntil("the status is healthy", func() bool {
 		status, err := h.client.GetClusterStatus(h.ctx, h.cluster.GetClientAddresses()...)
 		return err == nil && isClusterHealthy(status)
+	})
+	h.requireNoError(h.cluster.Pause(platform.NodeID{Slot: 1}))
+	h.requireNoError(h.cluster.Pause(platform.NodeID{Slot: 2}))
+	h.waitUntil("the status passes two silent nodes", func() bool {
+		status, err := h.client.GetClusterStatus(h.ctx, h.cluster.GetClientAddresses()...)
+		return err == nil && status.Groups[0].LeaderSlot != nil
 	})
 }
 

@@ -59,7 +59,7 @@ func NewCluster(t testing.TB, config Config) *Cluster {
 	}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
-	logger := slog.New(slog.NewTextHandler(failingWriter{t}, nil))
+	logger := NewFailingLogger(t)
 	for id, listener := range listeners {
 		node := cluster.Groups[id.Group].Nodes[id.Slot]
 		node.handler = server.New(server.Config{
@@ -72,6 +72,11 @@ func NewCluster(t testing.TB, config Config) *Cluster {
 		})
 	}
 	return cluster
+}
+
+// NewFailingLogger returns a logger that fails t on any message.
+func NewFailingLogger(t testing.TB) *slog.Logger {
+	return slog.New(slog.NewTextHandler(failingWriter{t}, nil))
 }
 
 // failingWriter fails the test on any log message, such as that of a handler's panic.
