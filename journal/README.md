@@ -65,11 +65,13 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Failed look-ups in the console](console-failed-lookups.md)
 - [The upgrade from format version 2 stranded transactions](converted-waiters-and-proofs.md)
 - [A parent with costly children made its counters unreadable](costly-start-checks.md)
+- [A covered reservation waits for a failed group](covered-reservation-behind-prepare.md)
 - [A covered reservation waited behind thousands of larger ones](covered-reservation-waits.md)
 - [One wrong clock decided about credentials](credentials-and-wrong-clocks.md)
 - [Three ways in which a damaged node cost the group more than itself](damage-and-the-majority.md)
 - [The simulator did not damage the request that is sent](damage-of-the-sent-request.md)
 - [Probes of many lock upgrades stalled a group](deadlock-probe-cost.md)
+- [The probes of many lock waiters delay deadlines](deadlock-probes-delay-deadlines.md)
 - [Early lock timeouts of transactions that hold no lock](deadlock-victims-without-locks.md)
 - [Deadlock detection missed cycles and chose wrong victims](deadlock-victims.md)
 - [The default deadline cut short a longer wait](default-deadline-and-long-waits.md)
@@ -90,6 +92,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Expired lock waits blocked others, or got the lock](expired-lock-waits.md)
 - [Expired results returned after a crash](expired-result-returns.md)
 - [A start with other content succeeded after `retention`](expired-start-digest.md)
+- [A failed group's expired waits delay each message of their key](expired-waits-delay-messages.md)
 - [One failed link between two leaders stopped all commits across their groups](failed-link-between-leaders.md)
 - [One fast clock disabled the retries of idempotent fetches](fast-clock-ended-key-retention.md)
 - [A fast step waited until the slow steps of its batch had ended](fast-steps-behind-suspects.md)
@@ -127,6 +130,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A transaction of many short steps blocked its batch](long-replay-blocks-its-batch.md)
 - [A looping program blocked all others](looping-program-blocks-others.md)
 - [The losing case of a Select hid its message](losing-select-case.md)
+- [Thousands of waiting branches take quadratic time](many-waiting-branches.md)
 - [Map order through callbacks](map-order-through-callbacks.md)
 - [Admission ignored the node's memory](memory-limits.md)
 - [The message of a reported commit was not there yet](message-of-a-reported-commit.md)
@@ -161,6 +165,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The promise check could not read its own values after an upgrade](promise-check-upgrade-values.md)
 - [A rebuilt node became a voter while two nodes had the history](promotion-without-history.md)
 - [A publication's TTL was wrong across groups](publication-ttl-across-groups.md)
+- [The publications of one commit exceed the wake budget](publications-of-one-commit.md)
 - [The client's writes collapsed on a slow link with a queue](queued-client-link.md)
 - [The raise to version 4 succeeded in a stalled group](raise-succeeded-without-majority-state.md)
 - [Reads of an unavailable group used up the memory of all reads](read-budget-during-outage.md)

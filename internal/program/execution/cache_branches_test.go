@@ -1,0 +1,35 @@
+package execution_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// checkBranchesAreCached returns an error if the 20th answer restarts a program with branchCount waiting branches.
+func checkBranchesAreCached(t *testing.T, branchCount int) error {
+	startCount := 0
+	x := startProgram(t, func(tx *reprise.Tx) (any, error) {
+		startCount++
+		for range branchCount {
+			tx.Go(func() error { balances.Get(tx, "a"); return nil })
+		}
+		return nil, tx.Wait()
+	})
+	for index := range 20 {
+		startCount = 0
+		x.Answer(index, &programpb.Choice{})
+	}
+	if startCount != 0 {
+		return fmt.Errorf("one answer starts %d branches again, expected 0", startCount*branchCount)
+	}
+	return nil
+}
+
+func TestKnownIssueManyBranchesExceedTheExecutionCache(t *testing.T) {
+	testkit.RequireNoError(t, checkBranchesAreCached(t, 100))
+	testkit.ExpectFailure(t, checkBranchesAreCached(t, 2100))
+}
