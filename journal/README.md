@@ -65,7 +65,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Failed look-ups in the console](console-failed-lookups.md)
 - [The upgrade from format version 2 stranded transactions](converted-waiters-and-proofs.md)
 - [A parent with costly children made its counters unreadable](costly-start-checks.md)
-- [A covered reservation waits for a failed group](covered-reservation-behind-prepare.md)
+- [A covered reservation waited for a failed group](covered-reservation-behind-prepare.md)
 - [A covered reservation waited behind thousands of larger ones](covered-reservation-waits.md)
 - [One wrong clock decided about credentials](credentials-and-wrong-clocks.md)
 - [Three ways in which a damaged node cost the group more than itself](damage-and-the-majority.md)

@@ -2,16 +2,119 @@ package engine
 
 import (
 	"testing"
+	"time"
 
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
-func TestKnownIssueCoveredReservationWaitsForAPreparedCredit(t *testing.T) {
+// blockLargeReservation leaves a reservation of 1,000 waiting for a credit of 1,000 whose home, group 2, is unreachable.
+func (c placementCluster) blockLargeReservation(key string) (id string) {
+	c.commitUnnoticed(newCreditBody(1000, key))
+	return c.runBody(1, newDebitBody(1000, key))
+}
+
+func TestCoveredReservationPassesWaitersForAPreparedCredit(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("account", 1)
+		large := c.blockLargeReservation(key)
+		uncovered := c.runBody(home, newDebitBody(11, key))
+		covered := c.runBody(home, newDebitBody(10, key))
+		c.requireOutcome(c.runBody(home, newCreditBody(10, key)), "committed")
+		c.requireOutcome(covered, "committed")
+		c.requireOutcome(uncovered, "")
+		c.requireOutcome(large, "")
+		c.endOutageAfter(time.Second)
+		c.requireOutcome(large, "committed")
+		c.requireOutcome(uncovered, "insufficient_funds")
+	})
+}
+
+func TestCoveredReservationPassesABlockedRead(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("account", 1)
+		c.commitUnnoticed(newCreditBody(1, key))
+		reader := c.runBody(home, newReaderBody(key, 491))
+		covered := c.runBody(home, newDebitBody(10, key))
+		c.runBody(home, newCreditBody(500, key))
+		c.requireOutcome(covered, "committed")
+		c.requireOutcome(reader, "")
+		c.endOutageAfter(time.Second)
+		c.requireOutcome(reader, "committed")
+	})
+}
+
+func TestAbortOfAnUnfinishedHolderCoversABlockedReservation(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.createCounter("account", 1, 10)
+		holder := c.runBody(home, func(tx *reprise.Tx) error {
+			err := newDebitBody(10, key)(tx)
+			tx.Sleep(time.Hour)
+			return err
+		})
+		c.blockLargeReservation(key)
+		covered := c.runBody(1, newDebitBody(10, key))
+		c.requireOutcome(covered, "")
+		c.next[home].Cancellations = []string{holder}
+		c.runUntilIdle()
+		c.requireOutcome(covered, "committed")
+	})
+}
+
+// A branch's reservation is cancelled while its grant is in flight.
+func TestCancelledGrantCoversABlockedReservation(t *testing.T) {
 	c := newPlacementCluster(t, 3)
-	key := c.findKey("account", 1)
-	c.commitUnnoticed(newCreditBody(1, key))
-	c.runBody(1, newDebitBody(1000, key))
+	key := c.createCounter("account", 1, 10)
+	c.blockLargeReservation(key)
+	c.queueBody(0, func(tx *reprise.Tx) error {
+		tx.Go(func() error { return newDebitBody(10, key)(tx) })
+		tx.Sleep(time.Second)
+		return nil
+	})
+	c.runRound()
+	c.isCutOff[0] = true
+	c.runUntilIdle()
 	covered := c.runBody(1, newDebitBody(10, key))
-	c.requireOutcome(c.runBody(1, newCreditBody(500, key)), "committed")
-	testkit.ExpectFailure(t, c.checkCommit(covered))
+	c.advanceTime(2 * time.Second)
+	c.requireOutcome(covered, "")
+	c.isCutOff[0] = false
+	c.advanceTime(time.Second)
+	c.requireOutcome(covered, "committed")
+	clear(c.isCutOff)
+	c.requireNoLeak()
+}
+
+func TestCoveredReservationsAreGrantedWithinTheBudgetAfterAReload(t *testing.T) {
+	const waiterCount = 30
+	for _, version := range []uint32{formatversion.Version4 - 1, formatversion.Version4} {
+		for _, budget := range []int{1, 4} {
+			c := newPlacementCluster(t, 3)
+			c.setFormatVersion(version)
+			key := c.findKey("account", 1)
+			c.blockLargeReservation(key)
+			for range waiterCount {
+				c.runBody(1, newDebitBody(1, key))
+			}
+			c.states[1] = reloadState(t, c.states[1])
+			c.setFormatVersion(formatversion.Version4)
+			c.setWorkBudget(budget)
+			c.requireBoundedEntries(2*budget, func(s *State) int { return s.blockedWaiters.GetCount() })
+			c.runBody(1, newCreditBody(waiterCount, key))
+			c.requireCommitCount(waiterCount + 2)
+			clear(c.isCutOff)
+			c.requireNoLeak()
+		}
+	}
+}
+
+func TestVersion3KeepsBlockedReservationsInOrder(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	c.setFormatVersion(formatversion.Version4 - 1)
+	key := c.findKey("account", 1)
+	c.blockLargeReservation(key)
+	covered := c.runBody(1, newDebitBody(10, key))
+	c.requireOutcome(c.runBody(1, newCreditBody(10, key)), "committed")
+	c.requireOutcome(covered, "")
+	c.endOutageAfter(time.Second)
+	c.requireOutcome(covered, "committed")
 }

@@ -16,6 +16,9 @@ type recordIndexes struct {
 	messages   messageIndex
 	// The state hash does not cover startDays either, because format version 3 has no such index.
 	startDays startDayIndex
+	// blockedAmounts holds (fence key, amount, position) for each reservation of State.blockedWaiters that can be granted.
+	// It is outside the state hash for the same reason.
+	blockedAmounts memory.Set
 }
 
 func (x *recordIndexes) setHasher(hasher addressHasher) {
@@ -39,6 +42,14 @@ func (x *recordIndexes) addParticipation(p *participation) {
 		if h.kind == operationSelect && h.position != 0 {
 			x.waiters.restoreWaiter(p.getReference(), h)
 		}
+		x.updateBlockedAmount(h, (*memory.Set).Insert)
+	}
+}
+
+// updateBlockedAmount inserts or deletes the item of h in blockedAmounts, if h is a reservation that waits for a prepare.
+func (x *recordIndexes) updateBlockedAmount(h *hold, update func(*memory.Set, memory.Item)) {
+	if h.kind == operationReserve && h.position != 0 && h.amount >= 0 && h.blockingTimestamp != noBlockingTimestamp {
+		update(&x.blockedAmounts, memory.Item{Key: getFenceKey(h.address), Rank: uint64(h.amount), Value: h.position})
 	}
 }
 

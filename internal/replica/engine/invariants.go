@@ -327,6 +327,7 @@ func (c *invariantChecker) compareContainers() {
 	for i, index := range a.indexes.listHashed() {
 		compare(fmt.Sprint("index ", i), index, e.indexes.listHashed()[i])
 	}
+	compare("blockedAmounts", &a.indexes.blockedAmounts, &e.indexes.blockedAmounts)
 	compare("startDays", &a.indexes.startDays.days, &e.indexes.startDays.days)
 	compare("retained messages", &a.indexes.messages.retained, &e.indexes.messages.retained)
 	compare("retainedByExpiry", &a.indexes.messages.retainedByExpiry, &e.indexes.messages.retainedByExpiry)

@@ -120,6 +120,9 @@ func (s *State) handleRelease(p *participation, operationID uint32) {
 	p.removeHold(h)
 	s.removeWaiter(p, h)
 	s.releaseHold(p, h, false)
+	if h.isReservation() && s.mayCoverWaiters() {
+		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, h.address))
+	}
 	if h.message == 0 {
 		return
 	}
@@ -160,6 +163,7 @@ func (s *State) removeWaiter(p *participation, h *hold) {
 		s.getKeyWaiters(h).Delete(s.newWaiterItem(p, h))
 		s.updateLockWaitTimer(p, h, (*memory.Set).Delete)
 		s.updateUndecidedAmount(h, (*memory.Set).Delete)
+		s.indexes.updateBlockedAmount(h, (*memory.Set).Delete)
 		s.accounts.getAccount(h.address).release()
 	}
 }

@@ -115,4 +115,9 @@ func (s *State) endParticipation(p *remoteParticipation, committed bool) {
 		s.accounts.getAccount(address).removePrepared(p.prepareTimestamp)
 		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
 	}
+	if p.prepareTimestamp == 0 && s.mayCoverWaiters() {
+		for address := range p.visitAffectedAddresses {
+			s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
+		}
+	}
 }

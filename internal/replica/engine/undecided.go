@@ -58,7 +58,7 @@ func (s *State) deleteMarks(p *participation, sequence uint64) {
 // unmarkUndecided follows the release of the local holds of t.
 func (s *State) unmarkUndecided(t *Transaction) {
 	// An unfinished transaction has no marks, but its released reservations may cover a waiter.
-	if t.Ending.Sequence == 0 && s.undecidedWaiters.GetCount() == 0 {
+	if t.Ending.Sequence == 0 && !s.mayCoverWaiters() {
 		return
 	}
 	s.deleteMarks(&t.local, t.Ending.Sequence)
@@ -101,6 +101,7 @@ func (s *State) awaitsUndecided(h *hold, missingAmount int64) bool {
 // moveToUndecidedWaiters is called for a waiting reservation that no prepare blocks.
 func (s *State) moveToUndecidedWaiters(p *participation, h *hold) {
 	s.blockedWaiters.Delete(s.newWaiterItem(p, h))
+	s.indexes.updateBlockedAmount(h, (*memory.Set).Delete)
 	h.blockingTimestamp, p.record.modified = noBlockingTimestamp, true
 	s.undecidedWaiters.Insert(s.newWaiterItem(p, h))
 	s.updateUndecidedAmount(h, (*memory.Set).Insert)

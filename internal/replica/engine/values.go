@@ -55,6 +55,7 @@ func (s *State) requestCommittedValue(p *participation, h *hold) {
 		h.position, h.blockingTimestamp = s.takeSequence(), s.root.Clock
 		p.insertHold(h)
 		s.addKeyWaiter(p, h)
+		s.indexes.updateBlockedAmount(h, (*memory.Set).Insert)
 		if _, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp); !isBlocked {
 			s.moveToUndecidedWaiters(p, h)
 		}
@@ -106,8 +107,8 @@ func (s *State) resumeBlockedWaiters(c continuation) {
 }
 
 // resumeWaiterQueue stops at the first waiter on address that is still blocked: the later ones have blocking
-// timestamps at least as high, and follow the same marks. A later one of undecidedWaiters may need a smaller amount, so
-// that queue is searched to the end of the scan budget, and then by amount.
+// timestamps at least as high, and follow the same marks. A later reservation may need a smaller amount, so
+// blockedWaiters is then searched by amount. undecidedWaiters is searched to the end of the scan budget first.
 func (s *State) resumeWaiterQueue(c continuation, queue *memory.Set) (hasBudget bool) {
 	if queue.GetCount() == 0 {
 		return true
@@ -134,9 +135,36 @@ func (s *State) resumeWaiterQueue(c continuation, queue *memory.Set) (hasBudget 
 			continue
 		}
 		if _, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp); isBlocked {
-			break
+			return !s.HasVersion4() || s.grantCoveredReservations(c)
 		}
 		s.moveToUndecidedWaiters(p, h)
 	}
 	return true
+}
+
+// grantCoveredReservations grants the reservations of blockedWaiters that the free amount of c.address covers, the
+// smallest first. It visits no other waiter.
+func (s *State) grantCoveredReservations(c continuation) (hasBudget bool) {
+	key, addressHash := getFenceKey(c.address), s.hashAddress(c.address)
+	for {
+		item, exists := s.indexes.blockedAmounts.SeekKey(key, 0)
+		if a := s.accounts.getAccount(c.address); !exists || int64(item.Rank) > a.amount-a.reserved {
+			return true
+		}
+		waiter, _ := s.blockedWaiters.SeekKey(addressHash, item.Value)
+		if p, h := s.findWaiter(waiter); !s.tryCommittedValue(p, h, h.blockingTimestamp) {
+			return true
+		}
+		// The grant precedes its charge, so that each continuation makes progress after the charge for the first waiter.
+		if !s.takeWork(1) {
+			s.deferContinuation(c)
+			return false
+		}
+	}
+}
+
+// mayCoverWaiters reports whether the release of an unfinished transaction's reservation has to resume its counter's
+// waiters.
+func (s *State) mayCoverWaiters() bool {
+	return s.HasVersion4() && s.undecidedWaiters.GetCount()+s.indexes.blockedAmounts.GetCount() > 0
 }
