@@ -30,6 +30,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Searches for a message stopped a group](bounded-message-search.md)
 - [A branch deadlock from format version 3 outlasted the raise](branch-deadlock-across-the-raise.md)
 - [A bulk cancellation stalled other clients](bulk-cancellation-backlog.md)
+- [A burst of sleeps or TTLs delays other timers](burst-of-timers.md)
 - [A cancellation reported an unknown outcome that it knew](cancellation-after-lost-answer.md)
 - [A cancelled transaction was still open](cancellation-before-outcome.md)
 - [A cancellation overtook an acknowledged proof](cancellation-behind-backlog.md)
@@ -39,6 +40,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A new leader sent the payments of a transaction whose cancellation waited](cancellation-lost-with-its-leader.md)
 - [A slowly retried cancellation was always refused](cancellation-never-finishes.md)
 - [A transaction that looped over reads could not be cancelled](cancellation-of-runnable-transaction.md)
+- [A free remote lock lets a cancellation overtake a buffered message](cancellation-overtakes-buffered-message.md)
 - [A cancellation overtook a message during an internal wait](cancellation-overtakes-internal-waits.md)
 - [A cancellation overtook the message of a reported commit](cancellation-overtakes-prepared-message.md)
 - [A cancellation overtook a message whose requests were all in flight](cancellation-overtakes-requests-in-flight.md)
@@ -50,6 +52,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A step's requests preceded its cancellations](cancellations-before-requests.md)
 - [Waiting cancellations blocked a client's other writes](cancellations-block-client.md)
 - [A call at a shutdown was answered with `canceled`](cancelled-before-handler.md)
+- [A cancelled receiver gets the message of its cancelled holder](cancelled-receiver-gets-returned-message.md)
 - [A cancelled wait hides a message](cancelled-wait-hides-message.md)
 - [A cancelled waiter gets its lock while the cancellation waits for another branch](cancelled-waiter-gets-its-lock-during-other-waits.md)
 - [A cancelled waiter with a failed request gets its lock](cancelled-waiter-gets-its-lock.md)
@@ -68,6 +71,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [One wrong clock decided about credentials](credentials-and-wrong-clocks.md)
 - [Three ways in which a damaged node cost the group more than itself](damage-and-the-majority.md)
 - [The simulator did not damage the request that is sent](damage-of-the-sent-request.md)
+- [A deadlock behind queued writers fails every writer](deadlock-behind-queued-writers.md)
 - [Probes of many lock upgrades stalled a group](deadlock-probe-cost.md)
 - [Early lock timeouts of transactions that hold no lock](deadlock-victims-without-locks.md)
 - [Deadlock detection missed cycles and chose wrong victims](deadlock-victims.md)
@@ -89,6 +93,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Expired lock waits blocked others, or got the lock](expired-lock-waits.md)
 - [Expired results returned after a crash](expired-result-returns.md)
 - [A start with other content succeeded after `retention`](expired-start-digest.md)
+- [An expired wait gets a returned message](expired-wait-gets-returned-message.md)
 - [One failed link between two leaders stopped all commits across their groups](failed-link-between-leaders.md)
 - [One fast clock disabled the retries of idempotent fetches](fast-clock-ended-key-retention.md)
 - [A fast step waited until the slow steps of its batch had ended](fast-steps-behind-suspects.md)
@@ -147,6 +152,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Starts that damaged other files, failed after a move, or raised an old alarm](operator-mistakes-at-start.md)
 - [Outcome count of stream batches](outcome-count-of-stream-batches.md)
 - [Overdue contracts aborted after a hold, and two undone fixes](overdue-held-requests.md)
+- [An overdue waiter of a failed group gets messages and locks](overdue-waiter-of-failed-group.md)
 - [A credit overflows although a reported debit has made room](overflow-after-reported-debit.md)
 - [A growing map value overwrote its key](overwritten-map-key.md)
 - [Work that bypassed admission stopped a group](paced-chunks-and-child-starts.md)

@@ -3,6 +3,7 @@ package schedules
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,6 +96,43 @@ func TestKnownIssueNonIdempotentRetryLetsCancellationOvertakeRemoteLock(t *testi
 		s.World.SetMessageFilter(nil)
 		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
 			return fmt.Errorf("the transaction ends with %q although its lock was free", code)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueRemoteLockLetsCancellationOvertakeBufferedMessage(t *testing.T) {
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isLockFirst bool) error {
+		key := s.newName("key", 0)
+		instructions := []script.Instruction{newReceive(key), s.newRemoteUpdate()}
+		if isLockFirst {
+			slices.Reverse(instructions)
+		}
+		s.sendTo(script.Source{Key: key})
+		s.dropChunks(1, 0)
+		id := s.startScript(0, instructions...)
+		s.Cancel(id)
+		s.World.RunFor(settleTime)
+		s.World.SetMessageFilter(nil)
+		if code := s.WaitForOutcome(id).ErrorCode; code != committed {
+			return fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueCancelledReceiverGetsTheMessageOfItsCancelledHolder(t *testing.T) {
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isKeyRemote bool) error {
+		key := s.newName("key", 0)
+		if isKeyRemote {
+			key = s.newName("key", 1)
+		}
+		s.sendTo(script.Source{Key: key})
+		holder := s.startSuspended(0, newReceive(key), newReceive(s.newName("release", 0)))
+		waiter := s.startSuspended(0, newReceive(key), newPayment(script.IdempotentEndpoint, 0))
+		s.cancelBurst([]string{waiter, holder})
+		if code := s.WaitForOutcome(waiter).ErrorCode; code != abortcode.Cancelled {
+			return fmt.Errorf("the waiter has ErrorCode %q, expected %q", code, abortcode.Cancelled)
 		}
 		return nil
 	})

@@ -1,0 +1,11 @@
+# A cancelled receiver gets the message of its cancelled holder
+
+Found by an independent check of the core, by a model. It is open.
+
+**Symptom.** One transaction holds a message of another group's key, and a second waits on that key. One `Submit` cancels the waiter and then the holder.
+On real processes, the waiter got the message, sent an idempotent payment and committed in 9 and 10 of 10 runs.
+
+**Cause.** The waiter's cancellation waits for a barrier from the owner, and the holder's abort precedes that barrier.
+The returned message keeps its accept time, so `checkLateMessage` takes it for one that preceded the cancellation.
+
+**Test.** `TestKnownIssueCancelledReceiverGetsTheMessageOfItsCancelledHolder`.

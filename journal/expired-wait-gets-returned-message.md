@@ -1,0 +1,10 @@
+# An expired wait gets a returned message
+
+Found by an independent check of the core, by a model. It is open.
+
+**Symptom.** A transaction waits for 2 s on another group's key, whose message is held. Its group loses its majority, and the holder aborts 6 s after the timeout.
+The expired wait got the message and later committed, and a receiver of the healthy group timed out, in 3 of 3 runs on real processes.
+
+**Cause.** `canReceive` compares the timeout with the accept time, which a returned message keeps. The owner has [a timer](expired-lock-waits.md) only for lock waits.
+
+**Test.** `TestKnownIssueExpiredWaitGetsAReturnedMessage`.
