@@ -104,7 +104,7 @@ func TestKnownIssueNonIdempotentRetryLetsCancellationOvertakeRemoteLock(t *testi
 func TestKnownIssueRemoteLockLetsCancellationOvertakeBufferedMessage(t *testing.T) {
 	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isLockFirst bool) error {
 		key := s.newName("key", 0)
-		instructions := []script.Instruction{newReceive(key), s.newRemoteUpdate()}
+		instructions := []script.Instruction{newReceive(key), s.addIdleBranch(s.newRemoteUpdate())}
 		if isLockFirst {
 			slices.Reverse(instructions)
 		}

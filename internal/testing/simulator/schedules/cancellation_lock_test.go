@@ -101,3 +101,60 @@ func TestCancellationEndsWithUnreachableLockOwner(t *testing.T) {
 		s.World.SetMessageFilter(nil)
 	})
 }
+
+func TestCancellationFollowsBufferedMessageAfterRemoteLocks(t *testing.T) {
+	for owner := range 2 {
+		runSchedule(t, fmt.Sprint("owner ", owner), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			key := s.newName("key", owner)
+			s.sendTo(script.Source{Key: key})
+			s.dropChunks(1, 0)
+			id := s.startScript(0, script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
+				{s.newRemoteUpdate()}, {s.newRemoteUpdate()},
+			}}, s.newRemoteUpdate(), newReceive(key))
+			s.Cancel(id)
+			s.World.RunFor(settleTime)
+			s.World.SetMessageFilter(nil)
+			s.requireOutcome(id, committed)
+		})
+	}
+}
+
+func TestLockWaiterWithoutMessageIsCancelledWithItsHolder(t *testing.T) {
+	for holderHome := range 2 {
+		for _, isHolderFirst := range []bool{false, true} {
+			name := fmt.Sprint("holderHome ", holderHome, ", isHolderFirst ", isHolderFirst)
+			runSchedule(t, name, simulator.Options{GroupCount: 2}, func(s *scenario) {
+				update := s.newRemoteUpdate()
+				holder := s.startSuspended(holderHome, update, newReceive(s.newName("release", holderHome)))
+				waiter := s.startSuspended(0, update)
+				ids := []string{waiter, holder}
+				if isHolderFirst {
+					ids = []string{holder, waiter}
+				}
+				if holderHome == 0 {
+					s.cancelBurst(ids)
+				} else { // cancelBurst reaches only group 0.
+					s.Cancel(ids[0])
+					s.Cancel(ids[1])
+				}
+				s.requireOutcome(waiter, abortcode.Cancelled)
+			})
+		}
+	}
+}
+
+func TestCancellationOfLockWaiterWithoutMessageEnds(t *testing.T) {
+	runSchedule(t, "contended lock", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		update := s.newRemoteUpdate()
+		s.startSuspended(0, update, newSelect(5*time.Second))
+		err := s.attemptCancellation(s.startSuspended(0, update))
+		s.require(err == nil, "the first attempt fails with {%v}", err)
+	})
+	runSchedule(t, "unreachable owner", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		s.dropChunks(1, 0)
+		id := s.startSuspended(0, s.newRemoteUpdate())
+		s.Cancel(id)
+		s.requireOutcome(id, abortcode.Cancelled)
+		s.World.SetMessageFilter(nil)
+	})
+}
