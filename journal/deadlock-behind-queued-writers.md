@@ -7,4 +7,8 @@ and 59.9 s with 2,000. Every writer got `ErrLockTimeout`, although one of the tw
 
 **Cause.** `findBlockingWaiter` passes the probe to the first writer. That has the earliest timeout and is the victim, and the same cycle remains through the next writer.
 
+**Failed attempt.** The probe skipped a queued writer without other holds, and went to the lock's holders. That left one victim in the test below.
+It breaks the [documented rule](../docs/sdk.md) that the wait with the earliest timeout is the victim: `TestDeadlockThroughAQueueEndsTheEarliestTimeout` and
+`TestQueuedWriterIsAVictimOnlyBeforeTheReader` failed. A fix needs another rule for victims.
+
 **Test.** `TestKnownIssueDeadlockFailsEveryQueuedWriter`.
