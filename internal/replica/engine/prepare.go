@@ -98,9 +98,10 @@ func (s *State) handleCommit(transaction reference, commit *groupMessage) {
 	s.endParticipation(p, true)
 }
 
-func (s *State) handleAbort(transaction reference) {
+func (s *State) handleAbort(transaction reference, returnTime int64) {
 	if p := s.participations.modifyRecord(transaction); p != nil {
 		s.discardEffects(&p.participation)
+		s.setReturnTimes(&p.participation, returnTime)
 		s.endParticipation(p, false)
 	}
 	home, number := splitReference(transaction)
@@ -114,5 +115,10 @@ func (s *State) endParticipation(p *remoteParticipation, committed bool) {
 	for address := range p.visitPreparedAddresses {
 		s.accounts.getAccount(address).removePrepared(p.prepareTimestamp)
 		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
+	}
+	if p.prepareTimestamp == 0 && s.mayCoverWaiters() {
+		for address := range p.visitAffectedAddresses {
+			s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
+		}
 	}
 }
