@@ -8,6 +8,33 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
+func newCreditBody(amount int64, keys ...string) func(*reprise.Tx) error {
+	return func(tx *reprise.Tx) error {
+		for _, key := range keys {
+			if err := orderFunds.Add(tx, key, amount); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func newDebitBody(amount int64, key string) func(*reprise.Tx) error {
+	return func(tx *reprise.Tx) error {
+		reservation, err := orderFunds.Reserve(tx, key, amount)
+		if err != nil {
+			return err
+		}
+		return reservation.Withdraw(amount)
+	}
+}
+
+func (c placementCluster) createCounter(prefix string, owner int, amount int64) (key string) {
+	key = c.findKey(prefix, owner)
+	c.requireOutcome(c.runBody(owner, newCreditBody(amount, key)), "committed")
+	return key
+}
+
 // blockLargeReservation leaves a reservation of 1,000 waiting for a credit of 1,000 whose home, group 2, is unreachable.
 func (c placementCluster) blockLargeReservation(key string) (id string) {
 	c.commitUnnoticed(newCreditBody(1000, key))

@@ -131,9 +131,7 @@ func (s *State) commitIfReady(t *Transaction) {
 		return
 	}
 	if failure := s.checkEffects(&t.local, t.local.effects); failure != nil {
-		if isWaiting := s.startOverflowWait(&t.local, t.local.effects, failure); !isWaiting {
-			s.abortTransaction(t, failure.Code, failure.Message)
-		}
+		s.abortTransaction(t, failure.Code, failure.Message)
 		return
 	}
 	if t.hasWithdrawnPositions() {

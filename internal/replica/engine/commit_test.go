@@ -20,7 +20,6 @@ func TestHomeGroupChecksOverflowAtTheCommit(t *testing.T) {
 		c.runUntilIdle()
 	}
 	c.certifyTransaction(localID)
-	c.advanceTime(2 * prepareBarrierInterval) // A barrier shows that remoteID has not aborted.
 	c.requireOutcome(localID, abortcode.Overflow)
 	c.certifyTransaction(remoteID)
 	c.requireBalance(account, 1<<62)

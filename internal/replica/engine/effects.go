@@ -49,15 +49,12 @@ func (s *State) checkCounterChange(p *participation, e *effect) *enginepb.Failur
 		}
 		return nil
 	}
-	if a := s.accounts.getAccount(e.address); e.delta > a.getMaxCredit() {
+	if a := s.accounts.getAccount(e.address); e.delta > math.MaxInt64-max(0, a.amount)-a.preparedCredit {
 		return newFailure(abortcode.Overflow, "adding %d to %s would exceed the limit of %d",
 			e.delta, describeAddress(e.address), int64(math.MaxInt64))
 	}
 	return nil
 }
-
-// getMaxCredit returns the largest credit that cannot overflow, whichever prepared transactions commit.
-func (a *account) getMaxCredit() int64 { return math.MaxInt64 - max(0, a.amount) - a.preparedCredit }
 
 // retainAccounts keeps the accounts of the effects of p in memory, because the entry of the outcome does not name them.
 // applyEffects or discardEffects releases them.

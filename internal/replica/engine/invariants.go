@@ -126,9 +126,6 @@ func (c *invariantChecker) checkParticipation(p *participation) {
 			c.checkWaiter(p, h)
 		}
 	}
-	if s.hasDeferredPrepare(p) {
-		c.expected.retainAccounts(p)
-	}
 	if p.prepareTimestamp == 0 {
 		return
 	}

@@ -21,7 +21,7 @@ func (s *State) isRepeatedMessage(source int, message *groupMessage) bool {
 		if message.kind == kindCommit {
 			return !isPrepared
 		}
-		return isPrepared || s.hasDeferredPrepare(p) || message.kind == kindRequest && p.findHold(message.request.id) != nil
+		return isPrepared || message.kind == kindRequest && p.findHold(message.request.id) != nil
 	case kindPrepared, kindAborted:
 		t := s.transactions.findRecord(message.transaction)
 		return t != nil && t.Ending != nil && !slices.Contains(t.Ending.Awaited, uint32(source))

@@ -14,21 +14,11 @@ import (
 func (s *State) handlePrepare(transaction reference, effects []effect) {
 	p := s.modifyOrCreateParticipation(transaction)
 	if failure := s.checkEffects(p, effects); failure != nil {
-		if isWaiting := s.startOverflowWait(p, effects, failure); isWaiting {
-			s.deferPrepare(p, effects)
-		} else {
-			s.refusePrepare(transaction, failure)
-		}
+		s.refusePrepare(transaction, failure)
 		return
 	}
-	p.effects = append(p.effects[:0], effects...)
-	s.acceptPrepare(p)
-}
-
-// acceptPrepare prepares p.effects, which checkEffects has accepted.
-func (s *State) acceptPrepare(p *participation) {
 	s.root.Clock++
-	p.prepareTimestamp = s.root.Clock
+	p.prepareTimestamp, p.effects = s.root.Clock, append(p.effects[:0], effects...)
 	s.markPrepared(p)
 	s.addPrepare(p)
 	// A home group with format version 3 could not withdraw the positions.

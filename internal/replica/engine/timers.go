@@ -27,7 +27,6 @@ const (
 	timerUndecidedWait timerKind = 60 // The end of a reservation's wait for undecided transactions, by reference.
 	timerHeldMessage   timerKind = 61 // The next renewal of the receipt of a granted message, by reference.
 	timerDeferral      timerKind = 62 // The end of the time in which a withdrawable grant defers timeouts, by reference.
-	timerOverflowCheck timerKind = 63 // The second check of a credit that has waited for prepares, by reference.
 
 	timerResumedLockWait timerKind = 70 // The LOCK_TIMEOUT message for a transaction's wait, after a restore.
 
@@ -191,8 +190,6 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.sendLockTimeout(subject, uint32(timer.Rank))
 	case timerUndecidedWait:
 		s.expireUndecidedWait(s.findParticipation(subject), uint32(timer.Rank))
-	case timerOverflowCheck:
-		s.repeatOverflowCheck(subject)
 	case timerHeldMessage:
 		s.renewHeldMessage(s.modifyParticipation(subject), uint32(timer.Rank))
 	case timerDeferral:

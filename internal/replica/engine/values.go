@@ -93,11 +93,7 @@ func (s *State) answerWithoutGrant(p *participation, h *hold) {
 	}
 	s.removeWaiter(p, h)
 	p.dropHold(h)
-	if s.isOverflowWait(p, h) {
-		s.scheduleOverflowCheck(p)
-	} else {
-		s.answerHold(p, h, choice, 0, 0)
-	}
+	s.answerHold(p, h, choice, 0, 0)
 }
 
 func (s *State) resumeBlockedWaiters(c continuation) {

@@ -110,8 +110,6 @@ func (s *State) handlePositionsMessage(source int, message *groupMessage) bool {
 	}
 	transaction := newReference(source, message.transaction)
 	switch p := s.findParticipation(transaction); {
-	case message.kind == kindRelease && s.hasDeferredPrepare(p):
-		p.deferWithdrawal()
 	case p == nil || p.prepareTimestamp == 0:
 		return false
 	case message.kind == kindRelease:
