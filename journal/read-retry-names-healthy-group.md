@@ -10,4 +10,6 @@ slot leads. That error replaced the answer.
 **Fix.** If a read ends as `unavailable`, `Router.Read` returns the last such answer of a node, if there was one. Attempts and their timing are unchanged.
 Exempting reads from the watchdog was not tried, because it would change how they leave a failed node.
 
+**Regression.** An independent check, by a model, found that the kept answer hid a later outage of the coordinating group. The error now also has the network error of the last attempt.
+
 **Test.** `TestUnansweredRetryOfAReadKeepsTheNamedGroup`, in virtual time, which failed before the fix.

@@ -10,6 +10,6 @@
 
 **Failed attempt.** The first test only refused memory before a collection, and passed without the fix. The queue grows only with many spans of small objects that contain pointers.
 
-**Regression.** An independent check, by a model, found that a panic whose text quoted such a frame never aborted. A frame no longer counts after a `panic:` line, which `TestPanicThatQuotesTheGarbageCollectorIsNoShortage` checks.
+**Regression.** An independent check, by a model, found that a panic whose text quoted such a frame never aborted. A frame no longer counts after a `panic:` line, which `TestPanicThatQuotesTheGarbageCollectorIsNoShortage` checks. A second check found that a logged `panic:` then hid a real shortage, so the runtime's `SIGSEGV` line discards it (`TestLoggedPanicHidesNoShortageInTheGarbageCollector`).
 
 **Test.** `TestShortageDuringGarbageCollectionIsMachineFault` failed in 50 of 50 runs without the fix, and passes in 100 of 100 with it. The original test is unchanged, and its two limits pass in 8,000 runs.

@@ -45,6 +45,10 @@ func (r *crashReport) addLine(line string) {
 			return
 		}
 	}
+	// The runtime's report of the signal begins here, so an earlier fatalLine was the program's own output.
+	if strings.HasSuffix(line, "SIGSEGV: segmentation violation") {
+		r.fatalLine = ""
+	}
 	if strings.HasPrefix(line, spanQueueFrame) && !r.hasPrefix("panic: ") {
 		r.fatalLine = "fatal error: out of memory in the garbage collector"
 	}

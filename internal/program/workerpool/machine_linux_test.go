@@ -112,3 +112,13 @@ func TestPanicThatQuotesTheGarbageCollectorIsNoShortage(t *testing.T) {
 		t.Errorf("the report %+v is a shortage, expected the program's panic", report)
 	}
 }
+
+func TestLoggedPanicHidesNoShortageInTheGarbageCollector(t *testing.T) {
+	var report crashReport
+	for _, line := range []string{"recovered a panic: defect", "SIGSEGV: segmentation violation", spanQueueFrame + "drain()"} {
+		report.addLine(line)
+	}
+	if !report.isShortage() {
+		t.Errorf("the report %+v is no shortage, expected one", report)
+	}
+}

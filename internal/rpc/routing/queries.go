@@ -126,18 +126,22 @@ func (r *Router) Read(ctx context.Context, request *reprisev1.ReadRequest) (resp
 	// A coordinator's answer names the group that has failed. A later attempt without an answer must not replace it,
 	// because the watchdog cancels each slow attempt on a follower.
 	var lastAnswer *reprisev1.Error
+	var networkErr *net.OpError // It belongs to the latest attempt.
 	err = r.runCall(ctx, call{group: group, acceptsFollower: true, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
 		response, err = node.Read(ctx, request)
 		if err == nil && len(response.Values) != len(request.Keys) {
 			return reprisev1.NewError(rpc.Internal, "group %d returned %d values for %d keys", group, len(response.Values), len(request.Keys))
 		}
-		_, isNetworkError := errors.AsType[*net.OpError](err)
-		if decoded := rpc.DecodeError(err); decoded.GetCode() == rpc.Unavailable && !isNetworkError {
+		networkErr, _ = errors.AsType[*net.OpError](err)
+		if decoded := rpc.DecodeError(err); decoded.GetCode() == rpc.Unavailable && networkErr == nil {
 			lastAnswer = decoded
 		}
 		return err
 	}})
 	if lastAnswer != nil && rpc.DecodeError(err).GetCode() == rpc.Unavailable {
+		if networkErr != nil {
+			return nil, reprisev1.NewError(rpc.Unavailable, "%s; a later attempt at group %d failed: %v", lastAnswer.Message, group, networkErr)
+		}
 		return nil, lastAnswer
 	}
 	return response, err

@@ -37,8 +37,12 @@ func TestUnansweredRetryOfAReadKeepsTheNamedGroup(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
 			_, err := router.Read(ctx, &reprisev1.ReadRequest{Keys: []*reprisev1.ReadKey{{Counter: "accounts", Key: "a"}}})
-			if actual := rpc.DecodeError(err); actual.GetCode() != answer.Code || actual.GetMessage() != answer.Message {
-				t.Errorf("the error is %v, expected %v", err, answer)
+			expected := answer.Message
+			if laterErr != nil {
+				expected += "; a later attempt at group 0 failed: " + laterErr.Error()
+			}
+			if actual := rpc.DecodeError(err); actual.GetCode() != answer.Code || actual.GetMessage() != expected {
+				t.Errorf("the error is %v, expected %s: %s", err, answer.Code, expected)
 			}
 		})
 	}
