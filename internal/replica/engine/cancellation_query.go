@@ -62,10 +62,10 @@ func (s *State) ListMessageOwners(t *Transaction) (owners []uint32) {
 	return slices.DeleteFunc(slices.Compact(owners), func(owner uint32) bool { return int(owner) == s.group })
 }
 
-// ListAwaitedLockOwners returns the other groups whose lock t awaits, after a message or before it. The grant of a free
+// ListAwaitedLockOwners returns the other groups whose lock a message may have led t to request. The grant of a free
 // lock precedes the answer to a barrier. The result is empty if t also waits for a lock of this group, which is
 // contended, or for a fetch that is not suspendable, and while a restore holds the timers: cancelAtContendedLock covers
-// none of these cases. Before the first message, it is also empty unless all pending operations are locks.
+// none of these cases.
 func (s *State) ListAwaitedLockOwners(t *Transaction) (owners []uint32) {
 	for _, pending := range t.Pending {
 		if pending.Kind == operationLock {
@@ -74,13 +74,8 @@ func (s *State) ListAwaitedLockOwners(t *Transaction) (owners []uint32) {
 			return nil
 		}
 	}
-	if len(owners) == 0 || slices.Contains(owners, uint32(s.group)) || s.root.Restoration.GetHoldsTimers() {
-		return nil
-	}
-	hasOtherOperation := slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
-		return pending.Kind != operationLock
-	})
-	if hasOtherOperation && GetMessagePhase(t.Record) == NoMessage {
+	if len(owners) == 0 || slices.Contains(owners, uint32(s.group)) || s.root.Restoration.GetHoldsTimers() ||
+		GetMessagePhase(t.Record) == NoMessage {
 		return nil
 	}
 	slices.Sort(owners)

@@ -104,7 +104,7 @@ func TestKnownIssueNonIdempotentRetryLetsCancellationOvertakeRemoteLock(t *testi
 func TestKnownIssueRemoteLockLetsCancellationOvertakeBufferedMessage(t *testing.T) {
 	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isLockFirst bool) error {
 		key := s.newName("key", 0)
-		instructions := []script.Instruction{newReceive(key), s.addIdleBranch(s.newRemoteUpdate())}
+		instructions := []script.Instruction{newReceive(key), s.newRemoteUpdate()}
 		if isLockFirst {
 			slices.Reverse(instructions)
 		}
@@ -131,6 +131,26 @@ func TestKnownIssueCancelledReceiverGetsTheMessageOfItsCancelledHolder(t *testin
 		holder := s.startSuspended(0, newReceive(key), newReceive(s.newName("release", 0)))
 		waiter := s.startSuspended(0, newReceive(key), newPayment(script.IdempotentEndpoint, 0))
 		s.cancelBurst([]string{waiter, holder})
+		if code := s.WaitForOutcome(waiter).ErrorCode; code != abortcode.Cancelled {
+			return fmt.Errorf("the waiter has ErrorCode %q, expected %q", code, abortcode.Cancelled)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueCancelledTransactionTakesTheLockOfACancelledHolder(t *testing.T) {
+	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isGrantInTransit bool) error {
+		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 0), Duration: time.Minute}
+		holder := s.startAfterMessage(update, newReceive(s.newName("release", 0)))
+		if isGrantInTransit {
+			s.dropChunks(1, 0)
+		}
+		waiter := s.startAfterMessage(s.newRemoteUpdate(), update, newPayment(script.IdempotentEndpoint, 0))
+		s.World.RunFor(settleTime)
+		s.Cancel(waiter)
+		s.Cancel(holder)
+		s.World.RunFor(settleTime)
+		s.World.SetMessageFilter(nil)
 		if code := s.WaitForOutcome(waiter).ErrorCode; code != abortcode.Cancelled {
 			return fmt.Errorf("the waiter has ErrorCode %q, expected %q", code, abortcode.Cancelled)
 		}
