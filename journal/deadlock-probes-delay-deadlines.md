@@ -4,11 +4,10 @@
 
 **Symptom.** While 60,000 transactions each held a lock and waited for another, unrelated deadlines of 1 s were reported after 1.6 to 6.2 s.
 
-**Cause.** `scheduleDeadlockProbe` gives each such waiter a recurring timer. These exceed the timer budget, and other timers queue behind them.
+**Cause.** `scheduleDeadlockProbe` gives each such waiter a recurring timer. These exceed the timer budget, and deadlines queue behind them.
 
-**Fix.** Deadlines now [overtake a backlog of other timers](burst-of-timers.md).
+**Fix.** None, and none was tried. Probes need a queue or a budget of their own.
 
-**Test.** `TestDeadlockProbesDelayNoDeadline`.
+**Failed attempt.** The [attempt for bursts of timers](burst-of-timers.md) also removed this delay, but was undone.
 
-**Still open.** Sleeps and timeouts wait behind the probes (`TestKnownIssueDeadlockProbesDelaySleeps`). Probes need a queue or a budget of
-their own, which was not tried.
+**Test.** `TestKnownIssueDeadlockProbesDelayDeadlines`.

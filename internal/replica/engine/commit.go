@@ -178,11 +178,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	t.awaitParticipants()
 	t.Ending.ReleaseTimeoutTime = s.root.Time + releaseTimeout.Microseconds()
 	s.timers.Insert(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
-	abort := s.newGroupMessage(kindAbort, t.Number)
-	if s.HasVersion4() && GetMessagePhase(t.Record) != NoMessage {
-		abort.startTime = s.getReturnTime(t)
-	}
-	s.sendOutcome(t, abort)
+	s.sendOutcome(t, s.newGroupMessage(kindAbort, t.Number))
 	s.releaseAborted(t)
 }
 
@@ -193,7 +189,6 @@ func (s *State) releaseAborted(t *Transaction) {
 		return
 	}
 	s.discardEffects(&t.local)
-	s.setReturnTimes(&t.local, s.getReturnTime(t))
 	s.releaseHolds(&t.local, false)
 	s.unmarkUndecided(t)
 	t.local.effects, t.local.holds, t.local.index = nil, nil, nil

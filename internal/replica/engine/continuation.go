@@ -79,7 +79,7 @@ func (s *State) handleOutcome(source int, message *groupMessage) {
 	if message.kind == kindCommit {
 		s.handleCommit(transaction, message)
 	} else {
-		s.handleAbort(transaction, message.startTime)
+		s.handleAbort(transaction)
 	}
 }
 

@@ -1,12 +1,22 @@
 package engine
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
+
+// checkCommit returns an error unless id has committed.
+func (c *cluster) checkCommit(id string) error {
+	if c.outcomes[id] != "committed" {
+		return fmt.Errorf("transaction %s has outcome %q, expected a commit", id, c.outcomes[id])
+	}
+	return nil
+}
 
 func (c placementCluster) runBodyWithDeadline(home int, deadline time.Duration, body func(*reprise.Tx) error) (id string) {
 	id = c.queueBody(home, body)
@@ -16,61 +26,40 @@ func (c placementCluster) runBodyWithDeadline(home int, deadline time.Duration, 
 	return id
 }
 
-// runAbortingHolder sends a message to key. A transaction of home receives it, and aborts after holdTime.
-func (c placementCluster) runAbortingHolder(home int, key string, holdTime time.Duration) {
+// runAbortingHolder sends a message to key. A transaction of group 0 receives it, and aborts after holdTime.
+func (c placementCluster) runAbortingHolder(key string, holdTime time.Duration) {
 	c.sendOrder(keyspace.Channel, key, "client")
-	c.runBody(home, func(tx *reprise.Tx) error {
+	c.runBody(0, func(tx *reprise.Tx) error {
 		tx.Select(orderChannel.Key(key))
 		tx.Sleep(holdTime)
 		return errBranchFailed
 	})
 }
 
-func TestExpiredWaitGetsNoReturnedMessage(t *testing.T) {
-	for _, isReceiverWaiting := range []bool{false, true} {
-		runForEachGroup(t, func(c placementCluster, holderHome int) {
-			key := c.findKey("key", 0)
-			c.runAbortingHolder(holderHome, key, 8*time.Second)
-			expired := c.runBody(2, newReceiverBody(keyspace.Channel, key, 2*time.Second, "timeout"))
-			c.isCutOff[2] = true
-			if !isReceiverWaiting {
-				c.advanceTime(10 * time.Second)
-			}
-			receiver := c.runBody(0, newReceiverBody(keyspace.Channel, key, 9*time.Second, "client"))
-			c.advanceTime(10 * time.Second)
-			c.requireOutcome(receiver, "committed")
-			c.isCutOff[2] = false
-			c.advanceTime(time.Second)
-			c.requireOutcome(expired, "committed")
-		})
-	}
+func TestKnownIssueExpiredWaitGetsAReturnedMessage(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 0)
+	c.runAbortingHolder(key, 8*time.Second)
+	c.runBody(1, newReceiverBody(keyspace.Channel, key, 2*time.Second, "timeout"))
+	c.isCutOff[1] = true
+	c.advanceTime(10 * time.Second)
+	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Second, "client"))
+	c.advanceTime(3 * time.Second)
+	testkit.ExpectFailure(t, c.checkCommit(receiver))
 }
 
-func TestWaitGetsAMessageWhoseAbortIsDelayedBeyondTheTimeout(t *testing.T) {
-	runForEachGroup(t, func(c placementCluster, home int) {
-		key := c.findKey("key", 0)
-		c.runAbortingHolder(home, key, time.Second)
-		waiter := c.runBody(home, newReceiverBody(keyspace.Channel, key, 2*time.Second, "client"))
-		c.isCutOff[0] = true
-		c.advanceTime(10 * time.Second)
-		c.isCutOff[0] = false
-		c.advanceTime(time.Second)
-		c.requireOutcome(waiter, "committed")
-	})
-}
-
-func TestOutageKeepsTheOrderOfAHolderDeadlineAndAWaiterTimeout(t *testing.T) {
-	for deadline, expected := range map[time.Duration]string{time.Second: "client", 2 * time.Second: "client", 3 * time.Second: "timeout"} {
-		for holderHome := range 2 {
-			runForEachGroup(t, func(c placementCluster, waiterHome int) {
-				key := c.findKey("key", 0)
-				c.sendOrder(keyspace.Channel, key, "client")
-				c.runBodyWithDeadline(holderHome, deadline, newReceiverBody(keyspace.Channel, key, time.Hour, "client", "client"))
-				waiter := c.runBody(max(holderHome, waiterHome), newReceiverBody(keyspace.Channel, key, 2*time.Second, expected))
-				c.time += 10 * second
-				c.advanceTime(time.Second)
-				c.requireOutcome(waiter, "committed")
-			})
-		}
-	}
+func TestKnownIssueOverdueWaiterOfAFailedGroupGetsMessagesAndLocks(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 0)
+	c.runBody(0, newLockerBody(time.Minute, 8*time.Second, key))
+	c.runBodyWithDeadline(1, 2*time.Second, newLockerBody(time.Minute, 0, key))
+	c.runBodyWithDeadline(1, 2*time.Second, newReceiverBody(keyspace.Channel, key, time.Minute, "client"))
+	c.isCutOff[1] = true
+	c.advanceTime(10 * time.Second)
+	c.sendOrder(keyspace.Channel, key, "client")
+	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Second, "client"))
+	locker := c.runBody(0, newLockerBody(time.Second, 0, key))
+	c.advanceTime(3 * time.Second)
+	testkit.ExpectFailure(t, c.checkCommit(receiver))
+	testkit.ExpectFailure(t, c.checkCommit(locker))
 }

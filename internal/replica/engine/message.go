@@ -149,10 +149,6 @@ func (s *State) precedesExpiry(startTime int64, m *storedMessage) bool {
 }
 
 func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMessage) bool {
-	// A waiter outlasts its timeout if its timer is delayed or its home group is unreachable.
-	if h.position != 0 && h.timeoutTime != 0 && m.ReturnTime > h.timeoutTime {
-		return false
-	}
 	return s.isWithinTTL(h, m) && !h.isTooLate(m.AcceptTime) && matchesCase(m.Content, c) &&
 		// A message for several consumers reaches each transaction once.
 		!s.hasFinalGrant(p, m.Number)
@@ -285,52 +281,14 @@ func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, case
 }
 
 // holdMessage counts h as a consumer of m. If h is the only one, it takes the message over, and the caller's
-// updateMessageIndex deletes the record. A monotonic timer, a fence, a withdrawable grant, ConsumerCount and ReturnTime
-// need the record.
+// updateMessageIndex deletes the record. A monotonic timer, a fence, a withdrawable grant and ConsumerCount need the record.
 func (s *State) holdMessage(h *hold, m *storedMessage) {
 	m.RemainingCount, m.modified = m.RemainingCount-1, true
 	if m.RemainingCount == 0 && m.HeldCount == 0 && s.getRemainingTTL(m) == 0 && !hasKey(&s.tentativeGrants, m.Number) &&
-		!h.isWithdrawable() && m.ConsumerCount == 0 && m.ReturnTime == 0 {
+		!h.isWithdrawable() && m.ConsumerCount == 0 {
 		h.owned = ownedMessage{m.Content, m.ExpiryTime, m.AcceptTime, m.HasDefaultTtl}
 	} else {
 		m.HeldCount++
-	}
-}
-
-func (s *State) recreateOwnedMessage(h *hold) {
-	m, owned := s.messages.recreateRecord(h.message), h.owned
-	m.Content, m.ExpiryTime, m.AcceptTime = owned.content, owned.expiryTime, owned.acceptTime
-	m.HasDefaultTtl, m.HeldCount, h.owned = owned.hasDefaultTTL, 1, ownedMessage{}
-}
-
-// getReturnTime returns the time from which the messages of the aborted t are available, or zero before format version 4.
-func (s *State) getReturnTime(t *Transaction) int64 {
-	if !s.HasVersion4() {
-		return 0
-	}
-	return min(t.GetAbortTime(), t.getDeadline())
-}
-
-// setReturnTimes precedes releaseHolds for an abort. It omits a message that has a remaining consumer or an unconfirmed
-// grant, because a waiter may have been in time for that.
-func (s *State) setReturnTimes(p *participation, returnTime int64) {
-	if !s.HasVersion4() {
-		return
-	}
-	for _, h := range p.holds {
-		if h.kind != operationSelect || h.position != 0 || h.isRejected || h.isWithdrawable() {
-			continue
-		}
-		if h.owned.content != nil {
-			s.recreateOwnedMessage(h)
-		}
-		m := s.messages.modifyRecord(h.message)
-		if m == nil || m.RemainingCount > 0 || hasKey(&s.tentativeGrants, m.Number) {
-			continue
-		}
-		if grant, exists := s.withdrawableGrants.SeekKey(s.hashAddress(m.Content.Address), m.Number); !exists || grant.Rank != m.Number {
-			m.ReturnTime = max(m.ReturnTime, min(returnTime, s.getAcceptTime()))
-		}
 	}
 }
 
@@ -342,11 +300,13 @@ func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
 		defer s.resumeKey(s.hashAddress(tentative.Content.Address))
 	}
 	isUnconfirmed := s.removeWithdrawableGrant(p, h) != nil || tentative != nil
-	if h.owned.content != nil {
+	if owned := h.owned; owned.content != nil {
 		if consumed {
 			return
 		}
-		s.recreateOwnedMessage(h)
+		m := s.messages.recreateRecord(h.message)
+		m.Content, m.ExpiryTime, m.AcceptTime = owned.content, owned.expiryTime, owned.acceptTime
+		m.HasDefaultTtl, m.HeldCount, h.owned = owned.hasDefaultTTL, 1, ownedMessage{}
 	}
 	m := s.messages.modifyRecord(h.message)
 	if m == nil || m.HeldCount == 0 {

@@ -88,10 +88,9 @@ func (s *State) handleCommit(transaction reference, commit *groupMessage) {
 	s.endParticipation(p, true)
 }
 
-func (s *State) handleAbort(transaction reference, returnTime int64) {
+func (s *State) handleAbort(transaction reference) {
 	if p := s.participations.modifyRecord(transaction); p != nil {
 		s.discardEffects(&p.participation)
-		s.setReturnTimes(&p.participation, returnTime)
 		s.endParticipation(p, false)
 	}
 	home, number := splitReference(transaction)

@@ -43,7 +43,6 @@ const (
 )
 
 // Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's budget.
-// Older deadlines get the remainder of that share.
 const (
 	recentDeadlineAge     = 400 * time.Millisecond
 	recentDeadlineDivisor = 4
@@ -132,15 +131,12 @@ func (s *State) fireTimers(budget int) {
 // fireRecentDeadlines lets up to budget deadlines overtake a backlog of older timers, and returns their number.
 func (s *State) fireRecentDeadlines(budget int) (firedCount int) {
 	pivot := memory.Item{Key: uint64(max(0, s.getExpiryTime()-recentDeadlineAge.Microseconds()))}
-	// Without older timers, all keep their order.
-	if oldest, exists := s.seekTimer(memory.Item{}); !exists || oldest.Key >= pivot.Key {
+	// Without older deadlines, the timers keep their order.
+	if oldest, exists := s.seekDeadline(memory.Item{}); !exists || oldest.Key >= pivot.Key {
 		return 0
 	}
 	for ; firedCount < budget && s.usedWork < s.workBudget/recentDeadlineDivisor; firedCount++ {
 		timer, exists := s.seekDeadline(pivot)
-		if !exists || int64(timer.Key) > s.getExpiryTime() {
-			timer, exists = s.seekDeadline(memory.Item{})
-		}
 		if !exists || int64(timer.Key) > s.getExpiryTime() {
 			break
 		}

@@ -1595,7 +1595,6 @@ type GroupMessage struct {
 	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
 	// From format version 4 on: when the home group sent the REQUEST of a SELECT or a LOCK, a SUBSCRIBE, a PREPARE, the
 	// COMMIT of a sender, or the EXPIRE of a wait on topics. In an ANSWER: when the owner accepted the message.
-	// In the ABORT of a transaction that has received a message: the time of the abort, or the deadline if that is earlier.
 	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// LOCK_TIMEOUT, RESUMED, and from format version 4 on the REQUEST of a LOCK: the number of restores from which the sender
 	// descends. A further restore invalidates timestamp.

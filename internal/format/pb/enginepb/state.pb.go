@@ -1971,9 +1971,7 @@ type StoredMessage struct {
 	// An expired channel message that is listed only for delayed waits. From format version 4.
 	IsRetained bool `protobuf:"varint,51,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	// A subscriber has passed this prepared publication without a copy of it. From format version 4.
-	IsOvertaken bool `protobuf:"varint,52,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
-	// When the abort of a holder has last returned this channel message, or zero. From format version 4.
-	ReturnTime    int64 `protobuf:"varint,53,opt,name=return_time,json=returnTime,proto3" json:"return_time,omitempty"`
+	IsOvertaken   bool `protobuf:"varint,52,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2111,13 +2109,6 @@ func (x *StoredMessage) GetIsOvertaken() bool {
 		return x.IsOvertaken
 	}
 	return false
-}
-
-func (x *StoredMessage) GetReturnTime() int64 {
-	if x != nil {
-		return x.ReturnTime
-	}
-	return 0
 }
 
 // Subscription is this group's interest in a topic key.
@@ -2494,7 +2485,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"lastHolder\x12)\n" +
 	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12\x1b\n" +
 	"\tbusy_time\x18\v \x01(\x03R\bbusyTime\x12.\n" +
-	"\x13exclusive_busy_time\x18\f \x01(\x03R\x11exclusiveBusyTime\"\xe5\x04\n" +
+	"\x13exclusive_busy_time\x18\f \x01(\x03R\x11exclusiveBusyTime\"\xc4\x04\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -2516,9 +2507,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"isPrepared\x12\x1f\n" +
 	"\vis_retained\x183 \x01(\bR\n" +
 	"isRetained\x12!\n" +
-	"\fis_overtaken\x184 \x01(\bR\visOvertaken\x12\x1f\n" +
-	"\vreturn_time\x185 \x01(\x03R\n" +
-	"returnTime\"}\n" +
+	"\fis_overtaken\x184 \x01(\bR\visOvertaken\"}\n" +
 	"\fSubscription\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -1784,13 +1784,6 @@ func (m *StoredMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReturnTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnTime))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xa8
-	}
 	if m.IsOvertaken {
 		i--
 		if m.IsOvertaken {
@@ -2891,9 +2884,6 @@ func (m *StoredMessage) SizeVT() (n int) {
 	}
 	if m.IsOvertaken {
 		n += 3
-	}
-	if m.ReturnTime != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReturnTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7830,25 +7820,6 @@ func (m *StoredMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOvertaken = bool(v != 0)
-		case 53:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReturnTime", wireType)
-			}
-			m.ReturnTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReturnTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13067,25 +13038,6 @@ func (m *StoredMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOvertaken = bool(v != 0)
-		case 53:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReturnTime", wireType)
-			}
-			m.ReturnTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReturnTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
