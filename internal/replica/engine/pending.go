@@ -87,7 +87,7 @@ func (s *State) sendRequest(
 	message.request, message.timestamp = requested, timeoutTime
 	message.mayHaveRunInSource = s.isBackdatedWait(t, requested)
 	if requested.kind == operationSelect || requested.kind == operationLock {
-		message.startTime, message.timestamp = s.getStartTime(), s.limitTimeoutToDeadline(t, timeoutTime)
+		message.startTime = s.getStartTime()
 	}
 	if requested.kind == operationLock && s.root.Restoration.GetChecksKeys() {
 		message.restoreNumber = s.getRestoreNumber()

@@ -66,16 +66,6 @@ func (s *State) getRequestTimeoutTime(t *Transaction, pending *enginepb.PendingO
 	return 0
 }
 
-// limitTimeoutToDeadline bounds the timeoutTime of a wait in another group, which thus grants nothing to the overdue t
-// while this group is unreachable. A default deadline can be extended, and t can commit after its deadline while a restore
-// holds the timers, so those cases have no bound.
-func (s *State) limitTimeoutToDeadline(t *Transaction, timeoutTime int64) int64 {
-	if !s.HasVersion4() || t.HasDefaultDeadline || s.root.Restoration.GetHoldsTimers() {
-		return timeoutTime
-	}
-	return min(cmp.Or(timeoutTime, math.MaxInt64), t.getDeadline()+maxClockSkew.Microseconds())
-}
-
 // isTooLate lets a new hold take what may have preceded its wait, if this group's clock is ahead. The home group then
 // applies rule 1 by its own clock.
 func (h *hold) isTooLate(acceptTime int64) bool {
