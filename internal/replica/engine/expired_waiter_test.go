@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,14 +8,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
-
-// checkCommit returns an error unless id has committed.
-func (c *cluster) checkCommit(id string) error {
-	if c.outcomes[id] != "committed" {
-		return fmt.Errorf("transaction %s has outcome %q, expected a commit", id, c.outcomes[id])
-	}
-	return nil
-}
 
 func (c placementCluster) runBodyWithDeadline(home int, deadline time.Duration, body func(*reprise.Tx) error) (id string) {
 	id = c.queueBody(home, body)
