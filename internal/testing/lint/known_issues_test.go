@@ -10,7 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func TestReadmeListsExactlyTheTestsOfKnownIssues(t *testing.T) {
+func TestManualListsExactlyTheTestsOfKnownIssues(t *testing.T) {
 	root := os.DirFS("../../..")
 	addNames := func(names map[string]bool, path string, pattern *regexp.Regexp) {
 		content, err := fs.ReadFile(root, path)
@@ -20,7 +20,7 @@ func TestReadmeListsExactlyTheTestsOfKnownIssues(t *testing.T) {
 		}
 	}
 	listed, declared := map[string]bool{}, map[string]bool{}
-	addNames(listed, "README.md", regexp.MustCompile(`(TestKnownIssue\w+)`))
+	addNames(listed, "docs/known-issues.md", regexp.MustCompile(`(TestKnownIssue\w+)`))
 	declarationPattern := regexp.MustCompile(`func (TestKnownIssue\w+)`)
 	testkit.RequireNoError(t, fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
@@ -32,12 +32,12 @@ func TestReadmeListsExactlyTheTestsOfKnownIssues(t *testing.T) {
 	}))
 	for name := range declared {
 		if !listed[name] {
-			t.Errorf("README.md does not list %s", name)
+			t.Errorf("docs/known-issues.md does not list %s", name)
 		}
 	}
 	for name := range listed {
 		if !declared[name] {
-			t.Errorf("README.md lists %s, which does not exist", name)
+			t.Errorf("docs/known-issues.md lists %s, which does not exist", name)
 		}
 	}
 }
