@@ -12,8 +12,8 @@
 // to verify it on other replicas, the function is executed again from the start with the same
 // answers. It must therefore depend only on its input and on what this package returns: no clock,
 // random source, I/O, mutable global variable, go statement or native select. Use [Tx.Now],
-// [Tx.Random], [Endpoint.Fetch], [Tx.Go] and [Tx.Select] instead. A loop over a Go map may emit effects,
-// but must not call anything that waits. The command reprise vet and package reprisetest find violations.
+// [Tx.Random], [Endpoint.Fetch], [Tx.Go] and [Tx.Select] instead. Iterate over a Go map
+// with [SortByKey]. The command reprise vet and package reprisetest find violations.
 //
 // A call that has to wait unwinds the stack with a panic. Deferred functions run then, but cannot use
 // the Tx, and recovering does not let the program continue.

@@ -1,11 +1,9 @@
 package reprise_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // getTransferError returns the message of the first error of transfers from a reservation of 100.
@@ -30,10 +28,18 @@ func TestErrorOfTransfersDoesNotDependOnTheirOrder(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDifferentErrorsOfTransfersDependOnTheirOrder(t *testing.T) {
-	var violation error
-	if first, second := getTransferError(t, -1, 101), getTransferError(t, 101, -1); first != second {
-		violation = fmt.Errorf("the two orders give the errors %q and %q", first, second)
+func TestSortedTransfersFailWithTheErrorOfTheFirstKey(t *testing.T) {
+	shares := map[string]int64{"d": 101, "c": 101, "a": -1, "b": 101}
+	for range 20 {
+		completion := runInOrder(t, func(tx *reprise.Tx) (any, error) {
+			reservation, err := balances.Reserve(tx, "payer", 100)
+			for payee, amount := range reprise.SortByKey(shares) {
+				if err == nil {
+					err = reservation.Transfer(payee, amount)
+				}
+			}
+			return nil, err
+		}, newSuccess()).Completion
+		requireEqual(t, completion.ErrorMessage, "balances: the amount is negative")
 	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -33,6 +33,8 @@ type Finding struct {
 	Message  string
 	// Path is the shortest chain of calls from a program, which is first, to Position.
 	Path []Call
+	// Fix, unless it is empty, changes the file of Position so that the finding disappears. See ApplyFixes.
+	Fix []Edit
 }
 
 // Call is an element of a call path.
@@ -85,13 +87,25 @@ func reportFinding(pass *analysis.Pass, finding Finding) {
 	for _, call := range slices.Backward(finding.Path) {
 		for _, file := range pass.Files {
 			if source := pass.Fset.File(file.Pos()); source.Name() == call.Position.Filename {
+				diagnostic := analysis.Diagnostic{Pos: source.Pos(call.Position.Offset), Message: message}
 				if call.Position != finding.Position {
-					message = fmt.Sprintf("%v: %s", finding.Position, message)
+					diagnostic.Message = fmt.Sprintf("%v: %s", finding.Position, message)
+				} else if len(finding.Fix) > 0 {
+					diagnostic.SuggestedFixes = []analysis.SuggestedFix{convertFix(source, finding.Fix)}
 				}
-				pass.Reportf(source.Pos(call.Position.Offset), "%s", message)
+				pass.Report(diagnostic)
 				return
 			}
 		}
 	}
 	pass.Reportf(pass.Files[0].Package, "%v: %s", finding.Position, message)
+}
+
+func convertFix(source *token.File, edits []Edit) analysis.SuggestedFix {
+	fix := analysis.SuggestedFix{Message: "Iterate in sorted order"}
+	for _, edit := range edits {
+		position := source.Pos(edit.Offset)
+		fix.TextEdits = append(fix.TextEdits, analysis.TextEdit{Pos: position, End: position, NewText: []byte(edit.Text)})
+	}
+	return fix
 }

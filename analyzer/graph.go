@@ -46,8 +46,6 @@ type node struct {
 	Edges      []edge
 	Violations []violation
 	Writes     []write
-	// IsOrdered is set if the node makes an SDK call whose order is recorded.
-	IsOrdered bool
 }
 
 type edge struct {
@@ -63,12 +61,7 @@ type edge struct {
 type violation struct {
 	Position token.Position
 	Message  string
-	// IfOrdered, if set, is a node that must reach an ordered SDK call for this to be a violation.
-	IfOrdered string
-	// IfAppended, if set, is a parameter location that the callee must append to for this to be a violation.
-	IfAppended string
-	// IfWritten, if set, is a location that must also be written for this to be a violation.
-	IfWritten string
+	Fix      []Edit
 }
 
 // write is a change to a location.
@@ -78,8 +71,6 @@ type write struct {
 	Name string
 	// IfWritten, if set, is a parameter location that the callee must change for this to be a write.
 	IfWritten string
-	// IsAppend is set if the result depends on the order of such writes.
-	IsAppend bool
 	// Owner, if set, is the function of a captured variable. The variable is private to an execution if
 	// a program reaches that function.
 	Owner    string

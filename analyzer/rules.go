@@ -21,15 +21,16 @@ func isExempt(packagePath, modulePath string) bool {
 }
 
 const (
-	readsClock       = "reads the clock; use tx.Now"
-	waitsOnClock     = "waits on the clock; use tx.Sleep or reprise.After"
-	readsTimeZone    = "depends on the machine's time zones; use UTC or time.FixedZone"
-	isRandom         = "is a random source; use tx.Random"
-	doesIO           = "does I/O or reads the environment; use an Endpoint or the program's input"
-	printsOutput     = "does I/O, again in every replay; return the value in the result or an error"
-	readsProcess     = "depends on the state of the process"
-	isConcurrency    = "is native concurrency; use tx.Go, tx.Wait, tx.Select and reprise.PrivateChannel"
-	iteratesMapOrder = "has the random order of a map; iterate over slices.Sorted(maps.Keys(m))"
+	readsClock            = "reads the clock; use tx.Now"
+	waitsOnClock          = "waits on the clock; use tx.Sleep or reprise.After"
+	readsTimeZone         = "depends on the machine's time zones; use UTC or time.FixedZone"
+	isRandom              = "is a random source; use tx.Random"
+	doesIO                = "does I/O or reads the environment; use an Endpoint or the program's input"
+	printsOutput          = "does I/O, again in every replay; return the value in the result or an error"
+	readsProcess          = "depends on the state of the process"
+	isConcurrency         = "is native concurrency; use tx.Go, tx.Wait, tx.Select and reprise.PrivateChannel"
+	iteratesMapOrder      = "has the random order of a map; iterate over reprise.SortByKey(m)"
+	iteratesUnorderedKeys = "has the random order of a map; iterate over slices.SortedFunc(maps.Keys(m), compare)"
 )
 
 // rule applies to the functions, methods (Type.Method) and variables of a package whose names match.
@@ -46,8 +47,6 @@ type ruleTables struct {
 	forbidden map[string][]rule
 	// mutators lists the functions that change their receiver or, without one, their first argument.
 	mutators map[string]*regexp.Regexp
-	// orderedCalls are the SDK calls whose order is recorded.
-	orderedCalls *regexp.Regexp
 }
 
 func buildRuleTables() *ruleTables {
@@ -110,8 +109,6 @@ func buildRuleTables() *ruleTables {
 			"container/list": compileNames(`List\.(Push|Insert|Move|Remove|Init)\w*`),
 			"container/heap": compileNames(`Push|Pop|Remove|Fix|Init`),
 		},
-		orderedCalls: compileNames(`Tx\.(Now|Random|Sleep|Select|Go|Wait)|Counter\.(Reserve|Get)|` +
-			`Map\.(Get|GetForUpdate|GetUnlocked|Set|Delete)|Receiver\.Receive|Endpoint\.Fetch|PrivateChannel\.(Send|Receive)`),
 	}
 }
 
@@ -128,15 +125,6 @@ func (r *ruleTables) findReason(object types.Object) string {
 func (r *ruleTables) isMutator(function *types.Func) bool {
 	names := r.mutators[function.Pkg().Path()]
 	return names != nil && names.MatchString(getLocalName(function))
-}
-
-// isAppender reports whether function is a mutator whose calls do not commute.
-func (r *ruleTables) isAppender(function *types.Func) bool {
-	return r.isMutator(function) && slices.Contains([]string{"bytes", "strings", "io", "fmt", "container/list", "math/rand", "math/rand/v2"}, function.Pkg().Path())
-}
-
-func (r *ruleTables) isOrdered(function *types.Func) bool {
-	return function.Pkg().Path() == sdkPath && r.orderedCalls.MatchString(getLocalName(function))
 }
 
 // implicitMethods are called by the SDK or the standard library on values that a program hands them.

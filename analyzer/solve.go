@@ -14,8 +14,8 @@ type graph struct {
 	nodes map[string]*node
 	// ids is sorted, which makes the findings and their paths reproducible.
 	ids []string
-	// writtenLocations holds the locations that any code changes, and appendedLocations those that it appends to.
-	writtenLocations, appendedLocations map[string]bool
+	// writtenLocations holds the locations that any code changes.
+	writtenLocations map[string]bool
 }
 
 // visit is a node that is reached, and the last step of its path.
@@ -28,7 +28,7 @@ type visit struct {
 }
 
 func buildGraph(summaries []*summary) *graph {
-	g := &graph{nodes: map[string]*node{}, writtenLocations: map[string]bool{}, appendedLocations: map[string]bool{}}
+	g := &graph{nodes: map[string]*node{}, writtenLocations: map[string]bool{}}
 	var methodSets []methodSet
 	for _, s := range summaries {
 		methodSets = append(methodSets, s.MethodSets...)
@@ -36,7 +36,7 @@ func buildGraph(summaries []*summary) *graph {
 	for _, s := range summaries {
 		for _, part := range s.Nodes {
 			if g.nodes[part.ID] == nil {
-				g.nodes[part.ID] = &node{ID: part.ID, Name: part.Name, Kind: part.Kind, IsOrdered: part.IsOrdered}
+				g.nodes[part.ID] = &node{ID: part.ID, Name: part.Name, Kind: part.Kind}
 			}
 			n := g.nodes[part.ID]
 			n.Violations, n.Writes = append(n.Violations, part.Violations...), append(n.Writes, part.Writes...)
@@ -46,15 +46,12 @@ func buildGraph(summaries []*summary) *graph {
 		}
 	}
 	g.ids = slices.Sorted(maps.Keys(g.nodes))
-	for previousCount := -1; previousCount != len(g.writtenLocations)+len(g.appendedLocations); {
-		previousCount = len(g.writtenLocations) + len(g.appendedLocations)
+	for previousCount := -1; previousCount != len(g.writtenLocations); {
+		previousCount = len(g.writtenLocations)
 		for _, n := range g.nodes {
 			for _, w := range n.Writes {
 				if g.isWrite(w) {
 					g.writtenLocations[w.Location] = true
-				}
-				if w.IsAppend || g.appendedLocations[w.IfWritten] {
-					g.appendedLocations[w.Location] = true
 				}
 			}
 		}
@@ -174,12 +171,12 @@ func findViolations(summaries []*summary) (findings []Finding) {
 	}
 
 	isReported := map[token.Position]bool{}
-	addFinding := func(v *visit, position token.Position, message string) {
+	addFinding := func(v *visit, position token.Position, message string, fix ...Edit) {
 		if isReported[position] {
 			return
 		}
 		isReported[position] = true
-		finding := Finding{Position: position, Message: message}
+		finding := Finding{Position: position, Message: message, Fix: fix}
 		for ; v != nil; v, position = v.previous, v.position {
 			finding.Path = append(finding.Path, Call{v.node.Name, position})
 		}
@@ -189,12 +186,7 @@ func findViolations(summaries []*summary) (findings []Finding) {
 	const advice = "keep state in a Counter or a Map"
 	for _, v := range visits {
 		for _, violation := range v.node.Violations {
-			if violation.IfWritten != "" && !g.writtenLocations[violation.IfWritten] {
-				continue
-			}
-			if (violation.IfOrdered == "" && violation.IfAppended == "") || g.reachesOrderedCall(violation.IfOrdered) || g.appendedLocations[violation.IfAppended] {
-				addFinding(v, violation.Position, violation.Message)
-			}
+			addFinding(v, violation.Position, violation.Message, violation.Fix...)
 		}
 		if v.isInitializing {
 			continue
@@ -215,8 +207,4 @@ func findViolations(summaries []*summary) (findings []Finding) {
 
 func compareFindings(a, b Finding) int {
 	return cmp.Or(cmp.Compare(a.Position.Filename, b.Position.Filename), cmp.Compare(a.Position.Offset, b.Position.Offset), cmp.Compare(a.Message, b.Message))
-}
-
-func (g *graph) reachesOrderedCall(id string) bool {
-	return g.nodes[id] != nil && slices.ContainsFunc(g.visitReachableNodes([]*node{g.nodes[id]}), func(v *visit) bool { return v.node.IsOrdered })
 }

@@ -31,14 +31,12 @@ type summarizer struct {
 	ignoredLines map[sourceLine]bool
 	// aliases maps parameters and local variables to the location that they refer to.
 	aliases map[*types.Var]write
-	// literals maps variables to the function literal that they were last assigned.
-	literals map[types.Object]*ast.FuncLit
 }
 
 func summarizePackage(pass *analysis.Pass) *summary {
 	s := &summarizer{
 		pass: pass, info: pass.TypesInfo, rules: getRuleTables(), summary: &summary{},
-		ignoredLines: map[sourceLine]bool{}, aliases: map[*types.Var]write{}, literals: map[types.Object]*ast.FuncLit{},
+		ignoredLines: map[sourceLine]bool{}, aliases: map[*types.Var]write{},
 	}
 	for _, file := range pass.Files {
 		s.findIgnoredLines(file)
@@ -188,8 +186,12 @@ func (w *walker) addEdge(syntax ast.Node, e edge) {
 }
 
 func (w *walker) addViolation(syntax ast.Node, format string, arguments ...any) {
+	w.addFixableViolation(syntax, fmt.Sprintf(format, arguments...), nil)
+}
+
+func (w *walker) addFixableViolation(syntax ast.Node, message string, fix []Edit) {
 	if !w.isIgnored(syntax) {
-		w.node.Violations = append(w.node.Violations, violation{Position: w.getPosition(syntax), Message: fmt.Sprintf(format, arguments...)})
+		w.node.Violations = append(w.node.Violations, violation{Position: w.getPosition(syntax), Message: message, Fix: fix})
 	}
 }
 

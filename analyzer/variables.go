@@ -89,10 +89,10 @@ func (w *walker) findLocation(expression ast.Expr, isReferent bool) (location wr
 	return location, found && (isIndirect || (isReferent && isReference(w.info.TypeOf(expression))))
 }
 
-// addWrite completes details with the location of expression, if it has one.
-func (w *walker) addWrite(expression ast.Expr, isReferent bool, details write) {
+// addWrite records a write to the location of expression, if it has one. ifWritten is as in write.IfWritten.
+func (w *walker) addWrite(expression ast.Expr, isReferent bool, ifWritten string) {
 	if location, found := w.findLocation(expression, isReferent); found && !w.isIgnored(expression) {
-		location.IfWritten, location.IsAppend, location.Position = details.IfWritten, details.IsAppend, w.getPosition(expression)
+		location.IfWritten, location.Position = ifWritten, w.getPosition(expression)
 		w.node.Writes = append(w.node.Writes, location)
 	}
 }
@@ -113,7 +113,7 @@ func (w *walker) updateAlias(target *ast.Ident, value ast.Expr) {
 func (w *walker) visitAssignment(targets, values []ast.Expr) {
 	for index, target := range targets {
 		value := values[min(index, len(values)-1)]
-		w.addWrite(target, false, write{IsAppend: w.findCalleeID(value) == "append"})
+		w.addWrite(target, false, "")
 		switch target := target.(type) {
 		case *ast.SelectorExpr:
 			if field, isVariable := w.info.Uses[target.Sel].(*types.Var); isVariable && field.IsField() {
@@ -121,9 +121,6 @@ func (w *walker) visitAssignment(targets, values []ast.Expr) {
 			}
 		case *ast.Ident:
 			w.updateAlias(target, value)
-			if literal, isLiteral := value.(*ast.FuncLit); isLiteral {
-				w.literals[w.info.ObjectOf(target)] = literal
-			}
 			// A program may capture a variable of the function that declares it.
 			if variable, isVariable := w.info.ObjectOf(target).(*types.Var); isVariable && !isPackageLevel(variable) && w.containsProgramLiteral() {
 				w.addValue(w.getPositionID(variable.Pos()), "variable "+variable.Name(), value)

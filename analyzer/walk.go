@@ -25,22 +25,17 @@ func (w *walker) walkSyntax(root ast.Node) {
 		case *ast.CallExpr:
 			w.visitCall(syntax)
 		case *ast.AssignStmt:
-			if w.isOrderedArithmetic(syntax) && w.info.Types[getAccumulatedOperand(syntax)].Value == nil {
-				w.addAccumulation(syntax.Lhs[0], false, write{IsAppend: true})
-			}
 			w.visitAssignment(syntax.Lhs, syntax.Rhs)
 		case *ast.ValueSpec:
 			for index, name := range syntax.Names[:min(len(syntax.Names), len(syntax.Values))] {
 				w.visitAssignment([]ast.Expr{name}, syntax.Values[index:index+1])
 			}
 		case *ast.IncDecStmt:
-			w.addWrite(syntax.X, false, write{})
+			w.addWrite(syntax.X, false, "")
 		case *ast.CompositeLit:
 			w.visitStructLiteral(syntax)
 		case *ast.RangeStmt:
 			w.visitRange(syntax)
-		case *ast.ReturnStmt:
-			w.visitReturn(syntax)
 		case *ast.GoStmt:
 			w.addViolation(syntax, "the go statement %s", isConcurrency)
 		case *ast.SelectStmt:
@@ -154,9 +149,12 @@ func (w *walker) addReference(identifier *ast.Ident, object types.Object, isCall
 }
 
 func (w *walker) visitFunctionReference(identifier *ast.Ident, function *types.Func) {
-	isCall := w.findEnclosingCall(identifier) != nil
+	call := w.findEnclosingCall(identifier)
+	isCall := call != nil
 	w.addReference(identifier, function, isCall)
-	w.node.IsOrdered = w.node.IsOrdered || w.rules.isOrdered(function)
+	if slices.Contains([]string{"maps.Keys", "maps.Values", "maps.All"}, getID(function)) {
+		w.checkMapIterator(identifier, function, call)
+	}
 	if receiver := function.Signature().Recv(); receiver != nil {
 		if methods, isInterface := receiver.Type().Underlying().(*types.Interface); isInterface && !slices.Contains(standardInterfacePackages, function.Pkg().Path()) {
 			dynamic := edge{Target: function.Name(), IsCall: isCall}
@@ -178,11 +176,9 @@ func (w *walker) visitFunctionReference(identifier *ast.Ident, function *types.F
 func (w *walker) visitCall(call *ast.CallExpr) {
 	switch w.findCalleeID(call) {
 	case "delete", "clear", "copy":
-		w.addWrite(call.Args[0], true, write{})
+		w.addWrite(call.Args[0], true, "")
 	case "close":
 		w.addChannelViolation(call)
-	case "maps.Keys", "maps.Values", "maps.All":
-		w.checkMapIterator(call)
 	case sdkPath + ".NewProgram":
 		w.visitProgramFunction(call)
 	}
@@ -191,13 +187,10 @@ func (w *walker) visitCall(call *ast.CallExpr) {
 		return
 	}
 	if operand := w.findFirstOperand(call); operand != nil && w.rules.isMutator(function) {
-		w.addWrite(operand, true, write{IsAppend: w.rules.isAppender(function)})
+		w.addWrite(operand, true, "")
 	}
-	w.visitSend(call, function)
 	w.visitOperands(call, function, func(operand ast.Expr, location string) {
-		w.addWrite(operand, true, write{IfWritten: location})
-		w.addAccumulation(operand, true, write{IfWritten: getAccumulationLocation(location)})
-		w.checkCallback(call, operand, location)
+		w.addWrite(operand, true, location)
 	})
 }
 
@@ -247,10 +240,8 @@ func (w *walker) visitRange(loop *ast.RangeStmt) {
 	if _, isChannel := getCoreType(w.info.TypeOf(loop.X)).(*types.Chan); isChannel {
 		w.addChannelViolation(loop)
 	}
-	if w.iteratesMap(loop.X) {
-		w.checkMapLoop(loop)
-	} else if isFunctionType(w.info.TypeOf(loop.X)) {
-		w.checkIteratorLoop(loop)
+	if mapType, isMap := getCoreType(w.info.TypeOf(loop.X)).(*types.Map); isMap && loop.Key != nil {
+		w.checkMapLoop(loop, mapType)
 	}
 	if value, isIdentifier := loop.Value.(*ast.Ident); isIdentifier {
 		w.updateAlias(value, loop.X)

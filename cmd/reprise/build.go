@@ -55,7 +55,7 @@ func loadProgram(command *cobra.Command, path string) ([]byte, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() || skipsVet {
 		return executable, err
 	}
-	if err := vetPaths(command, []string{path}, ", or pass --"+skipVetFlag); err != nil {
+	if err := vetPaths(command, []string{path}, false, ", or pass --"+skipVetFlag); err != nil {
 		return nil, err
 	}
 	return executable, nil

@@ -11,7 +11,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -47,34 +46,11 @@ func (launchError) Error() string { return time.Now().String() }
 
 func repeat(tx *reprise.Tx, attempt func(*reprise.Tx) error) error { return attempt(tx) }
 
-type queue struct{ items []string }
-
-func (q *queue) push(item string) { q.items = append(q.items, item) }
-
-func iterateThroughHelpers(_ *reprise.Tx, amounts map[string]int64, private *library.Cache) []string {
-	var q queue
-	copied := map[string]int64{}
-	store := func(key string, amount int64) { copied[key] = amount }
-	for key, amount := range amounts {
-		q.push(key)
-		store(key, amount)
-		private.Put(key, 1)
-	}
-	slices.Sort(q.items)
-	return q.items
-}
-
 func settle(tx *reprise.Tx, amounts map[string]int64) (string, error) {
-	var keys, values []string
-	var total, largest int64
-	hasZero, doubled, isSeen := false, map[string]int64{}, map[int64]bool{}
-	for key, amount := range amounts {
-		keys = append(keys, key)
+	var values []string
+	var total int64
+	for key, amount := range reprise.SortByKey(amounts) {
 		total += amount
-		doubled[key], isSeen[amount] = 2*amount, true
-		if amount > largest {
-			largest = amount
-		}
 		if !namePattern.MatchString(key) {
 			return "", errInvalid
 		}
@@ -83,18 +59,9 @@ func settle(tx *reprise.Tx, amounts map[string]int64) (string, error) {
 		}
 		notices.Key(key).Send(tx, amount)
 	}
-	sort.Strings(keys)
-	for _, amount := range amounts {
-		if amount == 0 {
-			hasZero = true
-			break
-		}
-	}
 	for _, key := range slices.Sorted(maps.Keys(amounts)) {
 		values = append(values, fmt.Sprint(accounts.Get(tx, key)))
 	}
-	collected := slices.Collect(maps.Keys(amounts))
-	slices.Sort(collected)
 
 	rates := slices.Clone(defaultRates)
 	slices.Sort(rates)
@@ -112,7 +79,7 @@ func settle(tx *reprise.Tx, amounts map[string]int64) (string, error) {
 	//reprise:ignore The age is only logged.
 	log.Print(library.GetAge(tx.Now()))
 	var builder strings.Builder
-	fmt.Fprint(&builder, amounts, new(big.Int).Mul(hundred, big.NewInt(seeded)), hasZero, values)
+	fmt.Fprint(&builder, amounts, new(big.Int).Mul(hundred, big.NewInt(seeded)), values)
 	return builder.String(), nil
 }
 
@@ -127,127 +94,9 @@ func main() {
 	}))
 }
 
-func visitPrefixedKeys(m map[string]int64, visit func(string, int64)) {
-	for key, value := range m {
-		prefixed := "account-" + key
-		visit(prefixed, value)
+func sortWithoutIterator(_ *reprise.Tx, amounts map[time.Time]int64) (keys []time.Time, values []int64, count int) {
+	for range amounts {
+		count++
 	}
-}
-
-func useDerivedKeys(tx *reprise.Tx, m map[string]int64, partiesByRole map[string]string) map[string]int64 {
-	result := map[string]int64{}
-	visitPrefixedKeys(m, func(key string, value int64) { result[key] = value })
-	for role, party := range partiesByRole {
-		if role != "payer" {
-			message := "paid"
-			settlementNotices.Key(party).Send(tx, message)
-		}
-	}
-	return result
-}
-
-func sendToParty(tx *reprise.Tx, party, text string) { settlementNotices.Key(party).Send(tx, text) }
-
-func creditAndSendToLedger(tx *reprise.Tx, name, text string) {
-	_ = accounts.Add(tx, name, 1)
-	settlementNotices.Key("ledger").Send(tx, text)
-}
-
-func ignoreOrderOfEntries(tx *reprise.Tx, amounts map[string]int64) (status string, err error) {
-	for name, amount := range amounts {
-		sendToParty(tx, name, "paid "+name)
-		creditAndSendToLedger(tx, name, "paid")
-		if amount > 3 {
-			status = "high"
-		} else if status != "high" {
-			status = "low"
-		}
-	}
-	for _, amount := range amounts {
-		if amount == 0 {
-			err := reprise.Errorf("zero", "an amount is zero")
-			return "", err
-		}
-	}
-	for _, amount := range amounts {
-		if amount > 5 {
-			return "invalid", nil
-		} else if amount < 3 {
-			return "invalid", nil
-		}
-	}
-	return status, nil
-}
-
-func selectConstantsInAnyOrder(_ *reprise.Tx, amounts map[string]int64) (status string, err error) {
-	isStrict := len(amounts) > 2
-	for _, amount := range amounts {
-		if amount < 0 {
-			if isStrict {
-				return "refused", nil
-			}
-			return "review", nil
-		}
-	}
-	for _, amount := range amounts {
-		if amount == 0 {
-			if isStrict {
-				status = "refused"
-			} else {
-				status = "review"
-			}
-		}
-	}
-	for _, amount := range amounts {
-		if amount == 1 {
-			status = "refused"
-			break
-		}
-		if amount > 1000 {
-			status = "review"
-		}
-	}
-	return status, nil
-}
-
-func visitAmounts(amounts map[string]int64, visit func(string, int64)) {
-	for name, amount := range amounts {
-		visit(name, amount)
-	}
-}
-
-func deriveElementsFromIndexes(_ *reprise.Tx, amounts map[string]int64) (map[int64]int64, error) {
-	fees := map[int64]int64{}
-	visitAmounts(amounts, func(_ string, amount int64) { fees[amount] = amount / 100 })
-	for _, amount := range amounts {
-		fees[amount] = max(1, amount/100)
-	}
-	return fees, nil
-}
-
-func assignBeforeReturn(_ *reprise.Tx, amounts map[string]int64) (status string, err error) {
-	for _, amount := range amounts {
-		switch {
-		case amount < 0:
-			status = "refused"
-			return status, nil
-		case amount > 1000:
-			status = "review"
-		}
-	}
-	return status, nil
-}
-
-func stopAtHighestStatus(_ *reprise.Tx, amounts map[string]int64) (status string, err error) {
-	for _, amount := range amounts {
-		if amount < 0 {
-			status = "refused"
-		} else if amount > 1000 {
-			status = "review"
-		}
-		if status == "refused" {
-			break
-		}
-	}
-	return status, nil
+	return slices.SortedFunc(maps.Keys(amounts), time.Time.Compare), slices.Sorted(maps.Values(amounts)), count
 }

@@ -24,7 +24,7 @@ func measure(since time.Time) time.Duration {
 func ReadUnused() string { return os.Getenv("UNUSED") }
 
 func ListKeys[M ~map[K]V, K comparable, V any](m M) (keys []K) {
-	for key := range m { // expect: appends to keys.*library.ListKeys
+	for key := range m { // expect: the loop.*library.ListKeys
 		keys = append(keys, key)
 	}
 	return keys
