@@ -45,6 +45,7 @@ type Cluster struct {
 	startOrder     []*Transaction
 	receipts       map[string]*messageReceipt
 	endpoints      map[string]mockHandler
+	declarations   map[string]*enginepb.EndpointDeclaration
 	delayedReplies []delayedReply
 	// setupFunction is the body of the program of setupDeployment, and setupCount numbers its runs.
 	setupFunction func(*reprise.Tx) error
@@ -67,7 +68,7 @@ func NewWithGroups(t testing.TB, groupCount int, programs ...reprise.Program) *C
 	c := &Cluster{
 		t: t, time: initialTime.UnixMicro(), replayCount: defaultReplayCount,
 		transactions: map[string]*Transaction{}, receipts: map[string]*messageReceipt{},
-		endpoints: map[string]mockHandler{},
+		endpoints: map[string]mockHandler{}, declarations: map[string]*enginepb.EndpointDeclaration{},
 	}
 	for index := range groupCount {
 		c.groups = append(c.groups, newGroup(index, groupCount))

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -45,6 +46,29 @@ type delayedReply struct {
 // status is [reprise.ErrFetchFailed], and 3xx, 408 and 5xx are [reprise.ErrOutcomeUnknown]. 401 and 429 fail the
 // test, because they only delay a fetch. Any other error becomes [reprise.ErrFetchFailed].
 func MockEndpoint[Request, Reply any](c *Cluster, endpoint reprise.Endpoint[Request, Reply], handler func(Request) (Reply, error)) *Mock[Request] {
+	c.declareEndpoint(&enginepb.EndpointDeclaration{Name: endpoint.GetName()})
+	return installMock(c, endpoint, handler)
+}
+
+// MockReadOnlyEndpoint is like [MockEndpoint], for an endpoint that has read_only = true in the topology.
+func MockReadOnlyEndpoint[Request, Reply any](c *Cluster, endpoint reprise.Endpoint[Request, Reply], handler func(Request) (Reply, error)) *Mock[Request] {
+	c.declareEndpoint(&enginepb.EndpointDeclaration{Name: endpoint.GetName(), ReadOnly: true, Idempotent: true})
+	return installMock(c, endpoint, handler)
+}
+
+// declareEndpoint adds declaration to the configuration of the next entries, in place of one with the same name.
+func (c *Cluster) declareEndpoint(declaration *enginepb.EndpointDeclaration) {
+	c.declarations[declaration.Name] = declaration
+	configuration := &enginepb.Configuration{}
+	for _, name := range slices.Sorted(maps.Keys(c.declarations)) {
+		configuration.Endpoints = append(configuration.Endpoints, c.declarations[name])
+	}
+	for _, g := range c.groups {
+		g.nextEntry.Configuration = configuration
+	}
+}
+
+func installMock[Request, Reply any](c *Cluster, endpoint reprise.Endpoint[Request, Reply], handler func(Request) (Reply, error)) *Mock[Request] {
 	mock := &Mock[Request]{}
 	c.endpoints[endpoint.GetName()] = func(body []byte) (*programpb.Choice, time.Duration) {
 		c.t.Helper()

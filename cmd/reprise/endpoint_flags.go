@@ -12,7 +12,7 @@ import (
 
 // endpointFlags describes endpoints on the command line. Each flag is repeatable.
 type endpointFlags struct {
-	urls, keys, headers, idempotentNames []string
+	urls, keys, headers, idempotentNames, readOnlyNames []string
 }
 
 func (f *endpointFlags) registerFlags(flags *pflag.FlagSet) {
@@ -20,6 +20,7 @@ func (f *endpointFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.keys, "endpoint-key", nil, "an Ed25519 key that signs the endpoint's replies, as `NAME=BASE64`; repeatable")
 	flags.StringArrayVar(&f.headers, "endpoint-header", nil, "a header for the endpoint's requests, as `NAME=HEADER:VALUE`; repeatable")
 	flags.StringArrayVar(&f.idempotentNames, "endpoint-idempotent", nil, "the `NAME` of an endpoint to which requests may be resent; repeatable")
+	flags.StringArrayVar(&f.readOnlyNames, "endpoint-read-only", nil, "the `NAME` of an endpoint whose requests have no effect; repeatable")
 }
 
 // parseEndpoints returns valid endpoints. Its errors quote no URL or header value, which may hold credentials.
@@ -51,6 +52,10 @@ func (f *endpointFlags) parseEndpoints() (map[string]topology.Endpoint, error) {
 		}},
 		{"--endpoint-idempotent", "NAME", f.idempotentNames, func(endpoint *topology.Endpoint, value string) bool {
 			endpoint.Idempotent = true
+			return value == ""
+		}},
+		{"--endpoint-read-only", "NAME", f.readOnlyNames, func(endpoint *topology.Endpoint, value string) bool {
+			endpoint.ReadOnly = new(true)
 			return value == ""
 		}},
 	} {

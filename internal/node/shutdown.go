@@ -61,7 +61,7 @@ func (n *node) handOverLeadership(ctx context.Context) {
 func (n *node) getFetchDrainTimeout() time.Duration {
 	timeout := topology.DefaultEndpointTimeout
 	for _, endpoint := range n.configuration.Load().endpoints {
-		if !endpoint.Idempotent {
+		if !endpoint.IsIdempotent() {
 			timeout = max(timeout, time.Duration(endpoint.Timeout))
 		}
 	}

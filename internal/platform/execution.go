@@ -28,6 +28,8 @@ type Executor interface {
 
 // Endpoint is what scheduling needs to know about an external service.
 type Endpoint struct {
+	// ReadOnly means that a request has no effect. It implies Idempotent.
+	ReadOnly bool
 	// Idempotent allows a request to be sent again with the same idempotency key.
 	Idempotent bool
 	// MaxConcurrency limits the requests that one leader has in flight.

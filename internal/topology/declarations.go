@@ -31,7 +31,7 @@ func DeclareEndpoints(endpoints map[string]Endpoint) (declarations []*enginepb.E
 func (e Endpoint) newDeclaration(name string) *enginepb.EndpointDeclaration {
 	publicURL, query := e.splitURL()
 	declaration := &enginepb.EndpointDeclaration{
-		Name: name, Url: publicURL, Idempotent: e.Idempotent,
+		Name: name, Url: publicURL, ReadOnly: e.IsReadOnly(), Idempotent: e.IsIdempotent(),
 		MaxConcurrency: uint32(e.MaxConcurrency), PipelineDepth: uint32(e.PipelineDepth),
 		Timeout: e.Timeout.GetMicroseconds(), KeyRetention: e.KeyRetention.GetMicroseconds(),
 	}

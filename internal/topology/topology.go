@@ -34,6 +34,8 @@ type Node struct {
 // Endpoint is an external HTTP service that programs can fetch from.
 type Endpoint struct {
 	URL string `toml:"url"`
+	// ReadOnly declares that a request has no effect, and implies Idempotent. It is nil if the file omits it.
+	ReadOnly *bool `toml:"read_only,omitempty" json:",omitempty"`
 	// Idempotent declares that the service answers a repeated idempotency key with the same reply.
 	Idempotent bool `toml:"idempotent,omitempty"`
 	// PublicKeys are Ed25519 keys in standard base64. If there is any, each reply must be signed by one.
@@ -58,6 +60,12 @@ type Endpoint struct {
 	// Its JSON tag keeps the hash of endpoints without it equal to the one that earlier releases report.
 	KeyRetention Duration `toml:"key_retention,omitempty" json:",omitempty"`
 }
+
+// IsReadOnly applies the default of ReadOnly, which is false.
+func (e Endpoint) IsReadOnly() bool { return e.ReadOnly != nil && *e.ReadOnly }
+
+// IsIdempotent reports whether a request may be sent again with the same idempotency key.
+func (e Endpoint) IsIdempotent() bool { return e.Idempotent || e.IsReadOnly() }
 
 // Duration is a time.Duration that is written as text, such as "250ms".
 type Duration time.Duration

@@ -66,7 +66,7 @@ func (e Endpoint) validateFields(field string) error {
 	if e.PipelineDepth < 0 || e.PipelineDepth > maxPipelineDepth {
 		return newFieldError(field+".pipeline_depth", "is %d, expected 0 to %d", e.PipelineDepth, maxPipelineDepth)
 	}
-	if e.PipelineDepth > 1 && !e.Idempotent {
+	if e.PipelineDepth > 1 && !e.IsIdempotent() {
 		return newFieldError(field+".pipeline_depth", "is %d, which requires idempotent = true, because a closed connection loses all its requests", e.PipelineDepth)
 	}
 	return cmp.Or(e.Timeout.validateRange(field+".timeout"), e.validateKeyRetention(field+".key_retention"))
@@ -87,7 +87,7 @@ func (e Endpoint) validateKeyRetention(field string) error {
 	retention, timeout := time.Duration(e.KeyRetention), cmp.Or(time.Duration(e.Timeout), DefaultEndpointTimeout)
 	switch {
 	case retention <= 0:
-	case !e.Idempotent:
+	case !e.IsIdempotent():
 		return newFieldError(field, "is %v, which requires idempotent = true", retention)
 	case retention/2 < timeout:
 		return newFieldError(field, "is %v, expected at least twice the timeout of %v", retention, timeout)

@@ -13,7 +13,7 @@ import (
 func newCluster(t *testing.T, feedError error) (*reprisetest.Cluster, *reprisetest.Mock[settlement.QuoteRequest]) {
 	c := reprisetest.New(t, settlement.Programs...)
 	c.SetCounter(settlement.Accounts, "shipper-1", 320_000)
-	return c, reprisetest.MockEndpoint(c, settlement.FuelPrice, func(settlement.QuoteRequest) (settlement.Quote, error) {
+	return c, reprisetest.MockReadOnlyEndpoint(c, settlement.FuelPrice, func(settlement.QuoteRequest) (settlement.Quote, error) {
 		return settlement.Quote{Price: 150}, feedError
 	})
 }

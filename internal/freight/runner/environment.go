@@ -213,6 +213,7 @@ func (e *Environment) connectFeed(ctx context.Context, executable string) (endpo
 		URL: e.feed.GetQuoteURL(), Idempotent: !e.isFeedNonIdempotent, PublicKeys: []string{status.PublicKey}, MaxConcurrency: e.FetchConcurrency,
 	}
 	if endpoint.Idempotent {
+		endpoint.ReadOnly = new(true)
 		endpoint.PipelineDepth = e.FetchPipelineDepth
 	}
 	if e.Secure && status.HTTPS != nil {

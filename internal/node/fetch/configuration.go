@@ -95,7 +95,7 @@ func (c *Client) replaceEndpoints() {
 
 func convertDeclaration(declared *enginepb.EndpointDeclaration) topology.Endpoint {
 	endpoint := topology.Endpoint{
-		URL: declared.Url, Idempotent: declared.Idempotent,
+		URL: declared.Url, ReadOnly: new(declared.ReadOnly), Idempotent: declared.Idempotent,
 		MaxConcurrency: int(declared.MaxConcurrency), PipelineDepth: int(declared.PipelineDepth),
 		Timeout:      topology.Duration(time.Duration(declared.Timeout) * time.Microsecond),
 		KeyRetention: topology.Duration(time.Duration(declared.KeyRetention) * time.Microsecond),

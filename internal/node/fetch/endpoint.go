@@ -74,7 +74,8 @@ type endpoint struct {
 func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoint {
 	e := &endpoint{
 		Endpoint: platform.Endpoint{
-			Idempotent:     settings.Idempotent,
+			ReadOnly:       settings.IsReadOnly(),
+			Idempotent:     settings.IsIdempotent(),
 			MaxConcurrency: cmp.Or(settings.MaxConcurrency, topology.DefaultEndpointMaxConcurrency),
 			Timeout:        cmp.Or(time.Duration(settings.Timeout), topology.DefaultEndpointTimeout),
 			KeyRetention:   time.Duration(settings.KeyRetention),
@@ -86,7 +87,7 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 		name:     name,
 		settings: settings,
 	}
-	if settings.Idempotent && len(settings.PublicKeys) > 0 {
+	if settings.IsIdempotent() && len(settings.PublicKeys) > 0 {
 		e.reusesConnections, e.pipelineDepth = true, settings.PipelineDepth
 	}
 	var err error

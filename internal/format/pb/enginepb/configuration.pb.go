@@ -165,7 +165,9 @@ type EndpointDeclaration struct {
 	// How long the service remembers an idempotency key.
 	KeyRetention int64 `protobuf:"varint,8,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
 	// The canonical names of the headers that each node takes from its own file, and "?" if the URL has a query. Sorted.
-	SecretNames   []string `protobuf:"bytes,9,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
+	SecretNames []string `protobuf:"bytes,9,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
+	// Requests have no effect, and need no claim. It implies idempotent.
+	ReadOnly      bool `protobuf:"varint,10,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *EndpointDeclaration) GetSecretNames() []string {
 	return nil
 }
 
+func (x *EndpointDeclaration) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
 var File_reprise_engine_v1_configuration_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
@@ -276,7 +285,7 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\rConfiguration\x12D\n" +
 	"\tendpoints\x18\x01 \x03(\v2&.reprise.engine.v1.EndpointDeclarationR\tendpoints\x12\x1c\n" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +
-	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\"\xae\x02\n" +
+	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\"\xcb\x02\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +
@@ -289,7 +298,9 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\x0epipeline_depth\x18\x06 \x01(\rR\rpipelineDepth\x12\x18\n" +
 	"\atimeout\x18\a \x01(\x03R\atimeout\x12#\n" +
 	"\rkey_retention\x18\b \x01(\x03R\fkeyRetention\x12!\n" +
-	"\fsecret_names\x18\t \x03(\tR\vsecretNamesB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\fsecret_names\x18\t \x03(\tR\vsecretNames\x12\x1b\n" +
+	"\tread_only\x18\n" +
+	" \x01(\bR\breadOnlyB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_configuration_proto_rawDescOnce sync.Once
