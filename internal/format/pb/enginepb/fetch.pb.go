@@ -23,6 +23,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ResolutionAction int32
+
+const (
+	ResolutionAction_RESOLUTION_ACTION_UNSPECIFIED ResolutionAction = 0
+	// The service has processed the request. The program gets FetchResolution.reply.
+	ResolutionAction_RESOLUTION_ACTION_REPLY ResolutionAction = 1
+	// The service has not processed the request. The program gets ErrFetchFailed.
+	ResolutionAction_RESOLUTION_ACTION_FAIL ResolutionAction = 2
+	// The program gets ErrOutcomeUnknown.
+	ResolutionAction_RESOLUTION_ACTION_UNKNOWN ResolutionAction = 3
+	// The service has not processed the request. The hold ends, and the request is sent.
+	ResolutionAction_RESOLUTION_ACTION_SEND ResolutionAction = 4
+)
+
+// Enum value maps for ResolutionAction.
+var (
+	ResolutionAction_name = map[int32]string{
+		0: "RESOLUTION_ACTION_UNSPECIFIED",
+		1: "RESOLUTION_ACTION_REPLY",
+		2: "RESOLUTION_ACTION_FAIL",
+		3: "RESOLUTION_ACTION_UNKNOWN",
+		4: "RESOLUTION_ACTION_SEND",
+	}
+	ResolutionAction_value = map[string]int32{
+		"RESOLUTION_ACTION_UNSPECIFIED": 0,
+		"RESOLUTION_ACTION_REPLY":       1,
+		"RESOLUTION_ACTION_FAIL":        2,
+		"RESOLUTION_ACTION_UNKNOWN":     3,
+		"RESOLUTION_ACTION_SEND":        4,
+	}
+)
+
+func (x ResolutionAction) Enum() *ResolutionAction {
+	p := new(ResolutionAction)
+	*p = x
+	return p
+}
+
+func (x ResolutionAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ResolutionAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_engine_v1_fetch_proto_enumTypes[0].Descriptor()
+}
+
+func (ResolutionAction) Type() protoreflect.EnumType {
+	return &file_reprise_engine_v1_fetch_proto_enumTypes[0]
+}
+
+func (x ResolutionAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ResolutionAction.Descriptor instead.
+func (ResolutionAction) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{0}
+}
+
 // FetchState is what a later leader must know about a pending fetch. A fetch that was issued before its group had a
 // Configuration has none.
 type FetchState struct {
@@ -33,6 +92,14 @@ type FetchState struct {
 	UnverifiedReply *UnverifiedReply `protobuf:"bytes,2,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
 	// The service has asked for no attempt before this time.
 	RetryTime int64 `protobuf:"varint,3,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
+	// The endpoint was read-only when the fetch was issued. Its attempts need no claim.
+	IsReadOnly bool `protobuf:"varint,4,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// An attempt of a request with effects has ended, and the service may have processed it.
+	MayBeProcessed bool `protobuf:"varint,5,opt,name=may_be_processed,json=mayBeProcessed,proto3" json:"may_be_processed,omitempty"`
+	// An attempt of a read-only request has failed.
+	HasFailed bool `protobuf:"varint,6,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	// If set, no attempt starts until a FetchResolution ends the hold.
+	Hold *RequestHold `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Operation.decodes_reply. From format version 4.
 	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
 	// A waiting cancellation does not suspend the request if its endpoint is idempotent. From format version 4.
@@ -92,6 +159,34 @@ func (x *FetchState) GetRetryTime() int64 {
 		return x.RetryTime
 	}
 	return 0
+}
+
+func (x *FetchState) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
+}
+
+func (x *FetchState) GetMayBeProcessed() bool {
+	if x != nil {
+		return x.MayBeProcessed
+	}
+	return false
+}
+
+func (x *FetchState) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
+}
+
+func (x *FetchState) GetHold() *RequestHold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
 }
 
 func (x *FetchState) GetDecodesReply() bool {
@@ -255,17 +350,236 @@ func (x *FetchUpdate) GetReleasesClaim() bool {
 	return false
 }
 
+// RequestHold says why a request that may have been processed waits for an operator.
+type RequestHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The status of the unusable reply, or zero.
+	HttpStatus uint32 `protobuf:"varint,1,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
+	Detail     string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The source cluster of a restore may have sent the request. Neither a timeout nor AllowAbort ends such a hold.
+	IsFromRestore bool `protobuf:"varint,3,opt,name=is_from_restore,json=isFromRestore,proto3" json:"is_from_restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestHold) Reset() {
+	*x = RequestHold{}
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestHold) ProtoMessage() {}
+
+func (x *RequestHold) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestHold.ProtoReflect.Descriptor instead.
+func (*RequestHold) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RequestHold) GetHttpStatus() uint32 {
+	if x != nil {
+		return x.HttpStatus
+	}
+	return 0
+}
+
+func (x *RequestHold) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *RequestHold) GetIsFromRestore() bool {
+	if x != nil {
+		return x.IsFromRestore
+	}
+	return false
+}
+
+// SentRequest is a request with effects that the service has processed, or may have.
+type SentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With the cluster ID and the transaction ID, these two determine the idempotency key.
+	Operation uint32 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	FetchId   uint64 `protobuf:"fixed64,2,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	Endpoint  string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// The record has a successful reply to it.
+	HasReply      bool `protobuf:"varint,4,opt,name=has_reply,json=hasReply,proto3" json:"has_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SentRequest) Reset() {
+	*x = SentRequest{}
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SentRequest) ProtoMessage() {}
+
+func (x *SentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SentRequest.ProtoReflect.Descriptor instead.
+func (*SentRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SentRequest) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *SentRequest) GetFetchId() uint64 {
+	if x != nil {
+		return x.FetchId
+	}
+	return 0
+}
+
+func (x *SentRequest) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *SentRequest) GetHasReply() bool {
+	if x != nil {
+		return x.HasReply
+	}
+	return false
+}
+
+// FetchResolution is an operator's answer to a pending fetch.
+type FetchResolution struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Operation     uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	Action        ResolutionAction       `protobuf:"varint,3,opt,name=action,proto3,enum=reprise.engine.v1.ResolutionAction" json:"action,omitempty"`
+	// The JSON body, for RESOLUTION_ACTION_REPLY.
+	Reply []byte `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
+	// The authenticated subject, or empty in a cluster without credentials.
+	Operator      string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchResolution) Reset() {
+	*x = FetchResolution{}
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchResolution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchResolution) ProtoMessage() {}
+
+func (x *FetchResolution) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchResolution.ProtoReflect.Descriptor instead.
+func (*FetchResolution) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FetchResolution) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *FetchResolution) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *FetchResolution) GetAction() ResolutionAction {
+	if x != nil {
+		return x.Action
+	}
+	return ResolutionAction_RESOLUTION_ACTION_UNSPECIFIED
+}
+
+func (x *FetchResolution) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *FetchResolution) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
 var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xc4\x02\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xe3\x03\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
 	"\x10unverified_reply\x18\x02 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
-	"retry_time\x18\x03 \x01(\x03R\tretryTime\x12(\n" +
+	"retry_time\x18\x03 \x01(\x03R\tretryTime\x12 \n" +
+	"\fis_read_only\x18\x04 \x01(\bR\n" +
+	"isReadOnly\x12(\n" +
+	"\x10may_be_processed\x18\x05 \x01(\bR\x0emayBeProcessed\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18\x06 \x01(\bR\thasFailed\x122\n" +
+	"\x04hold\x18\a \x01(\v2\x1e.reprise.engine.v1.RequestHoldR\x04hold\x12(\n" +
 	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x129\n" +
 	"\x19is_exempt_from_suspension\x18\x0e \x01(\bR\x16isExemptFromSuspension\x12)\n" +
 	"\x10precedes_release\x18\x0f \x01(\bR\x0fprecedesReleaseB\x10\n" +
@@ -281,7 +595,29 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
 	"retry_time\x18\x04 \x01(\x03R\tretryTime\x12%\n" +
-	"\x0ereleases_claim\x18\x05 \x01(\bR\rreleasesClaimB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x0ereleases_claim\x18\x05 \x01(\bR\rreleasesClaim\"n\n" +
+	"\vRequestHold\x12\x1f\n" +
+	"\vhttp_status\x18\x01 \x01(\rR\n" +
+	"httpStatus\x12\x16\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12&\n" +
+	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\"\x7f\n" +
+	"\vSentRequest\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\rR\toperation\x12\x19\n" +
+	"\bfetch_id\x18\x02 \x01(\x06R\afetchId\x12\x1a\n" +
+	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12\x1b\n" +
+	"\thas_reply\x18\x04 \x01(\bR\bhasReply\"\xc5\x01\n" +
+	"\x0fFetchResolution\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
+	"\toperation\x18\x02 \x01(\rR\toperation\x12;\n" +
+	"\x06action\x18\x03 \x01(\x0e2#.reprise.engine.v1.ResolutionActionR\x06action\x12\x14\n" +
+	"\x05reply\x18\x04 \x01(\fR\x05reply\x12\x1a\n" +
+	"\boperator\x18\x05 \x01(\tR\boperator*\xa9\x01\n" +
+	"\x10ResolutionAction\x12!\n" +
+	"\x1dRESOLUTION_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17RESOLUTION_ACTION_REPLY\x10\x01\x12\x1a\n" +
+	"\x16RESOLUTION_ACTION_FAIL\x10\x02\x12\x1d\n" +
+	"\x19RESOLUTION_ACTION_UNKNOWN\x10\x03\x12\x1a\n" +
+	"\x16RESOLUTION_ACTION_SEND\x10\x04B?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_fetch_proto_rawDescOnce sync.Once
@@ -295,20 +631,27 @@ func file_reprise_engine_v1_fetch_proto_rawDescGZIP() []byte {
 	return file_reprise_engine_v1_fetch_proto_rawDescData
 }
 
-var file_reprise_engine_v1_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_reprise_engine_v1_fetch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_reprise_engine_v1_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_reprise_engine_v1_fetch_proto_goTypes = []any{
-	(*FetchState)(nil),      // 0: reprise.engine.v1.FetchState
-	(*UnverifiedReply)(nil), // 1: reprise.engine.v1.UnverifiedReply
-	(*FetchUpdate)(nil),     // 2: reprise.engine.v1.FetchUpdate
+	(ResolutionAction)(0),   // 0: reprise.engine.v1.ResolutionAction
+	(*FetchState)(nil),      // 1: reprise.engine.v1.FetchState
+	(*UnverifiedReply)(nil), // 2: reprise.engine.v1.UnverifiedReply
+	(*FetchUpdate)(nil),     // 3: reprise.engine.v1.FetchUpdate
+	(*RequestHold)(nil),     // 4: reprise.engine.v1.RequestHold
+	(*SentRequest)(nil),     // 5: reprise.engine.v1.SentRequest
+	(*FetchResolution)(nil), // 6: reprise.engine.v1.FetchResolution
 }
 var file_reprise_engine_v1_fetch_proto_depIdxs = []int32{
-	1, // 0: reprise.engine.v1.FetchState.unverified_reply:type_name -> reprise.engine.v1.UnverifiedReply
-	1, // 1: reprise.engine.v1.FetchUpdate.unverified_reply:type_name -> reprise.engine.v1.UnverifiedReply
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: reprise.engine.v1.FetchState.unverified_reply:type_name -> reprise.engine.v1.UnverifiedReply
+	4, // 1: reprise.engine.v1.FetchState.hold:type_name -> reprise.engine.v1.RequestHold
+	2, // 2: reprise.engine.v1.FetchUpdate.unverified_reply:type_name -> reprise.engine.v1.UnverifiedReply
+	0, // 3: reprise.engine.v1.FetchResolution.action:type_name -> reprise.engine.v1.ResolutionAction
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_fetch_proto_init() }
@@ -322,13 +665,14 @@ func file_reprise_engine_v1_fetch_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_fetch_proto_rawDesc), len(file_reprise_engine_v1_fetch_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_reprise_engine_v1_fetch_proto_goTypes,
 		DependencyIndexes: file_reprise_engine_v1_fetch_proto_depIdxs,
+		EnumInfos:         file_reprise_engine_v1_fetch_proto_enumTypes,
 		MessageInfos:      file_reprise_engine_v1_fetch_proto_msgTypes,
 	}.Build()
 	File_reprise_engine_v1_fetch_proto = out.File

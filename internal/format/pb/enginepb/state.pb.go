@@ -845,11 +845,13 @@ type Transaction struct {
 	Duration int64 `protobuf:"varint,7,opt,name=duration,proto3" json:"duration,omitempty"`
 	Phase    Phase `protobuf:"varint,8,opt,name=phase,proto3,enum=reprise.engine.v1.Phase" json:"phase,omitempty"`
 	// The record has grown since the last step.
-	Runnable             bool                `protobuf:"varint,9,opt,name=runnable,proto3" json:"runnable,omitempty"`
-	Pending              []*PendingOperation `protobuf:"bytes,10,rep,name=pending,proto3" json:"pending,omitempty"`
-	OperationCount       uint32              `protobuf:"varint,11,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
-	CancellationCount    uint32              `protobuf:"varint,12,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
-	CancellationDisabled bool                `protobuf:"varint,13,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
+	Runnable bool                `protobuf:"varint,9,opt,name=runnable,proto3" json:"runnable,omitempty"`
+	Pending  []*PendingOperation `protobuf:"bytes,10,rep,name=pending,proto3" json:"pending,omitempty"`
+	// The requests that are no longer pending, in the order of their ends.
+	SentRequests         []*SentRequest `protobuf:"bytes,130,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
+	OperationCount       uint32         `protobuf:"varint,11,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
+	CancellationCount    uint32         `protobuf:"varint,12,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
+	CancellationDisabled bool           `protobuf:"varint,13,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
 	// Every group that was sent a request or an effect, in ascending order.
 	Participants []uint32 `protobuf:"varint,14,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	// Set once the transaction has left PHASE_RUNNING.
@@ -981,6 +983,13 @@ func (x *Transaction) GetRunnable() bool {
 func (x *Transaction) GetPending() []*PendingOperation {
 	if x != nil {
 		return x.Pending
+	}
+	return nil
+}
+
+func (x *Transaction) GetSentRequests() []*SentRequest {
+	if x != nil {
+		return x.SentRequests
 	}
 	return nil
 }
@@ -2375,7 +2384,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xb2\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xf8\n" +
 	"\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
@@ -2391,7 +2400,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x05phase\x18\b \x01(\x0e2\x18.reprise.engine.v1.PhaseR\x05phase\x12\x1a\n" +
 	"\brunnable\x18\t \x01(\bR\brunnable\x12=\n" +
 	"\apending\x18\n" +
-	" \x03(\v2#.reprise.engine.v1.PendingOperationR\apending\x12'\n" +
+	" \x03(\v2#.reprise.engine.v1.PendingOperationR\apending\x12D\n" +
+	"\rsent_requests\x18\x82\x01 \x03(\v2\x1e.reprise.engine.v1.SentRequestR\fsentRequests\x12'\n" +
 	"\x0foperation_count\x18\v \x01(\rR\x0eoperationCount\x12-\n" +
 	"\x12cancellation_count\x18\f \x01(\rR\x11cancellationCount\x123\n" +
 	"\x15cancellation_disabled\x18\r \x01(\bR\x14cancellationDisabled\x12\"\n" +
@@ -2573,12 +2583,13 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(UncertainKeyPolicy)(0),      // 23: reprise.engine.v1.UncertainKeyPolicy
 	(*EndpointPolicy)(nil),       // 24: reprise.engine.v1.EndpointPolicy
 	(*programpb.Manifest)(nil),   // 25: reprise.program.v1.Manifest
-	(*Failure)(nil),              // 26: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 27: reprise.program.v1.OperationKind
-	(*FetchState)(nil),           // 28: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),     // 29: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 30: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 31: reprise.engine.v1.MessageContent
+	(*SentRequest)(nil),          // 26: reprise.engine.v1.SentRequest
+	(*Failure)(nil),              // 27: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0), // 28: reprise.program.v1.OperationKind
+	(*FetchState)(nil),           // 29: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),     // 30: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),  // 31: reprise.program.v1.Operation
+	(*MessageContent)(nil),       // 32: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2594,25 +2605,26 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	25, // 10: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 11: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
 	11, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	10, // 13: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	8,  // 14: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	9,  // 15: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	11, // 16: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	7,  // 17: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	6,  // 18: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	26, // 19: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	27, // 20: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	28, // 21: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	13, // 22: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	29, // 23: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	30, // 24: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	31, // 25: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	18, // 26: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 13: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.engine.v1.SentRequest
+	10, // 14: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	8,  // 15: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	9,  // 16: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	11, // 17: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	7,  // 18: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	6,  // 19: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	27, // 20: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	28, // 21: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	29, // 22: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	13, // 23: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	30, // 24: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	31, // 25: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	32, // 26: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	18, // 27: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }

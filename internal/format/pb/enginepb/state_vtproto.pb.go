@@ -712,6 +712,20 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SentRequests) > 0 {
+		for iNdEx := len(m.SentRequests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SentRequests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if len(m.UnconfirmedReceipts) > 0 {
 		for iNdEx := len(m.UnconfirmedReceipts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.UnconfirmedReceipts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2083,6 +2097,10 @@ func (m *Transaction) ResetVT() {
 			mm.Reset()
 		}
 		f8 := m.UnconfirmedReceipts[:0]
+		for _, mm := range m.SentRequests {
+			mm.Reset()
+		}
+		f9 := m.SentRequests[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -2093,6 +2111,7 @@ func (m *Transaction) ResetVT() {
 		m.CancelledFetches = f6
 		m.DeadlineExtensions = f7
 		m.UnconfirmedReceipts = f8
+		m.SentRequests = f9
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2519,6 +2538,12 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if len(m.UnconfirmedReceipts) > 0 {
 		for _, e := range m.UnconfirmedReceipts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SentRequests) > 0 {
+		for _, e := range m.SentRequests {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5513,6 +5538,47 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			if err := m.UnconfirmedReceipts[len(m.UnconfirmedReceipts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentRequests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.SentRequests) == cap(m.SentRequests) {
+				m.SentRequests = append(m.SentRequests, &SentRequest{})
+			} else {
+				m.SentRequests = m.SentRequests[:len(m.SentRequests)+1]
+				if m.SentRequests[len(m.SentRequests)-1] == nil {
+					m.SentRequests[len(m.SentRequests)-1] = &SentRequest{}
+				}
+			}
+			if err := m.SentRequests[len(m.SentRequests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10732,6 +10798,47 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			if err := m.UnconfirmedReceipts[len(m.UnconfirmedReceipts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentRequests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.SentRequests) == cap(m.SentRequests) {
+				m.SentRequests = append(m.SentRequests, &SentRequest{})
+			} else {
+				m.SentRequests = m.SentRequests[:len(m.SentRequests)+1]
+				if m.SentRequests[len(m.SentRequests)-1] == nil {
+					m.SentRequests[len(m.SentRequests)-1] = &SentRequest{}
+				}
+			}
+			if err := m.SentRequests[len(m.SentRequests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
