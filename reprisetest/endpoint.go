@@ -117,6 +117,17 @@ func convertFailure(err error) *programpb.Choice {
 	return choice
 }
 
+// startFetch claims a new request with effects, and passes any other to its mock.
+func (c *Cluster) startFetch(home *group, fetch engine.Fetch) {
+	c.t.Helper()
+	if fetch.Operation.Claimed || c.declarations[fetch.Operation.Endpoint].GetReadOnly() {
+		c.answerFetch(fetch)
+		return
+	}
+	claim := &enginepb.FetchClaim{Transaction: fetch.Transaction.Number, Operation: fetch.Operation.Id}
+	home.nextEntry.FetchClaims = append(home.nextEntry.FetchClaims, claim)
+}
+
 func (c *Cluster) answerFetch(fetch engine.Fetch) {
 	c.t.Helper()
 	handler := c.endpoints[fetch.Operation.Endpoint]

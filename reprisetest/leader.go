@@ -91,9 +91,9 @@ func (c *Cluster) handleResult(g *group, result *engine.Result) {
 	for _, t := range result.Runnable {
 		g.runnableNumbers = append(g.runnableNumbers, t.Number)
 	}
-	for _, fetch := range result.Fetches {
+	for _, fetch := range slices.Concat(result.Fetches, result.Claimed) {
 		if fetch.Transaction.FindPending(fetch.Operation.Id) != nil {
-			c.answerFetch(fetch)
+			c.startFetch(g, fetch)
 		}
 	}
 	for _, t := range result.Replays {
