@@ -54,6 +54,12 @@ func getEndpointPublicKey() string {
 	return base64.StdEncoding.EncodeToString(endpointKey.Public().(ed25519.PublicKey))
 }
 
+func writeSignedReply(writer http.ResponseWriter, request *http.Request, body, reply []byte) {
+	signature := ed25519.Sign(endpointKey, signing.AppendSignedMessage(nil, request.Header.Get(signing.IdempotencyKeyHeader), body, reply))
+	writer.Header().Set(signing.SignatureHeader, base64.StdEncoding.EncodeToString(signature))
+	_, _ = writer.Write(reply)
+}
+
 // workspace is a temporary directory with the executables of this source tree.
 type workspace struct {
 	*testing.T
@@ -147,10 +153,7 @@ func (w *workspace) startCluster(directory string, price int, keyRetention time.
 	w.Helper()
 	endpoint := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body) // The node refuses the signature over an incomplete body.
-		reply := fmt.Appendf(nil, `{"price":%d}`, price)
-		signature := ed25519.Sign(endpointKey, signing.AppendSignedMessage(nil, request.Header.Get(signing.IdempotencyKeyHeader), body, reply))
-		writer.Header().Set(signing.SignatureHeader, base64.StdEncoding.EncodeToString(signature))
-		_, _ = writer.Write(reply)
+		writeSignedReply(writer, request, body, fmt.Appendf(nil, `{"price":%d}`, price))
 	}))
 	w.Cleanup(endpoint.Close)
 	return w.startNodes(localcluster.Config{

@@ -148,8 +148,8 @@ func (c *runningCluster) forceSnapshots(group int) {
 		payload += rand.Text()
 	}
 	c.pollUntilNoError(func() error {
-		indexes := c.listSnapshotIndexes(group)
-		if slices.Min(indexes[:]) > appliedIndex {
+		snapshotErr := c.checkSnapshots(group, appliedIndex)
+		if snapshotErr == nil {
 			return nil
 		}
 		for range 16 {
@@ -160,8 +160,16 @@ func (c *runningCluster) forceSnapshots(group int) {
 			})
 			c.requireNoError(err)
 		}
-		return fmt.Errorf("group %d has snapshots at %v, expected all above %d", group, indexes, appliedIndex)
+		return snapshotErr
 	})
+}
+
+// checkSnapshots fails unless every node of group has a snapshot above appliedIndex.
+func (c *runningCluster) checkSnapshots(group int, appliedIndex uint64) error {
+	if indexes := c.listSnapshotIndexes(group); slices.Min(indexes[:]) <= appliedIndex {
+		return fmt.Errorf("group %d has snapshots at %v, expected all above %d", group, indexes, appliedIndex)
+	}
+	return nil
 }
 
 // growOutbox runs steps, and waits until they have added to the outbox of group 0.

@@ -20,6 +20,8 @@ const (
 	Version2 Release = "12928a92a8deb8c8d25965e0b4ad583d2e638a58"
 	// Version3 has format version 3 and worker protocol 2.
 	Version3 Release = "cfa96f1cb6f51083d97b7acba85f00278dd1c4f8"
+	// Version4 has format version 4 and worker protocol 2.
+	Version4 Release = "28262a5a8eb7e50318f566c53d5591f9dfb57579"
 )
 
 // Build writes the executable of a main package to outputPath. packagePath is relative to the repository's root, such

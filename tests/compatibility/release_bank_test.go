@@ -1,0 +1,116 @@
+package compatibility
+
+import (
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// bankMode decides the replies to requests whose body ends with "unavailable", "throttled" or "silent".
+type bankMode int
+
+const (
+	// bankRecording answers them with 503, with 429, and not at all after processing.
+	bankRecording bankMode = iota
+	// bankRefusing answers "silent" with 503 too, so that no request stays in flight.
+	bankRefusing
+	bankServing
+)
+
+const bankReply = `"paid"`
+
+// bankRequest is what the bank knows about the requests with one body.
+type bankRequest struct {
+	Key         string `json:"key"`
+	IsProcessed bool   `json:"processed"`
+}
+
+// mockBank serves both endpoints of testdata/script. It fails the test if a body arrives with a second idempotency key,
+// or if the non-idempotent endpoint processes one twice.
+type mockBank struct {
+	*workspace
+	url string
+
+	mutex    sync.Mutex
+	mode     bankMode
+	requests map[string]bankRequest
+}
+
+func (w *workspace) startBank(mode bankMode, earlierRequests map[string]bankRequest) *mockBank {
+	bank := &mockBank{workspace: w, mode: mode, requests: map[string]bankRequest{}}
+	maps.Copy(bank.requests, earlierRequests)
+	server := httptest.NewServer(bank)
+	w.Cleanup(server.Close)
+	bank.url = server.URL
+	return bank
+}
+
+func (b *mockBank) getEndpoints() map[string]topology.Endpoint {
+	keys, timeout := []string{getEndpointPublicKey()}, topology.Duration(time.Minute)
+	return map[string]topology.Endpoint{
+		"idempotent":     {URL: b.url, PublicKeys: keys, Timeout: timeout, Idempotent: true},
+		"non-idempotent": {URL: b.url, PublicKeys: keys, Timeout: timeout},
+	}
+}
+
+func (b *mockBank) setMode(mode bankMode) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.mode = mode
+}
+
+func (b *mockBank) copyRequests() map[string]bankRequest {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return maps.Clone(b.requests)
+}
+
+func (b *mockBank) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	var text string
+	body, err := io.ReadAll(request.Body)
+	if err != nil || json.Unmarshal(body, &text) != nil {
+		writer.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	switch status := b.processRequest(text, request.Header.Get(signing.IdempotencyKeyHeader)); status {
+	case 0:
+		<-request.Context().Done()
+	case http.StatusOK:
+		writeSignedReply(writer, request, body, []byte(bankReply))
+	default:
+		writer.WriteHeader(status)
+	}
+}
+
+// processRequest returns the status of the reply, or 0 for none.
+func (b *mockBank) processRequest(body, key string) (status int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	earlier, isKnown := b.requests[body]
+	if isKnown && earlier.Key != key {
+		b.Errorf("the request %q has the idempotency key %q, expected %q", body, key, earlier.Key)
+	}
+	if earlier.IsProcessed && strings.Contains(body, " non-idempotent ") {
+		b.Errorf("the request %q was sent again after it was processed", body)
+	}
+	status = http.StatusOK
+	switch isSilent := strings.HasSuffix(body, " silent"); {
+	case b.mode == bankServing:
+	case isSilent && b.mode == bankRecording:
+		status = 0
+	case isSilent || strings.HasSuffix(body, " unavailable"):
+		status = http.StatusServiceUnavailable
+	case strings.HasSuffix(body, " throttled"):
+		status = http.StatusTooManyRequests
+	}
+	b.requests[body] = bankRequest{key, earlier.IsProcessed || status <= http.StatusOK}
+	return status
+}
