@@ -142,8 +142,10 @@ type PutEntriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that did not answer, as "GROUP/SLOT".
 	UnreachableNodes []string `protobuf:"bytes,1,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The revision of each entry of the request, as given or selected.
+	Revisions     []int64 `protobuf:"varint,2,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutEntriesResponse) Reset() {
@@ -179,6 +181,13 @@ func (*PutEntriesResponse) Descriptor() ([]byte, []int) {
 func (x *PutEntriesResponse) GetUnreachableNodes() []string {
 	if x != nil {
 		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *PutEntriesResponse) GetRevisions() []int64 {
+	if x != nil {
+		return x.Revisions
 	}
 	return nil
 }
@@ -488,9 +497,10 @@ const file_reprise_v1_registry_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\tR\x05value\x12,\n" +
 	"\x12expiry_time_micros\x18\x04 \x01(\x03R\x10expiryTimeMicros\"H\n" +
 	"\x11PutEntriesRequest\x123\n" +
-	"\aentries\x18\x01 \x03(\v2\x19.reprise.v1.RegistryEntryR\aentries\"A\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.reprise.v1.RegistryEntryR\aentries\"_\n" +
 	"\x12PutEntriesResponse\x12+\n" +
-	"\x11unreachable_nodes\x18\x01 \x03(\tR\x10unreachableNodes\",\n" +
+	"\x11unreachable_nodes\x18\x01 \x03(\tR\x10unreachableNodes\x12\x1c\n" +
+	"\trevisions\x18\x02 \x03(\x03R\trevisions\",\n" +
 	"\x12ListEntriesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"J\n" +
 	"\x13ListEntriesResponse\x123\n" +

@@ -2,10 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -28,13 +29,16 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	var directory, outputPath string
-	var scopeTexts []string
+	var scopeTexts, addresses []string
 	var overwrites bool
 	request := token.Request{Lifetime: token.DefaultLifetime}
 	command := &cobra.Command{
 		Use:   "create SUBJECT --scope SCOPE...",
 		Short: "Sign a token with the cluster's token key",
-		Long: `Sign a token for the holder named SUBJECT. No node is contacted.
+		Long: `Sign a token for the holder named SUBJECT.
+
+The token of a subject that has been revoked needs that subject's generation. It is read from the
+cluster at --address, or given with --generation. Without an address, no node is contacted.
 
 A scope is an action, optionally with limits. A pattern is a value, or a prefix followed by *.
   start[:program=PATTERN,id=PATTERN]
@@ -55,7 +59,10 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
 				}
 				request.Scopes = append(request.Scopes, scope)
 			}
-			text, claims, err := credentials.IssueToken(directory, request)
+			if command.Flags().Changed("generation") {
+				addresses = nil
+			}
+			text, claims, err := issueToken(command, directory, addresses, request)
 			if errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("%w; --credentials is %q, expected the directory that holds ca.crt and token.key", err, directory)
 			} else if err != nil {
@@ -80,9 +87,35 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
 	flags.Var((*lifetimeValue)(&request.Lifetime), "lifetime", "the time until the token expires, as in 90d or 12h")
 	flags.StringVar(&directory, "credentials", defaultCredentialsDirectory, "the `DIRECTORY` that holds ca.crt and token.key")
 	flags.StringVarP(&outputPath, "output", "o", "", "write to `FILE`, which only its owner can read (default: standard output)")
+	flags.StringSliceVar(&addresses, "address", credentials.GetEnvironmentAddresses(), "the client `HOST:PORT` of a node that reports the subject's generation; $"+credentials.AddressVariable+" sets the default")
+	flags.Int64Var(&request.Generation, "generation", 0, "the subject's generation, as 'reprise token revocations' lists it")
 	flags.BoolVar(&overwrites, "overwrite", false, "replace an unexpired token in the --output file; that token stays valid")
 	cobra.CheckErr(command.MarkFlagRequired("scope"))
 	return command
+}
+
+// issueToken gives request the generation that the cluster at addresses reports. Without an answer, the token is valid
+// only for a subject that has never been revoked.
+func issueToken(command *cobra.Command, directory string, addresses []string, request token.Request) (string, *token.Claims, error) {
+	if len(addresses) > 0 {
+		// The operator's own token may be the revoked one.
+		queryToken, _, err := credentials.IssueToken(directory, token.Request{Subject: rand.Text(), Scopes: token.Scopes{{Action: token.Administer}}, Lifetime: time.Hour})
+		if err != nil {
+			return "", nil, err
+		}
+		flags := clusterFlags{
+			addresses: addresses, ignoresEnvironment: true, timeout: defaultRevocationTimeout,
+			credentials: credentials.ClientSource{CAFile: filepath.Join(directory, credentials.CAFileName), Token: queryToken},
+		}
+		if err := flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
+			revocations, err := cluster.ListRegistryEntries(ctx, token.RevocationPrefix)
+			request.Generation = token.GetGeneration(revocations, request.Subject)
+			return err
+		}); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: the token is valid only if %q has never been revoked, because its generation is unknown: %v\n", request.Subject, err)
+		}
+	}
+	return credentials.IssueToken(directory, request)
 }
 
 // readClaims decodes the token of source without verifying it.
@@ -148,7 +181,7 @@ func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke [FILE]... [--id ID]... [--subject SUBJECT]...",
 		Short: "Revoke tokens on every node",
-		Long: `Revoke tokens, given as files, by their IDs, or as all that a subject was issued until now.
+		Long: `Revoke tokens, given as files, by their IDs, or as all that a subject has.
 
 It requires a majority of every group, and takes a few seconds longer if a node is unreachable.`,
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -162,14 +195,12 @@ It requires a majority of every group, and takes a few seconds longer if a node 
 						return fmt.Errorf("nothing was revoked: the token in %s belongs to cluster %q, but --address names cluster %q", paths[index], clusterID, connectedID)
 					}
 				}
-				// An entry without a revision gets the cluster's time. The later one counts, in case this machine's clock is behind.
-				written := slices.Clone(entries)
-				for _, bySubject := range entries[len(entries)-len(subjects):] {
-					written = append(written, &reprisev1.RegistryEntry{Name: bySubject.Name})
-				}
-				response, err := cluster.PutRegistryEntries(ctx, written...)
+				response, err := cluster.PutRegistryEntries(ctx, entries...)
 				if err != nil {
 					return fmt.Errorf("revoke: %w", err)
+				}
+				for index, revision := range response.Revisions {
+					entries[index].Revision = revision
 				}
 				if nodes := response.UnreachableNodes; len(nodes) > 0 {
 					fmt.Fprintf(command.ErrOrStderr(), "Nodes that did not answer, and synchronize before they accept tokens: %s\n", strings.Join(nodes, ", "))
@@ -183,7 +214,7 @@ It requires a majority of every group, and takes a few seconds longer if a node 
 	}
 	flags.registerFlags(command.Flags(), defaultRevocationTimeout)
 	command.Flags().StringArrayVar(&ids, "id", nil, "the `ID` of a token; repeatable")
-	command.Flags().StringArrayVar(&subjects, "subject", nil, "revoke every token that `SUBJECT` was issued until now; repeatable")
+	command.Flags().StringArrayVar(&subjects, "subject", nil, "revoke every existing token of `SUBJECT`; repeatable")
 	return command
 }
 
@@ -199,10 +230,13 @@ func listRevocationEntries(paths, ids, subjects []string) (entries []*reprisev1.
 		clusterIDs = append(clusterIDs, claims.Audience[0])
 		return claims.NewRevocation(now), nil
 	}
+	fromSubject := func(subject string, _ time.Time) (*reprisev1.RegistryEntry, error) {
+		return token.NewSubjectRevocation(subject)
+	}
 	for _, kind := range []struct {
 		texts    []string
 		newEntry func(string, time.Time) (*reprisev1.RegistryEntry, error)
-	}{{paths, fromFile}, {ids, token.NewIDRevocation}, {subjects, token.NewSubjectRevocation}} {
+	}{{paths, fromFile}, {ids, token.NewIDRevocation}, {subjects, fromSubject}} {
 		for _, text := range kind.texts {
 			entry, err := kind.newEntry(text, time.Now())
 			if err != nil {
@@ -240,6 +274,8 @@ type revocationOutput struct {
 	Kind string    `json:"kind"`
 	Name string    `json:"name"`
 	Time time.Time `json:"time"`
+	// Generation is set for a subject.
+	Generation int64 `json:"generation,omitempty"`
 }
 
 func printRevocations(command *cobra.Command, entries []*reprisev1.RegistryEntry, printsJSON bool) error {
@@ -247,14 +283,21 @@ func printRevocations(command *cobra.Command, entries []*reprisev1.RegistryEntry
 	for index, entry := range entries {
 		kind, name, _ := strings.Cut(strings.TrimPrefix(entry.Name, token.RevocationPrefix), "/")
 		revocations[index] = revocationOutput{Kind: kind, Name: name, Time: time.UnixMicro(entry.Revision).UTC()}
+		if kind == "subject" {
+			revocations[index].Generation = entry.Revision
+		}
 	}
 	if printsJSON {
 		return printJSON(command, revocations)
 	}
 	table := newTable(command.OutOrStdout())
-	fmt.Fprintln(table, "REVOKED\tNAME\tTIME")
+	fmt.Fprintln(table, "REVOKED\tNAME\tTIME\tGENERATION")
 	for _, revocation := range revocations {
-		fmt.Fprintf(table, "%s\t%q\t%s\n", revocation.Kind, revocation.Name, revocation.Time.Format(time.RFC3339))
+		generation := "-"
+		if revocation.Generation != 0 {
+			generation = fmt.Sprint(revocation.Generation)
+		}
+		fmt.Fprintf(table, "%s\t%q\t%s\t%s\n", revocation.Kind, revocation.Name, revocation.Time.Format(time.RFC3339), generation)
 	}
 	return table.Flush()
 }

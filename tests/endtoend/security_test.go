@@ -225,6 +225,15 @@ func TestRevocationEndsCallsAndReachesANodeWithAnEmptyDisk(t *testing.T) {
 	requireRevoked()
 	requireCommand(t, true, `subject  "carrier-7"`, "token", "revocations")
 	requireCommand(t, true, `"auditor"`, "token", "inspect", tokenPath)
+
+	// An operator who revokes their own subject needs only the credentials directory for a new token.
+	columns := strings.Fields(requireCommand(t, true, "GENERATION", "token", "revoke", "--subject", credentials.AdministratorSubject))
+	generation := columns[len(columns)-1]
+	requireCommand(t, false, "--generation "+generation, "token", "revocations")
+	for _, flag := range []string{"--generation=" + generation, "--address=" + h.cluster.GetClientAddresses()[0]} {
+		_, administratorPath := h.createToken(credentials.AdministratorSubject, "--scope=administer", flag)
+		requireCommand(t, true, `subject  "admin"`, "token", "revocations", "--token-file", administratorPath)
+	}
 }
 
 func TestThreeRestartedNodesAcceptTokensUntilTheyExpire(t *testing.T) {
@@ -280,10 +289,8 @@ func TestWrongCredentialsAreRefusedAndCertificatesAreRenewed(t *testing.T) {
 	// Neither port takes a node of another authority, or a caller without a certificate, for a node.
 	foreign, err := credentials.LoadNode(credentials.GetNodeDirectory(other, node), h.cluster.GetTopology().ClusterID, node)
 	h.requireNoError(err)
-	trusting, err := h.cluster.GetCredentials().LoadTLSConfig()
-	h.requireNoError(err)
 	withCertificate, withoutCertificate := foreign.NewMutualTLSConfig(), foreign.NewMutualTLSConfig()
-	withCertificate.RootCAs, withoutCertificate.RootCAs, withoutCertificate.GetClientCertificate = trusting.RootCAs, trusting.RootCAs, nil
+	withCertificate.VerifyConnection, withoutCertificate.VerifyConnection, withoutCertificate.GetClientCertificate = nil, nil, nil
 	for _, target := range []string{address, h.cluster.GetTopology().GetNode(node).Peer} {
 		for _, config := range []*tls.Config{withCertificate, withoutCertificate} {
 			connection, err := tls.Dial("tcp", target, config)

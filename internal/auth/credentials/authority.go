@@ -27,11 +27,12 @@ const (
 	// DefaultNodeLifetime is below the 825 days that Apple's systems accept.
 	DefaultNodeLifetime = 2 * 365 * 24 * time.Hour
 	authorityLifetime   = 20 * 365 * 24 * time.Hour
-	// backdating makes a new certificate valid on machines whose clocks are behind.
-	backdating = 24 * time.Hour
 	// AdministratorSubject is the subject of the first token.
 	AdministratorSubject = "admin"
 )
+
+// validityStart is the NotBefore of every certificate, so that the clock of the issuing machine delays none.
+var validityStart = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // NodeOptions describes the certificates of nodes. The zero value selects the defaults.
 type NodeOptions struct {
@@ -93,7 +94,7 @@ func writeAuthority(directory, clusterID string) error {
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "Reprise authority " + rand.Text()},
 		URIs:      newIdentity(authorityHost, "", clusterID),
-		NotBefore: time.Now().Add(-backdating), NotAfter: time.Now().Add(authorityLifetime),
+		NotBefore: validityStart, NotAfter: time.Now().Add(authorityLifetime),
 		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
@@ -138,13 +139,14 @@ func IssueNodes(directory string, cluster *topology.Topology, ids []platform.Nod
 		if err != nil {
 			return err
 		}
+		nodeDirectory := GetNodeDirectory(directory, id)
+		setNextGeneration(template, nodeDirectory)
 		key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 		if err != nil {
 			return err
 		}
 		certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, authority, key.Public(), authorityKey)
 		encodedKey, keyErr := encodePrivateKey(key)
-		nodeDirectory := GetNodeDirectory(directory, id)
 		if err := errors.Join(certificateErr, keyErr, disk.MakeDirectoriesDurably(disk.OS{}, nodeDirectory)); err != nil {
 			return err
 		}
@@ -167,7 +169,7 @@ func newNodeTemplate(cluster *topology.Topology, id platform.NodeID, options Nod
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "Reprise node " + id.String()},
 		URIs:      newIdentity(nodeHost, fmt.Sprintf(nodePathFormat, id.Group, id.Slot), cluster.ClusterID),
-		NotBefore: time.Now().Add(-backdating), NotAfter: time.Now().Add(lifetime),
+		NotBefore: validityStart, NotAfter: time.Now().Add(lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	clientHost, _, _ := net.SplitHostPort(cluster.GetNode(id).Client) // The topology is valid.

@@ -1,7 +1,6 @@
 package credentials
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
@@ -26,8 +25,6 @@ type Node struct {
 	self        platform.NodeID
 	authorities *x509.CertPool
 	certificate atomic.Pointer[tls.Certificate]
-	// adoptionTime is when certificate was first loaded. Only the time since then is used.
-	adoptionTime atomic.Pointer[time.Time]
 	// entryPrefix starts the names of the registry's entries for the certificates of this authority.
 	entryPrefix string
 	// registry is nil until SetRegistry.
@@ -57,50 +54,28 @@ func (n *Node) ReloadCertificate() error {
 	if err != nil {
 		return fmt.Errorf("%w; a node's credentials are in %s", err, GetNodeDirectory("CREDENTIALS", n.self))
 	}
-	previous := n.certificate.Load()
 	certificate, err := tls.X509KeyPair(content, content)
 	if err == nil {
 		err = checkNodeID(certificate.Leaf, n.clusterID, n.self)
 	}
 	if err == nil {
-		// A replacement does not correct the clock, because the machine that issued it may be ahead.
-		now := n.getVerificationTime(cmp.Or(previous, &certificate).Leaf)
-		if now.After(certificate.Leaf.NotAfter) {
-			now = n.getGroupTime() // The certificate in use may be the one from a fast clock.
-		}
-		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName, CurrentTime: now})
-	}
-	if err == nil {
-		err = n.CheckCertificate(certificate.Leaf)
+		err = n.verifyCertificate(certificate.Leaf)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
-	}
-	if previous == nil || !previous.Leaf.Equal(certificate.Leaf) {
-		n.adoptionTime.Store(new(time.Now()))
 	}
 	n.certificate.Store(&certificate)
 	return nil
 }
 
-func getIssueTime(certificate *x509.Certificate) time.Time {
-	return certificate.NotBefore.Add(backdating)
-}
-
-func (n *Node) getGroupTime() time.Time {
-	if registry := n.registry.Load(); registry != nil {
-		return (*registry).GetTime()
+// verifyCertificate returns an error unless the authority has issued certificate to a node, and it is not retired.
+// Dates are ignored, because a node with a wrong clock learns the time only from its peers.
+func (n *Node) verifyCertificate(certificate *x509.Certificate) error {
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName, CurrentTime: certificate.NotAfter})
+	if err != nil {
+		return &tls.CertificateVerificationError{UnverifiedCertificates: []*x509.Certificate{certificate}, Err: err}
 	}
-	return time.Now()
-}
-
-// getVerificationTime corrects a clock that precedes the issue of the node's own certificate, and so must be behind.
-func (n *Node) getVerificationTime(own *x509.Certificate) time.Time {
-	now := n.getGroupTime()
-	if issueTime := getIssueTime(own); now.Before(issueTime) {
-		return issueTime
-	}
-	return now
+	return n.CheckCertificate(certificate)
 }
 
 // GetExpiryTime returns the end of the validity of the certificate in use.
@@ -110,7 +85,6 @@ func (n *Node) newTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil },
-		Time:           func() time.Time { return n.getVerificationTime(n.certificate.Load().Leaf) },
 		// Small first records would multiply the system calls of each batch.
 		DynamicRecordSizingDisabled: true,
 	}
@@ -119,18 +93,20 @@ func (n *Node) newTLSConfig() *tls.Config {
 // NewMutualTLSConfig returns the configuration for both ends of a connection between two nodes of the cluster.
 func (n *Node) NewMutualTLSConfig() *tls.Config {
 	config := n.newTLSConfig()
-	config.ServerName, config.RootCAs = nodeServerName, n.authorities
-	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, n.authorities
+	config.ServerName = nodeServerName
+	// VerifyConnection replaces the standard verification at both ends. crypto/tls still requires a certificate, and
+	// proof of its key.
+	config.InsecureSkipVerify, config.ClientAuth = true, tls.RequireAnyClientCert
 	config.SessionTicketsDisabled = true
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil }
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return n.CheckCertificate(state.PeerCertificates[0])
+		return n.verifyCertificate(state.PeerCertificates[0])
 	}
 	return config
 }
 
-// NewAPIServerTLSConfig returns the configuration of the client port. A connection has a verified
-// certificate chain only if it comes from a node of the cluster.
+// NewAPIServerTLSConfig returns the configuration of the client port. A connection has a peer
+// certificate only if it comes from a node of the cluster.
 func (n *Node) NewAPIServerTLSConfig() *tls.Config {
 	forClients, forNodes := n.newTLSConfig(), n.NewMutualTLSConfig()
 	forClients.MinVersion = tls.VersionTLS12

@@ -3,33 +3,48 @@ package credentials
 import (
 	"crypto/x509"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 )
 
-// certificatePrefix starts the name of each slot's entry in the cluster registry. Its revision is the NotBefore, in
-// microseconds, of the latest certificate with which that node has run. Earlier certificates of the slot are retired.
+// certificatePrefix starts the name of each slot's entry in the cluster registry. Its revision is the highest
+// generation with which that node has run. The slot's certificates of lower generations are retired.
 const certificatePrefix = "certificate/"
 
 // Registry is the part of the cluster registry that a Node uses.
 type Registry interface {
 	FindEntry(name string) *reprisev1.RegistryEntry
-	GetTime() time.Time
 }
 
-// SetRegistry makes n refuse retired certificates, and judge their validity by the time of registry.
+// SetRegistry makes n refuse retired certificates.
 func (n *Node) SetRegistry(registry Registry) { n.registry.Store(&registry) }
 
-// NewCertificateEntry returns the entry that retires the predecessors of the certificate in use. Until its issue time,
-// one from a fast clock counts as issued at its adoption, so that a renewal can replace it.
-func (n *Node) NewCertificateEntry() *reprisev1.RegistryEntry {
-	issueTime := getIssueTime(n.certificate.Load().Leaf)
-	if now := n.getGroupTime(); now.Before(issueTime) {
-		issueTime = now.Add(-time.Since(*n.adoptionTime.Load())).Truncate(time.Second)
+// getGeneration returns the number that orders the certificates of a slot. Those of format versions 2 to 4 have
+// none, and are ordered by NotBefore.
+func getGeneration(certificate *x509.Certificate) int64 {
+	generation, err := strconv.ParseInt(certificate.Subject.SerialNumber, 10, 64)
+	if err != nil {
+		return certificate.NotBefore.UnixMicro()
 	}
-	return &reprisev1.RegistryEntry{Name: n.entryPrefix + n.self.String(), Revision: issueTime.Add(-backdating).UnixMicro()}
+	return generation
+}
+
+// setNextGeneration orders template after the certificate in nodeDirectory. The time orders it after those that were
+// issued from another copy of the directory.
+func setNextGeneration(template *x509.Certificate, nodeDirectory string) {
+	generation := time.Now().UnixMicro()
+	if previous, err := readBlock[*x509.Certificate](nodeDirectory, nodeFileName, x509.ParseCertificate); err == nil {
+		generation = max(generation, getGeneration(previous)+1)
+	}
+	template.Subject.SerialNumber = strconv.FormatInt(generation, 10)
+}
+
+// NewCertificateEntry returns the entry that retires the predecessors of the certificate in use.
+func (n *Node) NewCertificateEntry() *reprisev1.RegistryEntry {
+	return &reprisev1.RegistryEntry{Name: n.entryPrefix + n.self.String(), Revision: getGeneration(n.certificate.Load().Leaf)}
 }
 
 // CheckCertificate returns an error if a verified certificate belongs to no node of the cluster, or is retired.
@@ -39,9 +54,8 @@ func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
 	if err != nil || registry == nil {
 		return err
 	}
-	if certificate.NotBefore.UnixMicro() < (*registry).FindEntry(n.entryPrefix+id.String()).GetRevision() {
-		return fmt.Errorf("the certificate of node %v from %s %s",
-			id, getIssueTime(certificate).UTC().Format(time.RFC3339), retirementText)
+	if generation := getGeneration(certificate); generation < (*registry).FindEntry(n.entryPrefix+id.String()).GetRevision() {
+		return fmt.Errorf("the certificate of node %v with generation %d %s", id, generation, retirementText)
 	}
 	return nil
 }

@@ -60,12 +60,14 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 	if err := r.checkEntries(request.Entries); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
+	response := new(reprisev1.PutEntriesResponse)
 	entries := make([]*reprisev1.RegistryEntry, len(request.Entries))
 	for index, entry := range request.Entries {
 		entries[index] = &reprisev1.RegistryEntry{Name: entry.Name, Revision: entry.Revision, Value: entry.Value, ExpiryTimeMicros: entry.ExpiryTimeMicros}
 		if entry.Revision == 0 {
 			entries[index].Revision = max(r.GetTime().UnixMicro(), r.FindEntry(entry.Name).GetRevision()+1)
 		}
+		response.Revisions = append(response.Revisions, entries[index].Revision)
 		r.Store.config.Logger.Info("writing a registry entry", "name", entry.Name, "revision", entries[index].Revision)
 	}
 	// The entries may revoke the caller's own token, which ends ctx. Each wait below has its own limit.
@@ -84,7 +86,6 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 	}
 	_ = exchanges.Wait() // No function fails.
 
-	response := new(reprisev1.PutEntriesResponse)
 	for group := range answers {
 		storedCount := 0
 		for slot, answer := range answers[group] {

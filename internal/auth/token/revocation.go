@@ -17,8 +17,9 @@ const (
 	subjectPrefix    = RevocationPrefix + "subject/"
 	// revocationRetention keeps a revocation after its token's expiry, for nodes whose clocks are behind.
 	revocationRetention = 30 * 24 * time.Hour
-	// maxIssueDelay is how long a request waits for a token from a clock that is ahead.
-	maxIssueDelay = 2 * time.Second
+	// generationMarker is the value of a subject's revocation whose revision is a generation. Revocations of format
+	// versions 2 to 4 lack it, and apply to the tokens that were issued until their time.
+	generationMarker = "generation"
 )
 
 var idPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
@@ -37,28 +38,31 @@ func NewIDRevocation(id string, now time.Time) (*reprisev1.RegistryEntry, error)
 	return &reprisev1.RegistryEntry{Name: idPrefix + id, Revision: now.UnixMicro()}, nil
 }
 
-// NewSubjectRevocation returns the entry that revokes every token of subject that was issued until now.
-func NewSubjectRevocation(subject string, now time.Time) (*reprisev1.RegistryEntry, error) {
-	return &reprisev1.RegistryEntry{Name: subjectPrefix + subject, Revision: now.UnixMicro()}, checkSubject(subject)
+// NewSubjectRevocation returns the entry that revokes every existing token of subject. The cluster gives it a new
+// revision, which becomes the subject's generation.
+func NewSubjectRevocation(subject string) (*reprisev1.RegistryEntry, error) {
+	return &reprisev1.RegistryEntry{Name: subjectPrefix + subject, Value: generationMarker}, checkSubject(subject)
+}
+
+// GetGeneration returns the generation of subject, which is zero unless it is among revocations.
+func GetGeneration(revocations []*reprisev1.RegistryEntry, subject string) int64 {
+	for _, entry := range revocations {
+		if entry.Name == subjectPrefix+subject {
+			return entry.Revision
+		}
+	}
+	return 0
 }
 
 // CheckRevocation returns an error if the token of c is revoked. findEntry returns nil for an absent name.
 func (c *Claims) CheckRevocation(findEntry func(name string) *reprisev1.RegistryEntry) error {
-	bySubject := findEntry(subjectPrefix + c.Subject)
-	if findEntry(idPrefix+c.ID) != nil || bySubject != nil && c.IssueTimeMicros <= bySubject.Revision {
+	if findEntry(idPrefix+c.ID) != nil {
 		return fmt.Errorf("token %s of %q is revoked", c.ID, c.Subject)
 	}
-	return nil
-}
-
-// WaitForIssueTime returns an error unless the token of c was issued by now, or shortly after. If it were accepted
-// earlier, it would count as later than a revocation of its subject.
-func (c *Claims) WaitForIssueTime(now time.Time) error {
-	delay := time.UnixMicro(c.IssueTimeMicros).Sub(now)
-	if delay > maxIssueDelay {
-		return fmt.Errorf("token %s of %q is not valid for another %v; the clock of the machine that created it was ahead",
-			c.ID, c.Subject, delay.Round(time.Second))
+	bySubject := findEntry(subjectPrefix + c.Subject)
+	if bySubject == nil || c.Generation == bySubject.Revision || bySubject.Value != generationMarker && c.IssueTimeMicros > bySubject.Revision {
+		return nil
 	}
-	time.Sleep(delay)
-	return nil
+	return fmt.Errorf("token %s of %q is revoked with its subject; create a new one with 'reprise token create --generation %d'",
+		c.ID, c.Subject, bySubject.Revision)
 }

@@ -1,7 +1,6 @@
 package token
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,29 +8,33 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// isAcceptedAfterRevocation checks a token from a clock that is one hour ahead, delay after its subject was revoked.
-func isAcceptedAfterRevocation(t *testing.T, delay time.Duration) bool {
-	now := time.Now()
-	claims := &Claims{IssueTimeMicros: now.Add(time.Hour).UnixMicro()}
+func isRevoked(entry *reprisev1.RegistryEntry, issueTime time.Time, generation int64) bool {
+	claims := &Claims{IssueTimeMicros: issueTime.UnixMicro(), Generation: generation}
 	claims.Subject = "carrier"
-	entry, err := NewSubjectRevocation(claims.Subject, now)
-	testkit.RequireNoError(t, err)
-	findEntry := func(name string) *reprisev1.RegistryEntry {
+	return claims.CheckRevocation(func(name string) *reprisev1.RegistryEntry {
 		return map[string]*reprisev1.RegistryEntry{entry.Name: entry}[name]
-	}
-	return errors.Join(claims.WaitForIssueTime(now.Add(delay)), claims.CheckRevocation(findEntry)) == nil
+	}) != nil
 }
 
-func TestTokenIsRefusedBeforeItsIssueTime(t *testing.T) {
-	if isAcceptedAfterRevocation(t, time.Minute) {
-		t.Fatal("the token is accepted 59 minutes before its issue time")
+func TestRevocationOfASubjectDoesNotDependOnClocks(t *testing.T) {
+	now := time.Now()
+	entry, err := NewSubjectRevocation("carrier")
+	testkit.RequireNoError(t, err)
+	entry.Revision = now.UnixMicro()
+	current := GetGeneration([]*reprisev1.RegistryEntry{{Name: entry.Name + "-7", Revision: 1}, entry}, "carrier")
+	for _, offset := range []time.Duration{-time.Hour, 0, time.Hour} {
+		for generation, expected := range map[int64]bool{0: true, current - 1: true, current: false, current + 1: true} {
+			if actual := isRevoked(entry, now.Add(offset), generation); actual != expected {
+				t.Errorf("clock offset %v, generation %d: revoked = %v, expected %v", offset, generation, actual, expected)
+			}
+		}
 	}
 }
 
-func TestKnownIssuePostdatedTokenOutlivesTheRevocationOfItsSubject(t *testing.T) {
-	var violation error
-	if isAcceptedAfterRevocation(t, 2*time.Hour) {
-		violation = errors.New("a token that was created before the revocation becomes valid at its issue time")
+func TestStoredRevocationWithoutAGenerationAppliesByTime(t *testing.T) {
+	now := time.Now()
+	entry := &reprisev1.RegistryEntry{Name: subjectPrefix + "carrier", Revision: now.UnixMicro()}
+	if earlier, later := isRevoked(entry, now, 0), isRevoked(entry, now.Add(time.Second), 0); !earlier || later {
+		t.Errorf("revoked = %v for an earlier token and %v for a later one, expected true and false", earlier, later)
 	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -28,10 +28,11 @@ const (
 // Claims is the content of a token. It is immutable. The audience is the cluster's ID.
 type Claims struct {
 	jwt.RegisteredClaims
-	Version int `json:"version"`
-	// IssueTimeMicros orders the token relative to a revocation of its subject; "iat" has whole seconds.
+	Version         int    `json:"version"`
 	IssueTimeMicros int64  `json:"issue_time_micros"`
 	Scopes          Scopes `json:"scopes"`
+	// Generation is that of Request.
+	Generation int64 `json:"generation,omitempty"`
 }
 
 // Request describes a new token.
@@ -40,6 +41,8 @@ type Request struct {
 	Subject  string
 	Scopes   Scopes
 	Lifetime time.Duration
+	// Generation identifies the latest revocation of Subject, and is zero without one. The next one revokes the token.
+	Generation int64
 }
 
 // Issue returns a token for the cluster clusterID.
@@ -59,7 +62,7 @@ func Issue(key ed25519.PrivateKey, clusterID string, request Request) (string, *
 			ID: rand.Text(), Subject: request.Subject, Audience: []string{clusterID},
 			IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(request.Lifetime)),
 		},
-		Version: formatVersion, IssueTimeMicros: now.UnixMicro(), Scopes: request.Scopes,
+		Version: formatVersion, IssueTimeMicros: now.UnixMicro(), Scopes: request.Scopes, Generation: request.Generation,
 	}
 	text, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(key)
 	if len(text) > MaxBytes {

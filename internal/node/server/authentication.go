@@ -76,7 +76,7 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 	ctx, body, required, origin := request.Context(), request.Body, a.routes.accessByPattern[pattern], trustedCaller
 	switch {
 	case a.credentials == nil:
-	case request.TLS != nil && len(request.TLS.VerifiedChains) > 0:
+	case request.TLS != nil && len(request.TLS.PeerCertificates) > 0:
 		// The certificate may have been retired since the handshake. Its node then connects again with the new one.
 		if err := a.credentials.CheckCertificate(request.TLS.PeerCertificates[0]); err != nil {
 			response.Header().Set("Connection", "close")
@@ -161,9 +161,6 @@ func (a *authenticator) authenticateRequest(request *http.Request, required acce
 	if required != accessStatus && required != accessMetrics && required != accessDiagnosis {
 		if err := a.registry.WaitUntilCurrent(request.Context()); err != nil {
 			return nil, nil, err
-		}
-		if err := claims.WaitForIssueTime(a.registry.GetTime()); err != nil {
-			return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", err)
 		}
 	}
 	switch err := claims.CheckRevocation(a.registry.FindEntry); {
