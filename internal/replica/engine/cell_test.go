@@ -18,7 +18,7 @@ func TestCellsKeepEveryField(t *testing.T) {
 		expected := newRandomMessage(random, &enginepb.Transaction{})
 		expectedLocal := newRandomMessage(random, &enginepb.Participation{})
 		original := &Transaction{}
-		copyTransactionFields(&original.Transaction, expected)
+		proto.Merge(&original.Transaction, expected)
 		original.local.prepareTimestamp = expectedLocal.PrepareTimestamp
 		for _, effect := range expectedLocal.Effects {
 			original.local.effects = appendEffect(original.local.effects, wire.Encode(effect))

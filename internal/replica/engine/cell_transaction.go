@@ -34,6 +34,8 @@ const (
 func (t *Transaction) appendCell(buffer []byte) []byte {
 	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil ||
 		t.HasUncertainKeys || t.FirstRestoredChoice != 0 || len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
+	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil ||
+		len(t.EffectRequests)+len(t.ParentAbort) > 0
 	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
@@ -62,6 +64,8 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
 			HasUncertainKeys: t.HasUncertainKeys, FirstRestoredChoice: t.FirstRestoredChoice, CancelledFetches: t.CancelledFetches,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
+			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, EffectRequests: t.EffectRequests,
+			MissedDeadline: t.MissedDeadline, FollowUp: t.FollowUp, ParentAbort: t.ParentAbort,
 		})
 	}
 	return t.local.appendFields(appendNumber(buffer, t.local.home))
@@ -94,6 +98,8 @@ func (t *Transaction) decodeCell(content []byte) {
 	}
 	if flags&transactionHasExtension != 0 {
 		extension := readMessage[enginepb.Transaction](r)
+		t.ForbidsAbort, t.Cancellation, t.EffectRequests = extension.ForbidsAbort, extension.Cancellation, extension.EffectRequests
+		t.MissedDeadline, t.FollowUp, t.ParentAbort = extension.MissedDeadline, extension.FollowUp, extension.ParentAbort
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
 		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions
 		t.CancelledFetches, t.UnconfirmedReceipts = extension.CancelledFetches, extension.UnconfirmedReceipts

@@ -19,6 +19,7 @@ const (
 	stepCompletionTag           = 4*wire.TagStride + wire.BytesTag
 	stepDiagnosticTag           = 5*wire.TagStride + wire.BytesTag
 	stepHeldTag                 = 6*wire.TagStride + wire.VarintTag
+	stepForbidsAbortTag         = 7*wire.TagStride + wire.VarintTag
 	stepHasFetchIDsTag          = 13*wire.TagStride + wire.VarintTag
 	stepRejectionsTag           = 15*wire.TagStride + wire.BytesTag
 
@@ -33,7 +34,7 @@ const (
 type decodedStep struct {
 	isMalformed, isCompletionMalformed bool
 	cancellationDisabled, held         bool
-	hasFetchIDs                        bool
+	hasFetchIDs, forbidsAbort          bool
 	operations                         []operation
 	// cases backs the decodedCases of the operations.
 	cases                  []selectCase
@@ -65,6 +66,8 @@ func (d *decodedStep) decodeFields(encoded []byte) {
 			d.completion = reader.Bytes
 		case stepDiagnosticTag:
 			d.diagnostic = reader.Bytes
+		case stepForbidsAbortTag:
+			d.forbidsAbort = reader.Number != 0
 		case stepHeldTag:
 			d.held = reader.Number != 0
 		case stepHasFetchIDsTag:

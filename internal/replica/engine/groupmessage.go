@@ -21,6 +21,8 @@ const (
 	messageRecipientTag   = 11*wire.TagStride + wire.BytesTag
 	messageSourceRunTag   = 12*wire.TagStride + wire.VarintTag
 	messageStartTimeTag   = 13*wire.TagStride + wire.VarintTag
+	messageSequenceTag    = 14*wire.TagStride + wire.VarintTag
+	messageCheckTag       = 80*wire.TagStride + wire.BytesTag
 	messageRestoreTag     = 15*wire.TagStride + wire.VarintTag
 )
 
@@ -67,6 +69,8 @@ type groupMessage struct {
 	transaction uint64
 	timestamp   int64
 	startTime   int64
+	sequence    uint64
+	check       *enginepb.WaitCheck
 	request     *request
 	effects     []effect
 	choice      *programpb.Choice
@@ -110,7 +114,11 @@ func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
 		buffer = wire.AppendNumber(buffer, messageSourceRunTag, 1)
 	}
 	buffer = wire.AppendNumber(buffer, messageStartTimeTag, uint64(m.startTime))
+	buffer = wire.AppendNumber(buffer, messageSequenceTag, m.sequence)
 	buffer = wire.AppendNumber(buffer, messageRestoreTag, uint64(m.restoreNumber))
+	if m.check != nil {
+		buffer = wire.AppendField(buffer, messageCheckTag/wire.TagStride, m.check)
+	}
 	return wire.EndField(buffer, offset)
 }
 
@@ -133,6 +141,11 @@ func (m *groupMessage) decodeFields(encoded []byte, memory *scratch) {
 			m.effects = memory.effects[firstEffect:]
 		case messageTimestampTag:
 			m.timestamp = int64(reader.Number)
+		case messageSequenceTag:
+			m.sequence = reader.Number
+		case messageCheckTag:
+			m.check = &enginepb.WaitCheck{}
+			decodeMessage(reader.Bytes, m.check)
 		case messageChoiceTag:
 			m.choice = memory.choices.allocateElement()
 			decodeMessage(reader.Bytes, m.choice)

@@ -72,7 +72,7 @@ func newRandomStep(random *rand.Rand) *programpb.Step {
 // convertDecodedStep decodes every part of a view.
 func convertDecodedStep(view *decodedStep) (*programpb.Step, *programpb.Completion) {
 	step := &programpb.Step{
-		CancelledOperations: view.cancelledOperations, CancellationDisabled: view.cancellationDisabled,
+		CancelledOperations: view.cancelledOperations, CancellationDisabled: view.cancellationDisabled, ForbidsAbort: view.forbidsAbort,
 		Completion: view.completion, Diagnostic: string(view.diagnostic), Held: view.held, HasFetchIds: view.hasFetchIDs,
 	}
 	for _, encoded := range view.rejections {

@@ -166,6 +166,12 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT GroupMessageKind = 18
 	// Like RELEASE, but the transaction is not granted the same message again until a RELEASE follows.
 	GroupMessageKind_GROUP_MESSAGE_KIND_REJECT GroupMessageKind = 19
+	// A pending cancellation asks the owner of a key whether the wait operation_id is blocked.
+	GroupMessageKind_GROUP_MESSAGE_KIND_CHECK   GroupMessageKind = 80
+	GroupMessageKind_GROUP_MESSAGE_KIND_CHECKED GroupMessageKind = 81
+	// A transaction is held after a failure at its commit. The participant discards its effects, and keeps its holds.
+	GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARE  GroupMessageKind = 82
+	GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARED GroupMessageKind = 83
 	// The remaining kinds are sent from format version 4 on.
 	// To the owner whose answer has won a SELECT with cases in several groups.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT GroupMessageKind = 30
@@ -212,6 +218,10 @@ var (
 		17: "GROUP_MESSAGE_KIND_QUERY_RECIPIENT",
 		18: "GROUP_MESSAGE_KIND_REPORT_RECIPIENT",
 		19: "GROUP_MESSAGE_KIND_REJECT",
+		80: "GROUP_MESSAGE_KIND_CHECK",
+		81: "GROUP_MESSAGE_KIND_CHECKED",
+		82: "GROUP_MESSAGE_KIND_UNPREPARE",
+		83: "GROUP_MESSAGE_KIND_UNPREPARED",
 		30: "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
 		31: "GROUP_MESSAGE_KIND_CHECK_CYCLE",
 		60: "GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH",
@@ -243,6 +253,10 @@ var (
 		"GROUP_MESSAGE_KIND_QUERY_RECIPIENT":  17,
 		"GROUP_MESSAGE_KIND_REPORT_RECIPIENT": 18,
 		"GROUP_MESSAGE_KIND_REJECT":           19,
+		"GROUP_MESSAGE_KIND_CHECK":            80,
+		"GROUP_MESSAGE_KIND_CHECKED":          81,
+		"GROUP_MESSAGE_KIND_UNPREPARE":        82,
+		"GROUP_MESSAGE_KIND_UNPREPARED":       83,
 		"GROUP_MESSAGE_KIND_CONFIRM_GRANT":    30,
 		"GROUP_MESSAGE_KIND_CHECK_CYCLE":      31,
 		"GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH": 60,
@@ -303,6 +317,7 @@ type Entry struct {
 	ResolvedScheduledStarts []uint64      `protobuf:"varint,8,rep,packed,name=resolved_scheduled_starts,json=resolvedScheduledStarts,proto3" json:"resolved_scheduled_starts,omitempty"`
 	Messages                []*Message    `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
 	Cancellations           []string      `protobuf:"bytes,10,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
+	Terminations            []string      `protobuf:"bytes,80,rep,name=terminations,proto3" json:"terminations,omitempty"`
 	Chunks                  []*Chunk      `protobuf:"bytes,11,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	FetchReplies            []*FetchReply `protobuf:"bytes,12,rep,name=fetch_replies,json=fetchReplies,proto3" json:"fetch_replies,omitempty"`
 	Steps                   []*Step       `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
@@ -456,6 +471,13 @@ func (x *Entry) GetMessages() []*Message {
 func (x *Entry) GetCancellations() []string {
 	if x != nil {
 		return x.Cancellations
+	}
+	return nil
+}
+
+func (x *Entry) GetTerminations() []string {
+	if x != nil {
+		return x.Terminations
 	}
 	return nil
 }
@@ -977,6 +999,7 @@ type Migration struct {
 	// The replay may have gone beyond the last step, so the transaction becomes runnable.
 	NeedsStep            bool `protobuf:"varint,5,opt,name=needs_step,json=needsStep,proto3" json:"needs_step,omitempty"`
 	CancellationDisabled bool `protobuf:"varint,6,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
+	ForbidsAbort         bool `protobuf:"varint,7,opt,name=forbids_abort,json=forbidsAbort,proto3" json:"forbids_abort,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1049,6 +1072,13 @@ func (x *Migration) GetNeedsStep() bool {
 func (x *Migration) GetCancellationDisabled() bool {
 	if x != nil {
 		return x.CancellationDisabled
+	}
+	return false
+}
+
+func (x *Migration) GetForbidsAbort() bool {
+	if x != nil {
+		return x.ForbidsAbort
 	}
 	return false
 }
@@ -1582,6 +1612,10 @@ type GroupMessage struct {
 	Timestamp int64 `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// ANSWER.
 	Choice *programpb.Choice `protobuf:"bytes,7,opt,name=choice,proto3" json:"choice,omitempty"`
+	// The ANSWER that grants a message: the position that is compared with GroupCut.sequence.
+	Sequence uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// CHECK and CHECKED.
+	Check *WaitCheck `protobuf:"bytes,80,opt,name=check,proto3" json:"check,omitempty"`
 	// PREPARED, if the participant refuses.
 	Failure *Failure `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
 	// SUBSCRIBE, UNSUBSCRIBE and PUBLICATION.
@@ -1678,6 +1712,20 @@ func (x *GroupMessage) GetTimestamp() int64 {
 func (x *GroupMessage) GetChoice() *programpb.Choice {
 	if x != nil {
 		return x.Choice
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetCheck() *WaitCheck {
+	if x != nil {
+		return x.Check
 	}
 	return nil
 }
@@ -2538,7 +2586,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xff\x0e\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa3\x0f\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2553,7 +2601,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x19resolved_scheduled_starts\x18\b \x03(\x04R\x17resolvedScheduledStarts\x126\n" +
 	"\bmessages\x18\t \x03(\v2\x1a.reprise.engine.v1.MessageR\bmessages\x12$\n" +
 	"\rcancellations\x18\n" +
-	" \x03(\tR\rcancellations\x120\n" +
+	" \x03(\tR\rcancellations\x12\"\n" +
+	"\fterminations\x18P \x03(\tR\fterminations\x120\n" +
 	"\x06chunks\x18\v \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x12B\n" +
 	"\rfetch_replies\x18\f \x03(\v2\x1d.reprise.engine.v1.FetchReplyR\ffetchReplies\x12-\n" +
 	"\x05steps\x18\r \x03(\v2\x17.reprise.engine.v1.StepR\x05steps\x12<\n" +
@@ -2611,7 +2660,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.reprise.program.v1.ManifestR\bmanifest\x12;\n" +
 	"\x06action\x18\x03 \x01(\x0e2#.reprise.engine.v1.DeploymentActionR\x06action\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd2\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xf7\x01\n" +
 	"\tMigration\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x16\n" +
@@ -2620,7 +2669,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"recordHash\x12\x1d\n" +
 	"\n" +
 	"needs_step\x18\x05 \x01(\bR\tneedsStep\x123\n" +
-	"\x15cancellation_disabled\x18\x06 \x01(\bR\x14cancellationDisabled\"U\n" +
+	"\x15cancellation_disabled\x18\x06 \x01(\bR\x14cancellationDisabled\x12#\n" +
+	"\rforbids_abort\x18\a \x01(\bR\fforbidsAbort\"U\n" +
 	"\tExclusion\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12 \n" +
 	"\vdeployments\x18\x02 \x03(\rR\vdeployments\x12\x12\n" +
@@ -2662,7 +2712,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"may_repeat\x18\x04 \x01(\bR\tmayRepeat\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xb1\x05\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x81\x06\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2670,7 +2720,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\foperation_id\x18\x04 \x01(\rR\voperationId\x124\n" +
 	"\aeffects\x18\x05 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x122\n" +
-	"\x06choice\x18\a \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\x124\n" +
+	"\x06choice\x18\a \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\x12\x1a\n" +
+	"\bsequence\x18\x0e \x01(\x04R\bsequence\x122\n" +
+	"\x05check\x18P \x01(\v2\x1c.reprise.engine.v1.WaitCheckR\x05check\x124\n" +
 	"\afailure\x18\b \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x125\n" +
 	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\x126\n" +
 	"\x05probe\x18\n" +
@@ -2767,7 +2819,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x82\b\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x85\t\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2789,7 +2841,11 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1bGROUP_MESSAGE_KIND_DEADLOCK\x10\x10\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_QUERY_RECIPIENT\x10\x11\x12'\n" +
 	"#GROUP_MESSAGE_KIND_REPORT_RECIPIENT\x10\x12\x12\x1d\n" +
-	"\x19GROUP_MESSAGE_KIND_REJECT\x10\x13\x12$\n" +
+	"\x19GROUP_MESSAGE_KIND_REJECT\x10\x13\x12\x1c\n" +
+	"\x18GROUP_MESSAGE_KIND_CHECK\x10P\x12\x1e\n" +
+	"\x1aGROUP_MESSAGE_KIND_CHECKED\x10Q\x12 \n" +
+	"\x1cGROUP_MESSAGE_KIND_UNPREPARE\x10R\x12!\n" +
+	"\x1dGROUP_MESSAGE_KIND_UNPREPARED\x10S\x12$\n" +
 	" GROUP_MESSAGE_KIND_CONFIRM_GRANT\x10\x1e\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_CHECK_CYCLE\x10\x1f\x12'\n" +
 	"#GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH\x10<\x12!\n" +
@@ -2852,6 +2908,7 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*programpb.Operation)(nil), // 34: reprise.program.v1.Operation
 	(*programpb.Effect)(nil),    // 35: reprise.program.v1.Effect
 	(*programpb.Choice)(nil),    // 36: reprise.program.v1.Choice
+	(*WaitCheck)(nil),           // 37: reprise.engine.v1.WaitCheck
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	8,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
@@ -2886,21 +2943,22 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	34, // 29: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
 	35, // 30: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
 	36, // 31: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	23, // 32: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	22, // 33: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	18, // 34: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	21, // 35: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	20, // 36: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	19, // 37: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
-	20, // 38: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
-	14, // 39: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	36, // 40: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	23, // 41: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	37, // 32: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	23, // 33: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	22, // 34: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	18, // 35: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	21, // 36: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	20, // 37: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	19, // 38: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
+	20, // 39: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
+	14, // 40: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	36, // 41: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	23, // 42: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2908,6 +2966,7 @@ func file_reprise_engine_v1_log_proto_init() {
 	if File_reprise_engine_v1_log_proto != nil {
 		return
 	}
+	file_reprise_engine_v1_cancellation_proto_init()
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_start_proto_init()

@@ -43,6 +43,11 @@ const (
 	OperationKind_OPERATION_KIND_NOW OperationKind = 6
 	// Answer: OK, with a 32-byte seed in Choice.value.
 	OperationKind_OPERATION_KIND_RANDOM OperationKind = 7
+	// Names the transaction that starts if this one aborts: endpoint is its program, body its input, and amount the time
+	// until its deadline, or zero. Answer: OK.
+	OperationKind_OPERATION_KIND_START_ON_ABORT OperationKind = 8
+	// Answer: OK, with an encoded Abort in Choice.value if an abort has started this transaction.
+	OperationKind_OPERATION_KIND_PARENT_ABORT OperationKind = 9
 )
 
 // Enum value maps for OperationKind.
@@ -56,16 +61,20 @@ var (
 		5: "OPERATION_KIND_READ",
 		6: "OPERATION_KIND_NOW",
 		7: "OPERATION_KIND_RANDOM",
+		8: "OPERATION_KIND_START_ON_ABORT",
+		9: "OPERATION_KIND_PARENT_ABORT",
 	}
 	OperationKind_value = map[string]int32{
-		"OPERATION_KIND_UNSPECIFIED": 0,
-		"OPERATION_KIND_RESERVE":     1,
-		"OPERATION_KIND_SELECT":      2,
-		"OPERATION_KIND_FETCH":       3,
-		"OPERATION_KIND_LOCK":        4,
-		"OPERATION_KIND_READ":        5,
-		"OPERATION_KIND_NOW":         6,
-		"OPERATION_KIND_RANDOM":      7,
+		"OPERATION_KIND_UNSPECIFIED":    0,
+		"OPERATION_KIND_RESERVE":        1,
+		"OPERATION_KIND_SELECT":         2,
+		"OPERATION_KIND_FETCH":          3,
+		"OPERATION_KIND_LOCK":           4,
+		"OPERATION_KIND_READ":           5,
+		"OPERATION_KIND_NOW":            6,
+		"OPERATION_KIND_RANDOM":         7,
+		"OPERATION_KIND_START_ON_ABORT": 8,
+		"OPERATION_KIND_PARENT_ABORT":   9,
 	}
 )
 
@@ -835,6 +844,155 @@ func (x *Record) GetChoices() []*Choice {
 	return nil
 }
 
+// EffectRequest is a request to an endpoint that is not read-only, which the service may have processed.
+type EffectRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Empty if the request was answered before format version 5.
+	Endpoint string `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// As in Choice.
+	FetchId        uint64 `protobuf:"fixed64,3,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The record has a successful reply.
+	HasReply      bool `protobuf:"varint,5,opt,name=has_reply,json=hasReply,proto3" json:"has_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EffectRequest) Reset() {
+	*x = EffectRequest{}
+	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EffectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EffectRequest) ProtoMessage() {}
+
+func (x *EffectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EffectRequest.ProtoReflect.Descriptor instead.
+func (*EffectRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EffectRequest) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *EffectRequest) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *EffectRequest) GetFetchId() uint64 {
+	if x != nil {
+		return x.FetchId
+	}
+	return 0
+}
+
+func (x *EffectRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *EffectRequest) GetHasReply() bool {
+	if x != nil {
+		return x.HasReply
+	}
+	return false
+}
+
+// Abort describes an aborted transaction to its follow-up.
+type Abort struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	ErrorCode     string                 `protobuf:"bytes,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string                 `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	Requests      []*EffectRequest       `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abort) Reset() {
+	*x = Abort{}
+	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abort) ProtoMessage() {}
+
+func (x *Abort) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abort.ProtoReflect.Descriptor instead.
+func (*Abort) Descriptor() ([]byte, []int) {
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Abort) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *Abort) GetErrorCode() string {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return ""
+}
+
+func (x *Abort) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
+func (x *Abort) GetRequests() []*EffectRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
 // Effect is a change that becomes visible when its transaction commits.
 type Effect struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -860,7 +1018,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1030,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1043,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{6}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Effect) GetKind() EffectKind {
@@ -980,7 +1138,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1150,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1163,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{7}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Completion) GetErrorCode() string {
@@ -1058,7 +1216,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1228,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1241,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{8}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Task) GetKind() TaskKind {
@@ -1160,7 +1318,7 @@ type LoggedFetch struct {
 
 func (x *LoggedFetch) Reset() {
 	*x = LoggedFetch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1330,7 @@ func (x *LoggedFetch) String() string {
 func (*LoggedFetch) ProtoMessage() {}
 
 func (x *LoggedFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1343,7 @@ func (x *LoggedFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedFetch.ProtoReflect.Descriptor instead.
 func (*LoggedFetch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{9}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LoggedFetch) GetOperation() uint32 {
@@ -1217,6 +1375,8 @@ type Step struct {
 	Diagnostic string `protobuf:"bytes,5,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	// The program panicked and had asked to be held. completion is empty.
 	Held bool `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	// The program has issued a fetch, and has not called AllowAbort. Earlier SDKs omit it.
+	ForbidsAbort bool `protobuf:"varint,7,opt,name=forbids_abort,json=forbidsAbort,proto3" json:"forbids_abort,omitempty"`
 	// The rejections that have no marker in the record. From worker protocol 2.
 	Rejections []*Rejection `protobuf:"bytes,15,rep,name=rejections,proto3" json:"rejections,omitempty"`
 	// REPLAY only, from protocol 2: each distinct decoding of the input or of a value of the record, in program order.
@@ -1229,7 +1389,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1401,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1414,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Step) GetOperations() []*Operation {
@@ -1295,6 +1455,13 @@ func (x *Step) GetDiagnostic() string {
 func (x *Step) GetHeld() bool {
 	if x != nil {
 		return x.Held
+	}
+	return false
+}
+
+func (x *Step) GetForbidsAbort() bool {
+	if x != nil {
+		return x.ForbidsAbort
 	}
 	return false
 }
@@ -1345,7 +1512,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1524,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1537,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reading) GetSubject() string {
@@ -1445,7 +1612,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1624,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1637,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TaskResult) GetStep() []byte {
@@ -1517,7 +1684,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1696,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1709,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{13}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Manifest) GetProtocolVersion() uint32 {
@@ -1603,7 +1770,7 @@ type TaskBatch struct {
 
 func (x *TaskBatch) Reset() {
 	*x = TaskBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1782,7 @@ func (x *TaskBatch) String() string {
 func (*TaskBatch) ProtoMessage() {}
 
 func (x *TaskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1795,7 @@ func (x *TaskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskBatch.ProtoReflect.Descriptor instead.
 func (*TaskBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TaskBatch) GetTasks() []*Task {
@@ -1648,7 +1815,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1827,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1840,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{15}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResultBatch) GetResults() []*TaskResult {
@@ -1743,7 +1910,19 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +
 	"\x06Record\x124\n" +
-	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\xea\x02\n" +
+	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\xaa\x01\n" +
+	"\rEffectRequest\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\rR\toperation\x12\x1a\n" +
+	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x19\n" +
+	"\bfetch_id\x18\x03 \x01(\x06R\afetchId\x12'\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
+	"\thas_reply\x18\x05 \x01(\bR\bhasReply\"\xb1\x01\n" +
+	"\x05Abort\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x02 \x01(\tR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12=\n" +
+	"\brequests\x18\x04 \x03(\v2!.reprise.program.v1.EffectRequestR\brequests\"\xea\x02\n" +
 	"\x06Effect\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.reprise.program.v1.EffectKindR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x14\n" +
@@ -1778,7 +1957,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x16issued_operation_count\x18\r \x01(\rR\x14issuedOperationCount\"C\n" +
 	"\vLoggedFetch\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9d\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xc2\x03\n" +
 	"\x04Step\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.reprise.program.v1.OperationR\n" +
@@ -1791,7 +1970,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
 	"diagnostic\x18\x05 \x01(\tR\n" +
 	"diagnostic\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\bR\x04held\x12=\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\x12#\n" +
+	"\rforbids_abort\x18\a \x01(\bR\fforbidsAbort\x12=\n" +
 	"\n" +
 	"rejections\x18\x0f \x03(\v2\x1d.reprise.program.v1.RejectionR\n" +
 	"rejections\x127\n" +
@@ -1823,7 +2003,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\tTaskBatch\x12.\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x18.reprise.program.v1.TaskR\x05tasks\"G\n" +
 	"\vResultBatch\x128\n" +
-	"\aresults\x18\x01 \x03(\v2\x1e.reprise.program.v1.TaskResultR\aresults*\xe5\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1e.reprise.program.v1.TaskResultR\aresults*\xa9\x02\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OPERATION_KIND_RESERVE\x10\x01\x12\x19\n" +
@@ -1832,7 +2012,9 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x13OPERATION_KIND_LOCK\x10\x04\x12\x17\n" +
 	"\x13OPERATION_KIND_READ\x10\x05\x12\x16\n" +
 	"\x12OPERATION_KIND_NOW\x10\x06\x12\x19\n" +
-	"\x15OPERATION_KIND_RANDOM\x10\a*\xcd\x01\n" +
+	"\x15OPERATION_KIND_RANDOM\x10\a\x12!\n" +
+	"\x1dOPERATION_KIND_START_ON_ABORT\x10\b\x12\x1f\n" +
+	"\x1bOPERATION_KIND_PARENT_ABORT\x10\t*\xcd\x01\n" +
 	"\fChoiceStatus\x12\x14\n" +
 	"\x10CHOICE_STATUS_OK\x10\x00\x12$\n" +
 	" CHOICE_STATUS_INSUFFICIENT_FUNDS\x10\x01\x12\x19\n" +
@@ -1867,28 +2049,30 @@ func file_reprise_program_v1_program_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_program_v1_program_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_program_v1_program_proto_goTypes = []any{
-	(OperationKind)(0),  // 0: reprise.program.v1.OperationKind
-	(ChoiceStatus)(0),   // 1: reprise.program.v1.ChoiceStatus
-	(EffectKind)(0),     // 2: reprise.program.v1.EffectKind
-	(TaskKind)(0),       // 3: reprise.program.v1.TaskKind
-	(*Operation)(nil),   // 4: reprise.program.v1.Operation
-	(*SelectCase)(nil),  // 5: reprise.program.v1.SelectCase
-	(*Attribute)(nil),   // 6: reprise.program.v1.Attribute
-	(*Choice)(nil),      // 7: reprise.program.v1.Choice
-	(*Rejection)(nil),   // 8: reprise.program.v1.Rejection
-	(*Record)(nil),      // 9: reprise.program.v1.Record
-	(*Effect)(nil),      // 10: reprise.program.v1.Effect
-	(*Completion)(nil),  // 11: reprise.program.v1.Completion
-	(*Task)(nil),        // 12: reprise.program.v1.Task
-	(*LoggedFetch)(nil), // 13: reprise.program.v1.LoggedFetch
-	(*Step)(nil),        // 14: reprise.program.v1.Step
-	(*Reading)(nil),     // 15: reprise.program.v1.Reading
-	(*TaskResult)(nil),  // 16: reprise.program.v1.TaskResult
-	(*Manifest)(nil),    // 17: reprise.program.v1.Manifest
-	(*TaskBatch)(nil),   // 18: reprise.program.v1.TaskBatch
-	(*ResultBatch)(nil), // 19: reprise.program.v1.ResultBatch
+	(OperationKind)(0),    // 0: reprise.program.v1.OperationKind
+	(ChoiceStatus)(0),     // 1: reprise.program.v1.ChoiceStatus
+	(EffectKind)(0),       // 2: reprise.program.v1.EffectKind
+	(TaskKind)(0),         // 3: reprise.program.v1.TaskKind
+	(*Operation)(nil),     // 4: reprise.program.v1.Operation
+	(*SelectCase)(nil),    // 5: reprise.program.v1.SelectCase
+	(*Attribute)(nil),     // 6: reprise.program.v1.Attribute
+	(*Choice)(nil),        // 7: reprise.program.v1.Choice
+	(*Rejection)(nil),     // 8: reprise.program.v1.Rejection
+	(*Record)(nil),        // 9: reprise.program.v1.Record
+	(*EffectRequest)(nil), // 10: reprise.program.v1.EffectRequest
+	(*Abort)(nil),         // 11: reprise.program.v1.Abort
+	(*Effect)(nil),        // 12: reprise.program.v1.Effect
+	(*Completion)(nil),    // 13: reprise.program.v1.Completion
+	(*Task)(nil),          // 14: reprise.program.v1.Task
+	(*LoggedFetch)(nil),   // 15: reprise.program.v1.LoggedFetch
+	(*Step)(nil),          // 16: reprise.program.v1.Step
+	(*Reading)(nil),       // 17: reprise.program.v1.Reading
+	(*TaskResult)(nil),    // 18: reprise.program.v1.TaskResult
+	(*Manifest)(nil),      // 19: reprise.program.v1.Manifest
+	(*TaskBatch)(nil),     // 20: reprise.program.v1.TaskBatch
+	(*ResultBatch)(nil),   // 21: reprise.program.v1.ResultBatch
 }
 var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	0,  // 0: reprise.program.v1.Operation.kind:type_name -> reprise.program.v1.OperationKind
@@ -1899,21 +2083,22 @@ var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	6,  // 5: reprise.program.v1.Choice.attributes:type_name -> reprise.program.v1.Attribute
 	8,  // 6: reprise.program.v1.Choice.rejection:type_name -> reprise.program.v1.Rejection
 	7,  // 7: reprise.program.v1.Record.choices:type_name -> reprise.program.v1.Choice
-	2,  // 8: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
-	6,  // 9: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
-	10, // 10: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
-	3,  // 11: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
-	13, // 12: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
-	4,  // 13: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
-	8,  // 14: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
-	15, // 15: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
-	12, // 16: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
-	16, // 17: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 8: reprise.program.v1.Abort.requests:type_name -> reprise.program.v1.EffectRequest
+	2,  // 9: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
+	6,  // 10: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
+	12, // 11: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
+	3,  // 12: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
+	15, // 13: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
+	4,  // 14: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
+	8,  // 15: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
+	17, // 16: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
+	14, // 17: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
+	18, // 18: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_reprise_program_v1_program_proto_init() }
@@ -1928,7 +2113,7 @@ func file_reprise_program_v1_program_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_program_v1_program_proto_rawDesc), len(file_reprise_program_v1_program_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
