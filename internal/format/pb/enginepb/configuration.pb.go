@@ -95,8 +95,10 @@ type Configuration struct {
 	Retention int64 `protobuf:"varint,2,opt,name=retention,proto3" json:"retention,omitempty"`
 	// How long a leader that has a majority of attestations waits for a healthy replica. It is positive.
 	AttestationTimeout int64 `protobuf:"varint,3,opt,name=attestation_timeout,json=attestationTimeout,proto3" json:"attestation_timeout,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Idempotency keys derive from it.
+	ClusterId     string `protobuf:"bytes,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -148,6 +150,13 @@ func (x *Configuration) GetAttestationTimeout() int64 {
 		return x.AttestationTimeout
 	}
 	return 0
+}
+
+func (x *Configuration) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // EndpointDeclaration is a topology.Endpoint without its headers. A zero value selects the default.
@@ -281,11 +290,14 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vgroup_count\x18\x02 \x01(\rR\n" +
 	"groupCount\x12\x16\n" +
-	"\x06groups\x18\x03 \x01(\fR\x06groups\"\xa4\x01\n" +
+	"\x06groups\x18\x03 \x01(\fR\x06groups\"\xc3\x01\n" +
 	"\rConfiguration\x12D\n" +
 	"\tendpoints\x18\x01 \x03(\v2&.reprise.engine.v1.EndpointDeclarationR\tendpoints\x12\x1c\n" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +
-	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\"\xcb\x02\n" +
+	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\tR\tclusterId\"\xcb\x02\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +

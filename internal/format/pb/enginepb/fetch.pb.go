@@ -281,6 +281,8 @@ type FetchUpdate struct {
 	RetryTime       int64            `protobuf:"varint,4,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
 	// No attempt was processed, and none is in flight.
 	ReleasesClaim bool `protobuf:"varint,5,opt,name=releases_claim,json=releasesClaim,proto3" json:"releases_claim,omitempty"`
+	// For a pending cancellation: no attempt is in flight, and the next one would be a retry or cannot be sent.
+	IsBlocked     bool `protobuf:"varint,20,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *FetchUpdate) GetRetryTime() int64 {
 func (x *FetchUpdate) GetReleasesClaim() bool {
 	if x != nil {
 		return x.ReleasesClaim
+	}
+	return false
+}
+
+func (x *FetchUpdate) GetIsBlocked() bool {
+	if x != nil {
+		return x.IsBlocked
 	}
 	return false
 }
@@ -588,14 +597,16 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xe2\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x81\x02\n" +
 	"\vFetchUpdate\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12M\n" +
 	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
 	"retry_time\x18\x04 \x01(\x03R\tretryTime\x12%\n" +
-	"\x0ereleases_claim\x18\x05 \x01(\bR\rreleasesClaim\"n\n" +
+	"\x0ereleases_claim\x18\x05 \x01(\bR\rreleasesClaim\x12\x1d\n" +
+	"\n" +
+	"is_blocked\x18\x14 \x01(\bR\tisBlocked\"n\n" +
 	"\vRequestHold\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x16\n" +

@@ -92,6 +92,8 @@ type Root struct {
 	MonotonicTimerCount uint64 `protobuf:"varint,41,opt,name=monotonic_timer_count,json=monotonicTimerCount,proto3" json:"monotonic_timer_count,omitempty"`
 	// The continuations that hold a deadlock probe. From format version 4.
 	DeferredWalkCount uint64 `protobuf:"varint,45,opt,name=deferred_walk_count,json=deferredWalkCount,proto3" json:"deferred_walk_count,omitempty"`
+	// The open transactions with a missed_deadline.
+	OverdueTransactionCount uint64 `protobuf:"varint,100,opt,name=overdue_transaction_count,json=overdueTransactionCount,proto3" json:"overdue_transaction_count,omitempty"`
 	// The hybrid logical clock.
 	Clock int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The last number given to a transaction, message, waiter or subscription.
@@ -189,6 +191,13 @@ func (x *Root) GetMonotonicTimerCount() uint64 {
 func (x *Root) GetDeferredWalkCount() uint64 {
 	if x != nil {
 		return x.DeferredWalkCount
+	}
+	return 0
+}
+
+func (x *Root) GetOverdueTransactionCount() uint64 {
+	if x != nil {
+		return x.OverdueTransactionCount
 	}
 	return 0
 }
@@ -852,6 +861,17 @@ type Transaction struct {
 	OperationCount       uint32         `protobuf:"varint,11,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
 	CancellationCount    uint32         `protobuf:"varint,12,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
 	CancellationDisabled bool           `protobuf:"varint,13,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
+	// Step.forbids_abort of the last step.
+	ForbidsAbort bool          `protobuf:"varint,100,opt,name=forbids_abort,json=forbidsAbort,proto3" json:"forbids_abort,omitempty"`
+	Cancellation *Cancellation `protobuf:"bytes,101,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
+	// The requests with effects that are no longer pending and may have been processed, without idempotency_key.
+	EffectRequests []*programpb.EffectRequest `protobuf:"bytes,102,rep,name=effect_requests,json=effectRequests,proto3" json:"effect_requests,omitempty"`
+	// The deadline that has passed without an abort, or zero. duration is extended from then on.
+	MissedDeadline int64 `protobuf:"varint,103,opt,name=missed_deadline,json=missedDeadline,proto3" json:"missed_deadline,omitempty"`
+	// The last START_ON_ABORT operation, as the program, input and duration of a Start.
+	FollowUp *Start `protobuf:"bytes,104,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	// In a follow-up: an encoded reprise.program.v1.Abort.
+	ParentAbort []byte `protobuf:"bytes,105,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
 	// Every group that was sent a request or an effect, in ascending order.
 	Participants []uint32 `protobuf:"varint,14,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	// Set once the transaction has left PHASE_RUNNING.
@@ -1013,6 +1033,48 @@ func (x *Transaction) GetCancellationDisabled() bool {
 		return x.CancellationDisabled
 	}
 	return false
+}
+
+func (x *Transaction) GetForbidsAbort() bool {
+	if x != nil {
+		return x.ForbidsAbort
+	}
+	return false
+}
+
+func (x *Transaction) GetCancellation() *Cancellation {
+	if x != nil {
+		return x.Cancellation
+	}
+	return nil
+}
+
+func (x *Transaction) GetEffectRequests() []*programpb.EffectRequest {
+	if x != nil {
+		return x.EffectRequests
+	}
+	return nil
+}
+
+func (x *Transaction) GetMissedDeadline() int64 {
+	if x != nil {
+		return x.MissedDeadline
+	}
+	return 0
+}
+
+func (x *Transaction) GetFollowUp() *Start {
+	if x != nil {
+		return x.FollowUp
+	}
+	return nil
+}
+
+func (x *Transaction) GetParentAbort() []byte {
+	if x != nil {
+		return x.ParentAbort
+	}
+	return nil
 }
 
 func (x *Transaction) GetParticipants() []uint32 {
@@ -1402,6 +1464,8 @@ type Ending struct {
 	Failure   *Failure `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	// When an abort is reported without the remaining releases.
 	ReleaseTimeoutTime int64 `protobuf:"varint,8,opt,name=release_timeout_time,json=releaseTimeoutTime,proto3" json:"release_timeout_time,omitempty"`
+	// Step.cancelled_operations of the last step, if a failure at the commit would hold the transaction.
+	CancelledOperations []uint32 `protobuf:"varint,9,rep,packed,name=cancelled_operations,json=cancelledOperations,proto3" json:"cancelled_operations,omitempty"`
 	// Orders the end of the program among the waiting reservations of the home group. Zero if none can wait for it.
 	Sequence uint64 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// From format version 4 on: the other groups that own a key to which the transaction sends or publishes.
@@ -1497,6 +1561,13 @@ func (x *Ending) GetReleaseTimeoutTime() int64 {
 		return x.ReleaseTimeoutTime
 	}
 	return 0
+}
+
+func (x *Ending) GetCancelledOperations() []uint32 {
+	if x != nil {
+		return x.CancelledOperations
+	}
+	return nil
 }
 
 func (x *Ending) GetSequence() uint64 {
@@ -2301,12 +2372,14 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xff\t\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xbb\n" +
+	"\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
 	"\x15monotonic_timer_count\x18) \x01(\x04R\x13monotonicTimerCount\x12.\n" +
-	"\x13deferred_walk_count\x18- \x01(\x04R\x11deferredWalkCount\x12\x14\n" +
+	"\x13deferred_walk_count\x18- \x01(\x04R\x11deferredWalkCount\x12:\n" +
+	"\x19overdue_transaction_count\x18d \x01(\x04R\x17overdueTransactionCount\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12)\n" +
 	"\x10history_sequence\x18\x04 \x01(\x04R\x0fhistorySequence\x12!\n" +
@@ -2384,8 +2457,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xf8\n" +
-	"\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xb1\r\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2404,7 +2476,13 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\rsent_requests\x18\x82\x01 \x03(\v2\x1e.reprise.engine.v1.SentRequestR\fsentRequests\x12'\n" +
 	"\x0foperation_count\x18\v \x01(\rR\x0eoperationCount\x12-\n" +
 	"\x12cancellation_count\x18\f \x01(\rR\x11cancellationCount\x123\n" +
-	"\x15cancellation_disabled\x18\r \x01(\bR\x14cancellationDisabled\x12\"\n" +
+	"\x15cancellation_disabled\x18\r \x01(\bR\x14cancellationDisabled\x12#\n" +
+	"\rforbids_abort\x18d \x01(\bR\fforbidsAbort\x12C\n" +
+	"\fcancellation\x18e \x01(\v2\x1f.reprise.engine.v1.CancellationR\fcancellation\x12J\n" +
+	"\x0feffect_requests\x18f \x03(\v2!.reprise.program.v1.EffectRequestR\x0eeffectRequests\x12'\n" +
+	"\x0fmissed_deadline\x18g \x01(\x03R\x0emissedDeadline\x125\n" +
+	"\tfollow_up\x18h \x01(\v2\x18.reprise.engine.v1.StartR\bfollowUp\x12!\n" +
+	"\fparent_abort\x18i \x01(\fR\vparentAbort\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
 	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +
 	"\x11cancellation_hash\x18\x14 \x01(\x06R\x10cancellationHash\x12F\n" +
@@ -2438,7 +2516,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x05depth\x18\x04 \x01(\x03R\x05depth\x12!\n" +
 	"\fdeepest_wait\x18\x05 \x01(\rR\vdeepestWait\x12 \n" +
 	"\fhas_new_lock\x18\x06 \x01(\bR\n" +
-	"hasNewLock\"\xaf\x03\n" +
+	"hasNewLock\"\xe2\x03\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2451,7 +2529,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\aawaited\x18\x05 \x03(\rR\aawaited\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x124\n" +
 	"\afailure\x18\a \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x120\n" +
-	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\x12\x1a\n" +
+	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\x121\n" +
+	"\x14cancelled_operations\x18\t \x03(\rR\x13cancelledOperations\x12\x1a\n" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
@@ -2557,39 +2636,42 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
-	(Phase)(0),                   // 0: reprise.engine.v1.Phase
-	(*Root)(nil),                 // 1: reprise.engine.v1.Root
-	(*Restoration)(nil),          // 2: reprise.engine.v1.Restoration
-	(*Stream)(nil),               // 3: reprise.engine.v1.Stream
-	(*Deployment)(nil),           // 4: reprise.engine.v1.Deployment
-	(*Transaction)(nil),          // 5: reprise.engine.v1.Transaction
-	(*UnconfirmedReceipt)(nil),   // 6: reprise.engine.v1.UnconfirmedReceipt
-	(*DeadlineExtension)(nil),    // 7: reprise.engine.v1.DeadlineExtension
-	(*StoppedTimer)(nil),         // 8: reprise.engine.v1.StoppedTimer
-	(*DeadlockCheck)(nil),        // 9: reprise.engine.v1.DeadlockCheck
-	(*Ending)(nil),               // 10: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),     // 11: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),        // 12: reprise.engine.v1.Participation
-	(*Hold)(nil),                 // 13: reprise.engine.v1.Hold
-	(*LockState)(nil),            // 14: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),        // 15: reprise.engine.v1.StoredMessage
-	(*Subscription)(nil),         // 16: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),          // 17: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),           // 18: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),            // 19: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),            // 20: reprise.engine.v1.BackupCut
-	(*ShardMap)(nil),             // 21: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),        // 22: reprise.engine.v1.Configuration
-	(UncertainKeyPolicy)(0),      // 23: reprise.engine.v1.UncertainKeyPolicy
-	(*EndpointPolicy)(nil),       // 24: reprise.engine.v1.EndpointPolicy
-	(*programpb.Manifest)(nil),   // 25: reprise.program.v1.Manifest
-	(*SentRequest)(nil),          // 26: reprise.engine.v1.SentRequest
-	(*Failure)(nil),              // 27: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 28: reprise.program.v1.OperationKind
-	(*FetchState)(nil),           // 29: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),     // 30: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 31: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 32: reprise.engine.v1.MessageContent
+	(Phase)(0),                      // 0: reprise.engine.v1.Phase
+	(*Root)(nil),                    // 1: reprise.engine.v1.Root
+	(*Restoration)(nil),             // 2: reprise.engine.v1.Restoration
+	(*Stream)(nil),                  // 3: reprise.engine.v1.Stream
+	(*Deployment)(nil),              // 4: reprise.engine.v1.Deployment
+	(*Transaction)(nil),             // 5: reprise.engine.v1.Transaction
+	(*UnconfirmedReceipt)(nil),      // 6: reprise.engine.v1.UnconfirmedReceipt
+	(*DeadlineExtension)(nil),       // 7: reprise.engine.v1.DeadlineExtension
+	(*StoppedTimer)(nil),            // 8: reprise.engine.v1.StoppedTimer
+	(*DeadlockCheck)(nil),           // 9: reprise.engine.v1.DeadlockCheck
+	(*Ending)(nil),                  // 10: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),        // 11: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),           // 12: reprise.engine.v1.Participation
+	(*Hold)(nil),                    // 13: reprise.engine.v1.Hold
+	(*LockState)(nil),               // 14: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),           // 15: reprise.engine.v1.StoredMessage
+	(*Subscription)(nil),            // 16: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),             // 17: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),              // 18: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),               // 19: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),               // 20: reprise.engine.v1.BackupCut
+	(*ShardMap)(nil),                // 21: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),           // 22: reprise.engine.v1.Configuration
+	(UncertainKeyPolicy)(0),         // 23: reprise.engine.v1.UncertainKeyPolicy
+	(*EndpointPolicy)(nil),          // 24: reprise.engine.v1.EndpointPolicy
+	(*programpb.Manifest)(nil),      // 25: reprise.program.v1.Manifest
+	(*SentRequest)(nil),             // 26: reprise.engine.v1.SentRequest
+	(*Cancellation)(nil),            // 27: reprise.engine.v1.Cancellation
+	(*programpb.EffectRequest)(nil), // 28: reprise.program.v1.EffectRequest
+	(*Start)(nil),                   // 29: reprise.engine.v1.Start
+	(*Failure)(nil),                 // 30: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),    // 31: reprise.program.v1.OperationKind
+	(*FetchState)(nil),              // 32: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),        // 33: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),     // 34: reprise.program.v1.Operation
+	(*MessageContent)(nil),          // 35: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2606,25 +2688,28 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	0,  // 11: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
 	11, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
 	26, // 13: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.engine.v1.SentRequest
-	10, // 14: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	8,  // 15: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	9,  // 16: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	11, // 17: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	7,  // 18: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	6,  // 19: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	27, // 20: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	28, // 21: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	29, // 22: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	13, // 23: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	30, // 24: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	31, // 25: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	32, // 26: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	18, // 27: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	27, // 14: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
+	28, // 15: reprise.engine.v1.Transaction.effect_requests:type_name -> reprise.program.v1.EffectRequest
+	29, // 16: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
+	10, // 17: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	8,  // 18: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	9,  // 19: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	11, // 20: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	7,  // 21: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	6,  // 22: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	30, // 23: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	31, // 24: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	32, // 25: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	13, // 26: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	33, // 27: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	34, // 28: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	35, // 29: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	18, // 30: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2632,6 +2717,7 @@ func file_reprise_engine_v1_state_proto_init() {
 	if File_reprise_engine_v1_state_proto != nil {
 		return
 	}
+	file_reprise_engine_v1_cancellation_proto_init()
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_log_proto_init()
