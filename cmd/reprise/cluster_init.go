@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
@@ -46,18 +47,22 @@ The nodes are placed on the machines in turn, so five consecutive machines form 
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.clusterID, "cluster-id", "", "the new cluster's `ID`")
-	flags.StringVar(&options.machinesPath, "machines", "", "a `FILE` with one host name or IP address per line; # starts a comment")
 	flags.StringVar(&options.topologyPath, "topology", "", "an existing topology `FILE` to use instead of a list of machines")
 	flags.IntVar(&options.groupCount, "groups", 0, "the number of groups, which cannot be changed later (default: one per five machines)")
-	flags.IntVar(&options.clientPort, "client-port", defaultPort, "the client `PORT` of the first node on each machine")
-	flags.IntVar(&options.peerPort, "peer-port", defaultPeerPort, "the peer `PORT` of the first node on each machine")
-	flags.BoolVar(&options.allowsSharedHosts, sharedHostsFlag, false, "allow two nodes of one group on one machine")
-	flags.StringSliceVar(&options.nodes.Hosts, "host", nil, "a further `NAME` under which curl and browsers reach the nodes; repeatable")
+	options.registerMachineFlags(flags)
 	for _, name := range []string{"cluster-id", "machines", "groups", "client-port", "peer-port"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	command.MarkFlagsOneRequired("topology", "cluster-id")
 	return command
+}
+
+func (o *clusterInitOptions) registerMachineFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.machinesPath, "machines", "", "a `FILE` with one host name or IP address per line; # starts a comment")
+	flags.IntVar(&o.clientPort, "client-port", defaultPort, "the client `PORT` of the first node on each machine")
+	flags.IntVar(&o.peerPort, "peer-port", defaultPeerPort, "the peer `PORT` of the first node on each machine")
+	flags.BoolVar(&o.allowsSharedHosts, sharedHostsFlag, false, "allow two nodes of one group on one machine")
+	flags.StringSliceVar(&o.nodes.Hosts, "host", nil, "a further `NAME` under which curl and browsers reach the nodes; repeatable")
 }
 
 func (o *clusterInitOptions) createCluster(command *cobra.Command, arguments []string) error {
@@ -69,9 +74,17 @@ func (o *clusterInitOptions) createCluster(command *cobra.Command, arguments []s
 	if err != nil {
 		return err
 	}
+	return o.writeCluster(command, directory, cluster, len(arguments)-1, credentials.Create)
+}
+
+// writeCluster writes the topology, the credentials and the instructions. hostCount counts the HOST arguments.
+func (o *clusterInitOptions) writeCluster(
+	command *cobra.Command, directory string, cluster *topology.Topology, hostCount int,
+	createCredentials func(string, *topology.Topology, credentials.NodeOptions) error,
+) error {
 	for group := range cluster.Groups {
 		if err := cluster.CheckHosts(group); err != nil && !o.allowsSharedHosts {
-			if hostCount := len(arguments) - 1; hostCount > 0 && hostCount < platform.GroupSize {
+			if hostCount > 0 && hostCount < platform.GroupSize {
 				err = fmt.Errorf("got %d machines after the DIRECTORY %q, expected at least %d: %w", hostCount, directory, platform.GroupSize, err)
 			}
 			return fmt.Errorf("%w; a group needs five machines, or --%s", err, sharedHostsFlag)
@@ -81,12 +94,12 @@ func (o *clusterInitOptions) createCluster(command *cobra.Command, arguments []s
 		return fmt.Errorf("%s is not empty, expected a new directory", directory)
 	}
 	topologyPath, credentialsDirectory := filepath.Join(directory, "topology.toml"), filepath.Join(directory, defaultCredentialsDirectory)
-	if err := credentials.Create(credentialsDirectory, cluster, o.nodes); err != nil {
+	if err := createCredentials(credentialsDirectory, cluster, o.nodes); err != nil {
 		return err
 	}
 	var instructions strings.Builder
 	var preamble string
-	if isRestoredCluster(cluster) {
+	if isRestoredCluster(cluster) && o.clusterID != "" {
 		preamble = fmt.Sprintf("A backup has no configuration. First copy the [settings] and [endpoints] tables of the source cluster's topology file into %s.\n\n", topologyPath)
 	}
 	instructions.WriteString(preamble)

@@ -192,7 +192,8 @@ It requires a majority of every group, and takes a few seconds longer if a node 
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				for index, clusterID := range clusterIDs {
 					if connectedID := cluster.GetTopology().ClusterId; clusterID != connectedID {
-						return fmt.Errorf("nothing was revoked: the token in %s belongs to cluster %q, but --address names cluster %q", paths[index], clusterID, connectedID)
+						return fmt.Errorf("nothing was revoked: the token in %s belongs to cluster %q, but --address names cluster %q; revoke a token that a restore has kept with --id",
+							paths[index], clusterID, connectedID)
 					}
 				}
 				response, err := cluster.PutRegistryEntries(ctx, entries...)
@@ -269,24 +270,8 @@ func newRevocationsCommand() *cobra.Command {
 	return command
 }
 
-type revocationOutput struct {
-	// Kind is "token" or "subject".
-	Kind string    `json:"kind"`
-	Name string    `json:"name"`
-	Time time.Time `json:"time"`
-	// Generation is set for a subject.
-	Generation int64 `json:"generation,omitempty"`
-}
-
 func printRevocations(command *cobra.Command, entries []*reprisev1.RegistryEntry, printsJSON bool) error {
-	revocations := make([]revocationOutput, len(entries))
-	for index, entry := range entries {
-		kind, name, _ := strings.Cut(strings.TrimPrefix(entry.Name, token.RevocationPrefix), "/")
-		revocations[index] = revocationOutput{Kind: kind, Name: name, Time: time.UnixMicro(entry.Revision).UTC()}
-		if kind == "subject" {
-			revocations[index].Generation = entry.Revision
-		}
-	}
+	revocations := token.ListRevocations(entries)
 	if printsJSON {
 		return printJSON(command, revocations)
 	}

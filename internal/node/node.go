@@ -122,6 +122,10 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	}
 	n.configuration.Store(initialConfiguration)
 	n.registryStore, err = openRegistryStore(config, n.marker)
+	if err == nil && n.credentials != nil {
+		// The entries take effect even if the disk is full, and every start merges them again.
+		_ = n.registryStore.Merge(n.credentials.InheritedRevocations)
+	}
 	if err != nil {
 		return err
 	}

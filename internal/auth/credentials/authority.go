@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,6 +45,18 @@ type NodeOptions struct {
 // Create writes the credentials of a new cluster to directory, which must be absent or empty. After a
 // failure, directory holds no file.
 func Create(directory string, cluster *topology.Topology, options NodeOptions) error {
+	key, keyErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader) // Browsers do not accept Ed25519.
+	_, tokenKey, tokenKeyErr := ed25519.GenerateKey(nil)
+	if err := errors.Join(keyErr, tokenKeyErr); err != nil {
+		return err
+	}
+	return createDirectory(directory, cluster, options, func(pending string) error {
+		return writeAuthority(pending, "Reprise authority "+rand.Text(), newIdentity(authorityHost, "", cluster.ClusterID), key, tokenKey)
+	})
+}
+
+// createDirectory issues the certificates and the first token with the keys that writeKeys has written.
+func createDirectory(directory string, cluster *topology.Topology, options NodeOptions, writeKeys func(directory string) error) error {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return err
@@ -62,13 +75,20 @@ func Create(directory string, cluster *topology.Topology, options NodeOptions) e
 		return err
 	}
 	defer os.RemoveAll(pending)
-	if err := writeAuthority(pending, cluster.ClusterID); err != nil {
+	if err := writeKeys(pending); err != nil {
 		return err
 	}
 	if err := IssueNodes(pending, cluster, cluster.ListNodeIDs(), options); err != nil {
 		return err
 	}
-	text, _, err := IssueToken(pending, token.Request{Subject: AdministratorSubject, Scopes: token.Scopes{{Action: token.Administer}}, Lifetime: token.DefaultLifetime})
+	revocations, err := readInheritedRevocations(pending)
+	if err != nil {
+		return err
+	}
+	text, _, err := IssueToken(pending, token.Request{
+		Subject: AdministratorSubject, Scopes: token.Scopes{{Action: token.Administer}}, Lifetime: token.DefaultLifetime,
+		Generation: token.GetGeneration(revocations, AdministratorSubject),
+	})
 	if err != nil {
 		return err
 	}
@@ -84,16 +104,10 @@ func Create(directory string, cluster *topology.Topology, options NodeOptions) e
 	return disk.OS{}.SyncDirectory(parent)
 }
 
-// writeAuthority uses P-256 for certificates, because browsers do not accept Ed25519.
-func writeAuthority(directory, clusterID string) error {
-	key, keyErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	_, tokenKey, tokenKeyErr := ed25519.GenerateKey(nil)
-	if err := errors.Join(keyErr, tokenKeyErr); err != nil {
-		return err
-	}
+func writeAuthority(directory, name string, identities []*url.URL, key *ecdsa.PrivateKey, tokenKey ed25519.PrivateKey) error {
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: "Reprise authority " + rand.Text()},
-		URIs:      newIdentity(authorityHost, "", clusterID),
+		Subject:   pkix.Name{CommonName: name},
+		URIs:      identities,
 		NotBefore: validityStart, NotAfter: time.Now().Add(authorityLifetime),
 		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
@@ -129,10 +143,13 @@ func IssueNodes(directory string, cluster *topology.Topology, ids []platform.Nod
 	if clusterID != cluster.ClusterID {
 		return fmt.Errorf("%s belongs to cluster %q, but the topology describes %q", directory, clusterID, cluster.ClusterID)
 	}
-	authorityKey, keyErr := readBlock[*ecdsa.PrivateKey](directory, caKeyFileName, x509.ParsePKCS8PrivateKey)
-	tokenPublicKey, publicKeyErr := os.ReadFile(filepath.Join(directory, tokenPublicKeyFileName))
-	if err := cmp.Or(keyErr, publicKeyErr); err != nil {
+	authorityKey, err := readBlock[*ecdsa.PrivateKey](directory, caKeyFileName, x509.ParsePKCS8PrivateKey)
+	if err != nil {
 		return err
+	}
+	sharedFileNames := []string{tokenPublicKeyFileName}
+	if len(listSourceIDs(authority)) > 0 {
+		sharedFileNames = append(sharedFileNames, revocationsFileName)
 	}
 	for _, id := range ids {
 		template, err := newNodeTemplate(cluster, id, options, authority.NotAfter)
@@ -150,9 +167,13 @@ func IssueNodes(directory string, cluster *topology.Topology, ids []platform.Nod
 		if err := errors.Join(certificateErr, keyErr, disk.MakeDirectoriesDurably(disk.OS{}, nodeDirectory)); err != nil {
 			return err
 		}
+		for _, name := range sharedFileNames {
+			if err := copyFile(directory, nodeDirectory, name); err != nil {
+				return err
+			}
+		}
 		if err := errors.Join(
 			writeFile(nodeDirectory, CAFileName, encodeBlock(certificateBlockType, authority.Raw)),
-			writeFile(nodeDirectory, tokenPublicKeyFileName, tokenPublicKey),
 			writeFile(nodeDirectory, nodeFileName, append(encodeBlock(certificateBlockType, certificate), encodedKey...)),
 		); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -40,6 +41,14 @@ func GetNodeDirectory(directory string, id platform.NodeID) string {
 // writeFile replaces a file atomically and durably. Only the owner can read it.
 func writeFile(directory, name string, content []byte) error {
 	return disk.WriteFileAtomically(disk.OS{}, filepath.Join(directory, name), content)
+}
+
+func copyFile(sourceDirectory, targetDirectory, name string) error {
+	content, err := os.ReadFile(filepath.Join(sourceDirectory, name))
+	if err != nil {
+		return err
+	}
+	return writeFile(targetDirectory, name, content)
 }
 
 // readTextFile returns the decoded content of a file without the white space around it.

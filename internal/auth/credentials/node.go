@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/token"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -19,6 +20,8 @@ import (
 type Node struct {
 	// Tokens verifies the tokens of clients.
 	Tokens *token.Verifier
+	// InheritedRevocations must be in the registry before the node accepts a token.
+	InheritedRevocations []*reprisev1.RegistryEntry
 
 	directory   string
 	clusterID   string
@@ -38,7 +41,14 @@ func LoadNode(directory, clusterID string, self platform.NodeID) (*Node, error) 
 	if err := errors.Join(authorityErr, keyErr); err != nil {
 		return nil, err
 	}
-	node := &Node{Tokens: token.NewVerifier(tokenKey, clusterID), directory: directory, clusterID: clusterID, self: self, authorities: x509.NewCertPool()}
+	revocations, err := readInheritedRevocations(directory)
+	if err != nil {
+		return nil, err
+	}
+	node := &Node{
+		Tokens: token.NewVerifier(tokenKey, append(listSourceIDs(authority), clusterID)...), InheritedRevocations: revocations,
+		directory: directory, clusterID: clusterID, self: self, authorities: x509.NewCertPool(),
+	}
 	node.authorities.AddCert(authority)
 	node.entryPrefix = fmt.Sprintf("%s%.8x/", certificatePrefix, sha256.Sum256(authority.RawSubjectPublicKeyInfo))
 	if err := node.ReloadCertificate(); err != nil {

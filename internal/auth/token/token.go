@@ -95,16 +95,16 @@ func Decode(text string) (*Claims, error) {
 
 // Verifier checks the tokens of one cluster. It is safe for concurrent use.
 type Verifier struct {
-	key       ed25519.PublicKey
-	clusterID string
+	key        ed25519.PublicKey
+	clusterIDs []string
 	// verified holds only tokens with a valid signature, so other callers cannot evict them.
 	verified *lru.Cache[string, *Claims]
 }
 
-// NewVerifier returns a Verifier for the tokens that key signed for the cluster clusterID.
-func NewVerifier(key ed25519.PublicKey, clusterID string) *Verifier {
+// NewVerifier returns a Verifier for the tokens that key signed for one of clusterIDs.
+func NewVerifier(key ed25519.PublicKey, clusterIDs ...string) *Verifier {
 	verified, _ := lru.New[string, *Claims](maxCachedTokens) // It fails only for a size below one.
-	return &Verifier{key: key, clusterID: clusterID, verified: verified}
+	return &Verifier{key: key, clusterIDs: clusterIDs, verified: verified}
 }
 
 // Verify returns the claims of a token that is authentic and has not expired at now. It checks the
@@ -130,7 +130,7 @@ func (v *Verifier) verifySignature(text string) (*Claims, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(claims.Audience, v.clusterID) {
+	if !slices.Contains(v.clusterIDs, claims.Audience[0]) {
 		return nil, errors.New("the token belongs to another cluster")
 	}
 	_, err = jwt.Parse(text, func(*jwt.Token) (any, error) { return v.key, nil },
