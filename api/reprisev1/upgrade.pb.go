@@ -24,6 +24,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type UpgradePhase int32
+
+const (
+	UpgradePhase_UPGRADE_PHASE_SERVING UpgradePhase = 0
+	// The group admits no write, runs no step and starts no request. Its log time stands still.
+	UpgradePhase_UPGRADE_PHASE_DRAINING UpgradePhase = 1
+	// The group's state is final, and each replica converts it.
+	UpgradePhase_UPGRADE_PHASE_SEALED UpgradePhase = 2
+	// Only group 0 logs this phase. It cannot be left.
+	UpgradePhase_UPGRADE_PHASE_COMMITTED UpgradePhase = 3
+)
+
+// Enum value maps for UpgradePhase.
+var (
+	UpgradePhase_name = map[int32]string{
+		0: "UPGRADE_PHASE_SERVING",
+		1: "UPGRADE_PHASE_DRAINING",
+		2: "UPGRADE_PHASE_SEALED",
+		3: "UPGRADE_PHASE_COMMITTED",
+	}
+	UpgradePhase_value = map[string]int32{
+		"UPGRADE_PHASE_SERVING":   0,
+		"UPGRADE_PHASE_DRAINING":  1,
+		"UPGRADE_PHASE_SEALED":    2,
+		"UPGRADE_PHASE_COMMITTED": 3,
+	}
+)
+
+func (x UpgradePhase) Enum() *UpgradePhase {
+	p := new(UpgradePhase)
+	*p = x
+	return p
+}
+
+func (x UpgradePhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UpgradePhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_upgrade_proto_enumTypes[0].Descriptor()
+}
+
+func (UpgradePhase) Type() protoreflect.EnumType {
+	return &file_reprise_v1_upgrade_proto_enumTypes[0]
+}
+
+func (x UpgradePhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UpgradePhase.Descriptor instead.
+func (UpgradePhase) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_upgrade_proto_rawDescGZIP(), []int{0}
+}
+
 type GetNodeVersionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -218,6 +273,526 @@ func (x *RaiseFormatVersionResponse) GetActiveFormatVersion() uint32 {
 	return 0
 }
 
+type GetUpgradeStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUpgradeStatusRequest) Reset() {
+	*x = GetUpgradeStatusRequest{}
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUpgradeStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUpgradeStatusRequest) ProtoMessage() {}
+
+func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUpgradeStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetUpgradeStatusRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_upgrade_proto_rawDescGZIP(), []int{4}
+}
+
+// UpgradeStatus describes a node, and its group as far as the node has applied the log.
+type UpgradeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest format version of the running executable, and the group's version, which is 0 if it is unknown.
+	MaxFormatVersion    uint32       `protobuf:"varint,1,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	ActiveFormatVersion uint32       `protobuf:"varint,2,opt,name=active_format_version,json=activeFormatVersion,proto3" json:"active_format_version,omitempty"`
+	Phase               UpgradePhase `protobuf:"varint,3,opt,name=phase,proto3,enum=reprise.v1.UpgradePhase" json:"phase,omitempty"`
+	// The number of the latest attempt.
+	Attempt uint64 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The group had format version 2 or 3, and serves only if no group has suspect keys.
+	IsHeld         bool `protobuf:"varint,5,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	HasSuspectKeys bool `protobuf:"varint,6,opt,name=has_suspect_keys,json=hasSuspectKeys,proto3" json:"has_suspect_keys,omitempty"`
+	// The time with which the group compares timeouts, in microseconds since the Unix epoch.
+	TimeMicros int64 `protobuf:"varint,7,opt,name=time_micros,json=timeMicros,proto3" json:"time_micros,omitempty"`
+	// Indexed by group.
+	SentChunks           []uint64 `protobuf:"varint,8,rep,packed,name=sent_chunks,json=sentChunks,proto3" json:"sent_chunks,omitempty"`
+	ReceivedChunks       []uint64 `protobuf:"varint,9,rep,packed,name=received_chunks,json=receivedChunks,proto3" json:"received_chunks,omitempty"`
+	OpenTransactionCount uint64   `protobuf:"varint,10,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
+	// The node's history has no block in the files of format version 2.
+	IsHistoryConverted bool `protobuf:"varint,11,opt,name=is_history_converted,json=isHistoryConverted,proto3" json:"is_history_converted,omitempty"`
+	// The idempotent endpoints for which the node's topology has no value of read_only.
+	EndpointsWithoutReadOnly []string `protobuf:"bytes,12,rep,name=endpoints_without_read_only,json=endpointsWithoutReadOnly,proto3" json:"endpoints_without_read_only,omitempty"`
+	// The hash of the state that the node has converted and stored in this attempt, or 0.
+	ConvertedHash uint64 `protobuf:"fixed64,13,opt,name=converted_hash,json=convertedHash,proto3" json:"converted_hash,omitempty"`
+	// Why the node cannot convert its data.
+	Failure string `protobuf:"bytes,14,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Set once the node knows that an upgrade is committed.
+	Commit *UpgradeCommit `protobuf:"bytes,15,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Only from AdvanceUpgrade: the work that keeps a draining group from being sealed, and its damage.
+	UnsettledWork string  `protobuf:"bytes,16,opt,name=unsettled_work,json=unsettledWork,proto3" json:"unsettled_work,omitempty"`
+	Damage        *Damage `protobuf:"bytes,17,opt,name=damage,proto3" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeStatus) Reset() {
+	*x = UpgradeStatus{}
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeStatus) ProtoMessage() {}
+
+func (x *UpgradeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeStatus.ProtoReflect.Descriptor instead.
+func (*UpgradeStatus) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_upgrade_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UpgradeStatus) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetActiveFormatVersion() uint32 {
+	if x != nil {
+		return x.ActiveFormatVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetPhase() UpgradePhase {
+	if x != nil {
+		return x.Phase
+	}
+	return UpgradePhase_UPGRADE_PHASE_SERVING
+}
+
+func (x *UpgradeStatus) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
+	}
+	return false
+}
+
+func (x *UpgradeStatus) GetHasSuspectKeys() bool {
+	if x != nil {
+		return x.HasSuspectKeys
+	}
+	return false
+}
+
+func (x *UpgradeStatus) GetTimeMicros() int64 {
+	if x != nil {
+		return x.TimeMicros
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetSentChunks() []uint64 {
+	if x != nil {
+		return x.SentChunks
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetReceivedChunks() []uint64 {
+	if x != nil {
+		return x.ReceivedChunks
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetOpenTransactionCount() uint64 {
+	if x != nil {
+		return x.OpenTransactionCount
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetIsHistoryConverted() bool {
+	if x != nil {
+		return x.IsHistoryConverted
+	}
+	return false
+}
+
+func (x *UpgradeStatus) GetEndpointsWithoutReadOnly() []string {
+	if x != nil {
+		return x.EndpointsWithoutReadOnly
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetConvertedHash() uint64 {
+	if x != nil {
+		return x.ConvertedHash
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *UpgradeStatus) GetCommit() *UpgradeCommit {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetUnsettledWork() string {
+	if x != nil {
+		return x.UnsettledWork
+	}
+	return ""
+}
+
+func (x *UpgradeStatus) GetDamage() *Damage {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+type UpgradeCommit struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The converted_hash of a majority of each group.
+	ConvertedHashes []uint64 `protobuf:"fixed64,2,rep,packed,name=converted_hashes,json=convertedHashes,proto3" json:"converted_hashes,omitempty"`
+	ClusterId       string   `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UpgradeCommit) Reset() {
+	*x = UpgradeCommit{}
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeCommit) ProtoMessage() {}
+
+func (x *UpgradeCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeCommit.ProtoReflect.Descriptor instead.
+func (*UpgradeCommit) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_upgrade_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UpgradeCommit) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *UpgradeCommit) GetConvertedHashes() []uint64 {
+	if x != nil {
+		return x.ConvertedHashes
+	}
+	return nil
+}
+
+func (x *UpgradeCommit) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+// Damage describes the keys whose values the release of format version 3 may have lost.
+type Damage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Reads []*SuspectRead         `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	// Such a key is a counter, so a refused reservation may be wrong.
+	HasSuspectCounter   bool   `protobuf:"varint,2,opt,name=has_suspect_counter,json=hasSuspectCounter,proto3" json:"has_suspect_counter,omitempty"`
+	QuarantinedKeyCount uint64 `protobuf:"varint,3,opt,name=quarantined_key_count,json=quarantinedKeyCount,proto3" json:"quarantined_key_count,omitempty"`
+	// Once the group is sealed: the transactions that may have read a wrong value.
+	ReaderCount   uint64 `protobuf:"varint,4,opt,name=reader_count,json=readerCount,proto3" json:"reader_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Damage) Reset() {
+	*x = Damage{}
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Damage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Damage) ProtoMessage() {}
+
+func (x *Damage) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Damage.ProtoReflect.Descriptor instead.
+func (*Damage) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_upgrade_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Damage) GetReads() []*SuspectRead {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Damage) GetHasSuspectCounter() bool {
+	if x != nil {
+		return x.HasSuspectCounter
+	}
+	return false
+}
+
+func (x *Damage) GetQuarantinedKeyCount() uint64 {
+	if x != nil {
+		return x.QuarantinedKeyCount
+	}
+	return 0
+}
+
+func (x *Damage) GetReaderCount() uint64 {
+	if x != nil {
+		return x.ReaderCount
+	}
+	return 0
+}
+
+// SuspectRead describes the choices that have read one suspect key.
+type SuspectRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of a read without a lock, or 0 for the granted lock of the next three fields.
+	Digest      uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Home        uint32 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	Transaction uint64 `protobuf:"varint,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Operation   uint32 `protobuf:"varint,4,opt,name=operation,proto3" json:"operation,omitempty"`
+	// The hash of the only value that is certainly right. Absent if no value is.
+	ValueHash     *uint64 `protobuf:"fixed64,5,opt,name=value_hash,json=valueHash,proto3,oneof" json:"value_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectRead) Reset() {
+	*x = SuspectRead{}
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectRead) ProtoMessage() {}
+
+func (x *SuspectRead) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectRead.ProtoReflect.Descriptor instead.
+func (*SuspectRead) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_upgrade_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SuspectRead) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *SuspectRead) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *SuspectRead) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *SuspectRead) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *SuspectRead) GetValueHash() uint64 {
+	if x != nil && x.ValueHash != nil {
+		return *x.ValueHash
+	}
+	return 0
+}
+
+// AdvanceUpgradeRequest has no effect unless the group can enter phase. Only DRAINING begins a higher attempt.
+type AdvanceUpgradeRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Phase   UpgradePhase           `protobuf:"varint,1,opt,name=phase,proto3,enum=reprise.v1.UpgradePhase" json:"phase,omitempty"`
+	Attempt uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// DRAINING: the group serves again after this time, unless the request is repeated.
+	TimeoutMicros int64 `protobuf:"varint,3,opt,name=timeout_micros,json=timeoutMicros,proto3" json:"timeout_micros,omitempty"`
+	// DRAINING: the highest time_micros of any draining group, or 0.
+	ClusterTimeMicros int64 `protobuf:"varint,4,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
+	// SEALED: the damage of each group.
+	Damage []*Damage `protobuf:"bytes,5,rep,name=damage,proto3" json:"damage,omitempty"`
+	// COMMITTED.
+	ConvertedHashes []uint64 `protobuf:"fixed64,6,rep,packed,name=converted_hashes,json=convertedHashes,proto3" json:"converted_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AdvanceUpgradeRequest) Reset() {
+	*x = AdvanceUpgradeRequest{}
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceUpgradeRequest) ProtoMessage() {}
+
+func (x *AdvanceUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_upgrade_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_upgrade_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AdvanceUpgradeRequest) GetPhase() UpgradePhase {
+	if x != nil {
+		return x.Phase
+	}
+	return UpgradePhase_UPGRADE_PHASE_SERVING
+}
+
+func (x *AdvanceUpgradeRequest) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *AdvanceUpgradeRequest) GetTimeoutMicros() int64 {
+	if x != nil {
+		return x.TimeoutMicros
+	}
+	return 0
+}
+
+func (x *AdvanceUpgradeRequest) GetClusterTimeMicros() int64 {
+	if x != nil {
+		return x.ClusterTimeMicros
+	}
+	return 0
+}
+
+func (x *AdvanceUpgradeRequest) GetDamage() []*Damage {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+func (x *AdvanceUpgradeRequest) GetConvertedHashes() []uint64 {
+	if x != nil {
+		return x.ConvertedHashes
+	}
+	return nil
+}
+
 var File_reprise_v1_upgrade_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_upgrade_proto_rawDesc = "" +
@@ -233,10 +808,64 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	"\x19RaiseFormatVersionRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"P\n" +
 	"\x1aRaiseFormatVersionResponse\x122\n" +
-	"\x15active_format_version\x18\x01 \x01(\rR\x13activeFormatVersion2\xc3\x01\n" +
+	"\x15active_format_version\x18\x01 \x01(\rR\x13activeFormatVersion\"\x19\n" +
+	"\x17GetUpgradeStatusRequest\"\xd7\x05\n" +
+	"\rUpgradeStatus\x12,\n" +
+	"\x12max_format_version\x18\x01 \x01(\rR\x10maxFormatVersion\x122\n" +
+	"\x15active_format_version\x18\x02 \x01(\rR\x13activeFormatVersion\x12.\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x18.reprise.v1.UpgradePhaseR\x05phase\x12\x18\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12\x17\n" +
+	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12(\n" +
+	"\x10has_suspect_keys\x18\x06 \x01(\bR\x0ehasSuspectKeys\x12\x1f\n" +
+	"\vtime_micros\x18\a \x01(\x03R\n" +
+	"timeMicros\x12\x1f\n" +
+	"\vsent_chunks\x18\b \x03(\x04R\n" +
+	"sentChunks\x12'\n" +
+	"\x0freceived_chunks\x18\t \x03(\x04R\x0ereceivedChunks\x124\n" +
+	"\x16open_transaction_count\x18\n" +
+	" \x01(\x04R\x14openTransactionCount\x120\n" +
+	"\x14is_history_converted\x18\v \x01(\bR\x12isHistoryConverted\x12=\n" +
+	"\x1bendpoints_without_read_only\x18\f \x03(\tR\x18endpointsWithoutReadOnly\x12%\n" +
+	"\x0econverted_hash\x18\r \x01(\x06R\rconvertedHash\x12\x18\n" +
+	"\afailure\x18\x0e \x01(\tR\afailure\x121\n" +
+	"\x06commit\x18\x0f \x01(\v2\x19.reprise.v1.UpgradeCommitR\x06commit\x12%\n" +
+	"\x0eunsettled_work\x18\x10 \x01(\tR\runsettledWork\x12*\n" +
+	"\x06damage\x18\x11 \x01(\v2\x12.reprise.v1.DamageR\x06damage\"s\n" +
+	"\rUpgradeCommit\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +
+	"\x10converted_hashes\x18\x02 \x03(\x06R\x0fconvertedHashes\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\xbe\x01\n" +
+	"\x06Damage\x12-\n" +
+	"\x05reads\x18\x01 \x03(\v2\x17.reprise.v1.SuspectReadR\x05reads\x12.\n" +
+	"\x13has_suspect_counter\x18\x02 \x01(\bR\x11hasSuspectCounter\x122\n" +
+	"\x15quarantined_key_count\x18\x03 \x01(\x04R\x13quarantinedKeyCount\x12!\n" +
+	"\freader_count\x18\x04 \x01(\x04R\vreaderCount\"\xac\x01\n" +
+	"\vSuspectRead\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\x12 \n" +
+	"\vtransaction\x18\x03 \x01(\x04R\vtransaction\x12\x1c\n" +
+	"\toperation\x18\x04 \x01(\rR\toperation\x12\"\n" +
+	"\n" +
+	"value_hash\x18\x05 \x01(\x06H\x00R\tvalueHash\x88\x01\x01B\r\n" +
+	"\v_value_hash\"\x8f\x02\n" +
+	"\x15AdvanceUpgradeRequest\x12.\n" +
+	"\x05phase\x18\x01 \x01(\x0e2\x18.reprise.v1.UpgradePhaseR\x05phase\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12%\n" +
+	"\x0etimeout_micros\x18\x03 \x01(\x03R\rtimeoutMicros\x12.\n" +
+	"\x13cluster_time_micros\x18\x04 \x01(\x03R\x11clusterTimeMicros\x12*\n" +
+	"\x06damage\x18\x05 \x03(\v2\x12.reprise.v1.DamageR\x06damage\x12)\n" +
+	"\x10converted_hashes\x18\x06 \x03(\x06R\x0fconvertedHashes*|\n" +
+	"\fUpgradePhase\x12\x19\n" +
+	"\x15UPGRADE_PHASE_SERVING\x10\x00\x12\x1a\n" +
+	"\x16UPGRADE_PHASE_DRAINING\x10\x01\x12\x18\n" +
+	"\x14UPGRADE_PHASE_SEALED\x10\x02\x12\x1b\n" +
+	"\x17UPGRADE_PHASE_COMMITTED\x10\x032\xe7\x02\n" +
 	"\x0eUpgradeService\x12L\n" +
 	"\x0eGetNodeVersion\x12!.reprise.v1.GetNodeVersionRequest\x1a\x17.reprise.v1.NodeVersion\x12c\n" +
-	"\x12RaiseFormatVersion\x12%.reprise.v1.RaiseFormatVersionRequest\x1a&.reprise.v1.RaiseFormatVersionResponseB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
+	"\x12RaiseFormatVersion\x12%.reprise.v1.RaiseFormatVersionRequest\x1a&.reprise.v1.RaiseFormatVersionResponse\x12R\n" +
+	"\x10GetUpgradeStatus\x12#.reprise.v1.GetUpgradeStatusRequest\x1a\x19.reprise.v1.UpgradeStatus\x12N\n" +
+	"\x0eAdvanceUpgrade\x12!.reprise.v1.AdvanceUpgradeRequest\x1a\x19.reprise.v1.UpgradeStatusB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_upgrade_proto_rawDescOnce sync.Once
@@ -250,23 +879,41 @@ func file_reprise_v1_upgrade_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_upgrade_proto_rawDescData
 }
 
-var file_reprise_v1_upgrade_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_v1_upgrade_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_reprise_v1_upgrade_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_reprise_v1_upgrade_proto_goTypes = []any{
-	(*GetNodeVersionRequest)(nil),      // 0: reprise.v1.GetNodeVersionRequest
-	(*NodeVersion)(nil),                // 1: reprise.v1.NodeVersion
-	(*RaiseFormatVersionRequest)(nil),  // 2: reprise.v1.RaiseFormatVersionRequest
-	(*RaiseFormatVersionResponse)(nil), // 3: reprise.v1.RaiseFormatVersionResponse
+	(UpgradePhase)(0),                  // 0: reprise.v1.UpgradePhase
+	(*GetNodeVersionRequest)(nil),      // 1: reprise.v1.GetNodeVersionRequest
+	(*NodeVersion)(nil),                // 2: reprise.v1.NodeVersion
+	(*RaiseFormatVersionRequest)(nil),  // 3: reprise.v1.RaiseFormatVersionRequest
+	(*RaiseFormatVersionResponse)(nil), // 4: reprise.v1.RaiseFormatVersionResponse
+	(*GetUpgradeStatusRequest)(nil),    // 5: reprise.v1.GetUpgradeStatusRequest
+	(*UpgradeStatus)(nil),              // 6: reprise.v1.UpgradeStatus
+	(*UpgradeCommit)(nil),              // 7: reprise.v1.UpgradeCommit
+	(*Damage)(nil),                     // 8: reprise.v1.Damage
+	(*SuspectRead)(nil),                // 9: reprise.v1.SuspectRead
+	(*AdvanceUpgradeRequest)(nil),      // 10: reprise.v1.AdvanceUpgradeRequest
 }
 var file_reprise_v1_upgrade_proto_depIdxs = []int32{
-	0, // 0: reprise.v1.UpgradeService.GetNodeVersion:input_type -> reprise.v1.GetNodeVersionRequest
-	2, // 1: reprise.v1.UpgradeService.RaiseFormatVersion:input_type -> reprise.v1.RaiseFormatVersionRequest
-	1, // 2: reprise.v1.UpgradeService.GetNodeVersion:output_type -> reprise.v1.NodeVersion
-	3, // 3: reprise.v1.UpgradeService.RaiseFormatVersion:output_type -> reprise.v1.RaiseFormatVersionResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: reprise.v1.UpgradeStatus.phase:type_name -> reprise.v1.UpgradePhase
+	7,  // 1: reprise.v1.UpgradeStatus.commit:type_name -> reprise.v1.UpgradeCommit
+	8,  // 2: reprise.v1.UpgradeStatus.damage:type_name -> reprise.v1.Damage
+	9,  // 3: reprise.v1.Damage.reads:type_name -> reprise.v1.SuspectRead
+	0,  // 4: reprise.v1.AdvanceUpgradeRequest.phase:type_name -> reprise.v1.UpgradePhase
+	8,  // 5: reprise.v1.AdvanceUpgradeRequest.damage:type_name -> reprise.v1.Damage
+	1,  // 6: reprise.v1.UpgradeService.GetNodeVersion:input_type -> reprise.v1.GetNodeVersionRequest
+	3,  // 7: reprise.v1.UpgradeService.RaiseFormatVersion:input_type -> reprise.v1.RaiseFormatVersionRequest
+	5,  // 8: reprise.v1.UpgradeService.GetUpgradeStatus:input_type -> reprise.v1.GetUpgradeStatusRequest
+	10, // 9: reprise.v1.UpgradeService.AdvanceUpgrade:input_type -> reprise.v1.AdvanceUpgradeRequest
+	2,  // 10: reprise.v1.UpgradeService.GetNodeVersion:output_type -> reprise.v1.NodeVersion
+	4,  // 11: reprise.v1.UpgradeService.RaiseFormatVersion:output_type -> reprise.v1.RaiseFormatVersionResponse
+	6,  // 12: reprise.v1.UpgradeService.GetUpgradeStatus:output_type -> reprise.v1.UpgradeStatus
+	6,  // 13: reprise.v1.UpgradeService.AdvanceUpgrade:output_type -> reprise.v1.UpgradeStatus
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_upgrade_proto_init() }
@@ -274,18 +921,20 @@ func file_reprise_v1_upgrade_proto_init() {
 	if File_reprise_v1_upgrade_proto != nil {
 		return
 	}
+	file_reprise_v1_upgrade_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_upgrade_proto_rawDesc), len(file_reprise_v1_upgrade_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   4,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_reprise_v1_upgrade_proto_goTypes,
 		DependencyIndexes: file_reprise_v1_upgrade_proto_depIdxs,
+		EnumInfos:         file_reprise_v1_upgrade_proto_enumTypes,
 		MessageInfos:      file_reprise_v1_upgrade_proto_msgTypes,
 	}.Build()
 	File_reprise_v1_upgrade_proto = out.File

@@ -75,6 +75,7 @@ func (n *node) runInstance(ctx context.Context) error {
 
 	stages := n.connectStages(loop)
 	opened, err := replica.Open(replica.Config{
+		IsBridge:  config.Successor != "",
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups),
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints),
 		InlineSecretsHash: topology.HashInlineSecrets(configured.endpoints),

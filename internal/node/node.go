@@ -48,6 +48,8 @@ type Config struct {
 	// AllowInsecureNetwork allows addresses other than loopback without credentials.
 	AllowInsecureNetwork bool
 	Logger               *slog.Logger
+	// Successor is the executable of format version 5 that converts a sealed state.
+	Successor string
 }
 
 // node outlives its replica instances: a replica is replaced when its disk fails or it is rebuilt.
@@ -62,6 +64,7 @@ type node struct {
 	addresses     topology.Node
 	configuration atomic.Pointer[configuration]
 	writes        writeGate
+	upgrade       upgradeProgress
 	// pendingLookupIDs is the argument of limitLookup.
 	pendingLookupIDs *semaphore.Weighted
 	// isShardMapStored belongs to the goroutine that runs the instances.
@@ -174,6 +177,12 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		stopServing()
 	})()
 	group.Go(func() error { return n.runInstances(groupContext) })
+	group.Go(func() error {
+		if n.followUpgrade(serveContext) {
+			stopServing()
+		}
+		return nil
+	})
 	group.Go(func() error { return n.followAddresses(groupContext, api, addressesChanged) })
 	group.Go(func() error {
 		defer stop()
@@ -193,7 +202,11 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), n.transport.Close())
+	err = errors.Join(group.Wait(), n.transport.Close())
+	if n.upgrade.commit.Load() != nil && ctx.Err() == nil {
+		return ErrUpgradeCommitted
+	}
+	return err
 }
 
 func (n *node) addRoutes(routes *server.Routes) {

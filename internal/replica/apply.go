@@ -41,6 +41,11 @@ func (r *Replica) Apply(index, term uint64, data []byte) {
 		r.stopForReplacement(err)
 		return
 	}
+	if r.isSealed() {
+		r.machine.state.ApplyPhaseChange(entry)
+		r.handleBridgeEntry(entry)
+		return
+	}
 	// The cut precedes the entry, whose chunks may already belong to the next backup epoch.
 	if r.machine.state.BeginsBackupEpoch(entry) {
 		r.checkpoints.handleCut(index-1, entry, r.configuration.getConfiguration().GetRetention(), r.estimateTime())
@@ -61,6 +66,7 @@ func (r *Replica) Apply(index, term uint64, data []byte) {
 	r.handleOwnershipError(index, result.OwnershipError)
 	if !r.isStopped {
 		r.distributeResult(index, entry, result)
+		r.handleBridgeEntry(entry)
 	}
 }
 
@@ -83,6 +89,9 @@ func (r *Replica) applyConfirmation(index uint64, confirmation attestation.Confi
 func decodeEntry(entry *enginepb.Entry, index uint64, data []byte) error {
 	if err := engine.DecodeEntry(entry, data); err != nil {
 		return fmt.Errorf("%w: log entry %d does not decode: %w", platform.ErrCorrupt, index, err)
+	}
+	if entry.PhaseChange != nil || entry.UpgradeHold != nil {
+		entry.FormatVersion -= formatversion.BridgeOffset
 	}
 	if err := formatversion.CheckSupported(entry.FormatVersion); err != nil {
 		return fmt.Errorf("applying log entry %d: %w", index, err)

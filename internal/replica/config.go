@@ -12,6 +12,8 @@ import (
 
 // Config is the environment of a replica.
 type Config struct {
+	// IsBridge makes the replica hold data of format version 3, and ignore peers of the release of that version.
+	IsBridge   bool
 	ClusterID  string
 	Self       platform.NodeID
 	GroupCount int

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -10,6 +13,7 @@ func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payloa
 	switch {
 	case channel == platform.ChannelReplica:
 		r.receiveStateFrame(from, payload)
+	case r.ignoresPeer(from):
 	case channel == platform.ChannelScheduling:
 		r.receiveSchedulingFrame(from, payload)
 	case channel.GetStage() == platform.StageLog:
@@ -50,6 +54,16 @@ func (r *Replica) receiveSchedulingFrame(from platform.NodeID, payload []byte) {
 func (r *Replica) receiveStateFrame(from platform.NodeID, payload []byte) {
 	frame := r.decodeFrame(from, payload)
 	if frame == nil {
+		return
+	}
+	if frame.Status != nil && from.Group == r.config.Self.Group {
+		r.bridge.supportsVersion4[from.Slot].Store(frame.Status.MaxFormatVersion >= formatversion.Version4)
+		if r.ignoresPeer(from) {
+			r.alarms.raiseAlarm(alarmPaused, statusTimeout, fmt.Sprintf("node %v runs the release of format version 3, "+
+				"which cannot share a cluster with this one; stop every node, then start all on this release", from))
+		}
+	}
+	if r.ignoresPeer(from) {
 		return
 	}
 	if frame.Packet != nil && !r.isStopped && !r.shardMap.isForeign(frame) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
@@ -118,6 +119,7 @@ func (h *lostValueHandler) acceptRepair() error {
 	if h.report == nil {
 		return nil
 	}
+	h.noteSuspectKeys()
 	text := h.report.FormatFindings()
 	path := filepath.Join(h.directory, fmt.Sprintf(repairReportFileName, xxh3.HashString(text)))
 	if err := disk.WriteFileAtomically(h.fileSystem, path, []byte(text)); err != nil {
@@ -158,6 +160,36 @@ func (r *Replica) checkRepairedHashes() {
 			r.alarms.raiseAlarm(alarmDiverged, statusTimeout, "the replicas have different state hashes after the repair "+
 				"of lost map values; "+remedy)
 			return
+		}
+	}
+}
+
+// noteSuspectKeys passes the findings of the repair, if there was one, to the state.
+func (h *lostValueHandler) noteSuspectKeys() {
+	if h.report == nil {
+		return
+	}
+	for _, finding := range h.report.Findings {
+		switch finding.Status {
+		case maprepair.StatusConfirmed, maprepair.StatusReplaced, maprepair.StatusCounterRestored:
+			h.state.NoteSuspectKey(finding.Address, false)
+		case maprepair.StatusNameLost:
+			h.quarantineCandidates(finding.Address)
+		default:
+			h.state.NoteSuspectKey(finding.Address, true)
+		}
+	}
+}
+
+// quarantineCandidates covers each declared map whose name differs from that of address at most in the first byte.
+func (h *lostValueHandler) quarantineCandidates(address []byte) {
+	damagedName, keyParts := keyspace.SplitAddress(address)
+	for _, deployment := range h.state.GetDeployments() {
+		for _, name := range deployment.Manifest.GetMaps() {
+			candidate := keyspace.NewAddress(keyspace.Map, name, keyParts...)
+			if name != "" && name[1:] == damagedName[1:] && h.state.OwnsAddress(candidate) {
+				h.state.NoteSuspectKey(candidate, true)
+			}
 		}
 	}
 }

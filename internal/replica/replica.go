@@ -80,6 +80,7 @@ type Replica struct {
 	handover      *handoverPolicy
 	lostState     *lostStateDetector
 	checkpoints   *checkpointer
+	bridge        bridgeState
 
 	isHeartbeatScheduled bool
 }

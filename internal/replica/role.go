@@ -31,6 +31,7 @@ func (r *Replica) updateLeadership() {
 	}
 	status, l := r.consensus.GetStatus(), r.leadership
 	r.peers.SetOwnLeader(status.Term, status.LeaderSlot)
+	r.abandonProposal(status)
 	if status.Role != consensus.RoleLeader || status.Term != l.term {
 		l.stopLeading()
 	}
@@ -47,6 +48,9 @@ func (r *Replica) updateLeadership() {
 	}
 	if r.machine.version2 != nil {
 		r.proposeConversion(status)
+		return
+	}
+	if !r.prepareLeading(status) {
 		return
 	}
 	isSampled, agrees := r.clock.GetQuality()

@@ -143,6 +143,8 @@ type LoadedCheckpoint struct {
 	machine    stateMachine
 	directory  string
 	lostValues *lostValueHandler
+	// historyBlocks are those that SealCheckpoints has added.
+	historyBlocks [][]byte
 }
 
 // LoadCheckpoint loads the state files in directory and verifies the state hash. It uses the fields Self,
@@ -157,7 +159,7 @@ func LoadCheckpoint(config Config, directory string) (*LoadedCheckpoint, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &LoadedCheckpoint{loader, machine, directory, lostValues}, nil
+	return &LoadedCheckpoint{loader, machine, directory, lostValues, nil}, nil
 }
 
 // CompleteRepair must precede MarkRestored. It uses readHistories only if the checkpoint had lost map values.

@@ -32,6 +32,9 @@ func (r *Replica) handleTick() {
 	}
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
 	r.checkpoints.handleTick()
+	if r.config.IsBridge && r.machine.getFormatVersion() == formatversion.Version4 {
+		r.history.BeginConversion()
+	}
 	r.replayCheck.handleTick(r.history.GetDurablePrefixLength())
 	r.updateLeadership()
 	if r.IsLeading() {

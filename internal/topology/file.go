@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -19,8 +20,17 @@ func Load(path string) (*Topology, error) {
 		return nil, fmt.Errorf("read topology: %w", err)
 	}
 	topology := &Topology{}
-	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(topology); err != nil {
+	// The release that runs the bridge has checked the names of the fields, of which it may know more.
+	if err := toml.NewDecoder(bytes.NewReader(document)).Decode(topology); err != nil {
 		return nil, describeDecodeError(path, err)
+	}
+	for name, endpoint := range topology.Endpoints {
+		endpoint.Idempotent = endpoint.Idempotent || endpoint.ReadOnly != nil && *endpoint.ReadOnly
+		if len(endpoint.PublicHeaders) > 0 {
+			maps.Copy(endpoint.PublicHeaders, endpoint.Headers)
+			endpoint.Headers, endpoint.PublicHeaders = endpoint.PublicHeaders, nil
+		}
+		topology.Endpoints[name] = endpoint
 	}
 	if err := topology.Validate(); err != nil {
 		if invalidField, ok := errors.AsType[*fieldError](err); ok {

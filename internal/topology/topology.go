@@ -36,6 +36,9 @@ type Endpoint struct {
 	URL string `toml:"url"`
 	// Idempotent declares that the service answers a repeated idempotency key with the same reply.
 	Idempotent bool `toml:"idempotent,omitempty"`
+	// ReadOnly and PublicHeaders belong to format version 5. Load merges them into Idempotent and Headers.
+	ReadOnly      *bool             `toml:"read_only,omitempty" json:"-"`
+	PublicHeaders map[string]string `toml:"public_headers,omitempty" json:"-"`
 	// PublicKeys are Ed25519 keys in standard base64. If there is any, each reply must be signed by one.
 	PublicKeys []string `toml:"public_keys,omitempty"`
 	// Headers are added to each request. They may hold credentials.

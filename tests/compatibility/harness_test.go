@@ -74,7 +74,7 @@ func newWorkspace(t *testing.T, directory string, clockOffset time.Duration, for
 	}
 	linkerFlags := fmt.Sprintf("-ldflags=-X %s=%v", wallClockOffset, clockOffset)
 	testkit.RequireNoError(t, buildWorker(t.Context(), w.getPath(workerName), workerPackage, "-trimpath"))
-	testkit.RequireNoError(t, buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise", linkerFlags))
+	testkit.RequireNoError(t, buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise-format4", linkerFlags))
 	return w.bindTest(t)
 }
 

@@ -105,7 +105,7 @@ func startPreviousRelease(t *testing.T) *runningCluster {
 	builds.Go(func() error {
 		return previousrelease.Version2.Build(t.Context(), w.getPath(oldRenamedBuild), packagePath, renamed)
 	})
-	builds.Go(func() error { return buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise") })
+	builds.Go(func() error { return buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise-format4") })
 	builds.Go(func() error { return buildPresent(t.Context(), w.getPath(newBuild), packagePath, "-ldflags=-s") })
 	builds.Go(func() error { return buildPresent(t.Context(), w.getPath(newRenamedBuild), packagePath, renamed) })
 	builds.Go(func() error {

@@ -28,7 +28,7 @@ func TestLostMapValuesReturnByUpgradeAndByRestore(t *testing.T) {
 	t.Parallel()
 	config, current := localcluster.Config{GroupCount: 2}, filepath.Join(binaryDirectory, "reprise")
 	config.Settings.SnapshotLogBytes = 256 << 10
-	previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s")
+	previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise-format4", "-ldflags=-s")
 	program := buildReleasePackage(t, previousrelease.Version3, "tests/endtoend/testdata/orders")
 	h, _ := startUpgradableCluster(t, config, previous)
 	h.requireCommand(true, "", "deploy", program)
@@ -131,7 +131,7 @@ func TestUpgradedFollowerRefusesMisreadOfOldLeader(t *testing.T) {
 	t.Parallel()
 	config := localcluster.Config{GroupCount: 1}
 	config.Settings.AttestationTimeout = topology.Duration(5 * time.Second)
-	h, _ := startUpgradableCluster(t, config, buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s"))
+	h, _ := startUpgradableCluster(t, config, buildReleasePackage(t, previousrelease.Version3, "cmd/reprise-format4", "-ldflags=-s"))
 	h.requireCommand(true, "", "deploy", buildReleasePackage(t, previousrelease.Version3, "tests/endtoend/testdata/orders"))
 	// With three upgraded followers, every majority includes one.
 	followers := slices.DeleteFunc(h.cluster.GetTopology().ListNodeIDs(), func(id platform.NodeID) bool { return h.getStatus(id).Serving })

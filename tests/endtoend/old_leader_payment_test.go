@@ -21,7 +21,7 @@ import (
 // An old leader has lost the value that marks an order as paid.
 func TestMisreadOfOldLeaderDoesNotPayAtEveryRetry(t *testing.T) {
 	t.Parallel()
-	previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s")
+	previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise-format4", "-ldflags=-s")
 	program := buildReleasePackage(t, previousrelease.Version3, "tests/endtoend/testdata/paidorders")
 	for name, test := range map[string]struct {
 		upgradedCount        int

@@ -25,7 +25,7 @@ const (
 
 var (
 	buildOrderingProgram = newSharedBuild("ordering", "./testdata/ordering", "")
-	buildBackdatedNode   = newSharedBuild("reprise-backdated", "../../cmd/reprise", backdatingFlag)
+	buildBackdatedNode   = newSharedBuild("reprise-backdated", "../../cmd/reprise-format4", backdatingFlag)
 )
 
 // newSharedBuild returns a function that builds a package on its first call, and returns the executable's path.

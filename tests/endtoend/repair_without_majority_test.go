@@ -22,7 +22,7 @@ func TestSharedSnapshotResumesGroupWithoutMajorityState(t *testing.T) {
 	t.Parallel()
 	config, current := localcluster.Config{GroupCount: 1}, filepath.Join(binaryDirectory, "reprise")
 	config.Settings.SnapshotLogBytes = 64 << 10
-	h, _ := startUpgradableCluster(t, config, buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s"))
+	h, _ := startUpgradableCluster(t, config, buildReleasePackage(t, previousrelease.Version3, "cmd/reprise-format4", "-ldflags=-s"))
 	h.requireCommand(true, "", "deploy", buildReleasePackage(t, previousrelease.Version3, "tests/endtoend/testdata/orders"))
 	nodes, outcomes := h.cluster.GetTopology().ListNodeIDs(), map[string]client.Transaction{}
 	getPath := func(id platform.NodeID, name string) string {

@@ -17,7 +17,7 @@ import (
 func TestUpgradeDoesNotRepeatLockAfterAnswersWithLostValue(t *testing.T) {
 	t.Parallel()
 	const readerCount = 20
-	previous, shardMap := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s"), keyspace.NewInitialShardMap(2)
+	previous, shardMap := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise-format4", "-ldflags=-s"), keyspace.NewInitialShardMap(2)
 	h, _ := startUpgradableCluster(t, localcluster.Config{GroupCount: 2}, previous)
 	h.requireCommand(true, "", "deploy", buildReleasePackage(t, previousrelease.Version3, "tests/endtoend/testdata/orders"))
 	// The result is a transaction ID or a key of group.

@@ -16,7 +16,7 @@ func TestRepeatedProofPrecedesOverdueTimeouts(t *testing.T) {
 	})
 	t.Run("previous release", func(t *testing.T) {
 		t.Parallel()
-		node := buildPreviousPackage(t, "cmd/reprise", "-ldflags=-s "+previousBackdatingFlag)
+		node := buildPreviousPackage(t, "cmd/reprise-format4", "-ldflags=-s "+previousBackdatingFlag)
 		program := buildPreviousPackage(t, "tests/endtoend/testdata/ordering")
 		for release, restoreExecutable := range map[string]string{"this": getNodeExecutable(), "that": node} {
 			t.Run("restored by "+release+" release", func(t *testing.T) {

@@ -200,7 +200,7 @@ func TestTopologyWithOtherGroupsIsRefused(t *testing.T) {
 
 func TestTopologyWithOtherGroupsIsRefusedUnderFormatVersion2(t *testing.T) {
 	t.Parallel()
-	previous, current := buildPreviousPackage(t, "cmd/reprise"), filepath.Join(binaryDirectory, "reprise")
+	previous, current := buildPreviousPackage(t, "cmd/reprise-format4"), filepath.Join(binaryDirectory, "reprise")
 	h := startShardedCluster(t, previous, buildPreviousPackage(t, "tests/endtoend/testdata/program"))
 	longer, ids := h.newLongerTopology(), h.cluster.GetTopology().ListNodeIDs()
 

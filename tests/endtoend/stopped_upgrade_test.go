@@ -23,7 +23,7 @@ import (
 func TestStoppedUpgradeProcedureKeepsOutcomesAndRepeatsNoPayment(t *testing.T) {
 	t.Parallel()
 	const programPackage = "tests/endtoend/testdata/paidorders"
-	previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s")
+	previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise-format4", "-ldflags=-s")
 	program := buildReleasePackage(t, previousrelease.Version3, programPackage)
 	var paymentCount atomic.Int32
 	bank := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

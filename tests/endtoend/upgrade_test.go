@@ -24,7 +24,7 @@ func buildNextRelease(t *testing.T) string {
 	const module = "github.com/gendry-freight/reprise"
 	path := filepath.Join(t.TempDir(), "reprise")
 	flags := fmt.Sprintf("-ldflags=-s -X %s/internal/format/formatversion.limit=%d", module, formatversion.Latest+1)
-	output, err := exec.CommandContext(t.Context(), "go", "build", flags, "-o", path, module+"/cmd/reprise").
+	output, err := exec.CommandContext(t.Context(), "go", "build", flags, "-o", path, module+"/cmd/reprise-format4").
 		CombinedOutput()
 	if err != nil {
 		t.Fatalf("building the next release: %v\n%s", err, output)
@@ -120,7 +120,7 @@ func (h upgradeHarness) requireRefusal(executable string, id platform.NodeID, ex
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Run("from_version_3", func(t *testing.T) {
-		previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s")
+		previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise-format4", "-ldflags=-s")
 		programPath := buildReleasePackage(t, previousrelease.Version3, "tests/endtoend/testdata/program")
 		runRollingUpgrade(t, 3, previous, filepath.Join(binaryDirectory, "reprise"), programPath)
 	})

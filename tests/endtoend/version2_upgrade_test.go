@@ -24,7 +24,7 @@ const (
 
 // buildPreviousRelease returns the reprise executable of the previous release, whose highest format version is 2.
 func buildPreviousRelease(t *testing.T) string {
-	return buildPreviousPackage(t, "cmd/reprise",
+	return buildPreviousPackage(t, "cmd/reprise-format4",
 		"-ldflags=-s -X github.com/gendry-freight/reprise/internal/buildinfo.releaseVersion=previous")
 }
 

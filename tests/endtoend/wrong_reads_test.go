@@ -17,7 +17,7 @@ import (
 func TestUpgradeAndRestoreRefuseOpenTransactionsWithWrongReads(t *testing.T) {
 	t.Parallel()
 	config := localcluster.Config{GroupCount: 2}
-	previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s")
+	previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise-format4", "-ldflags=-s")
 	program := buildReleasePackage(t, previousrelease.Version3, "tests/endtoend/testdata/orders")
 	h, _ := startUpgradableCluster(t, config, previous)
 	h.requireCommand(true, "", "deploy", program)

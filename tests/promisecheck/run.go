@@ -102,7 +102,7 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 	}
 	if options.binary == "" {
 		options.binary = filepath.Join(options.directory, "reprise")
-		if err := buildExecutable("/cmd/reprise", options.binary); err != nil {
+		if err := buildExecutable("/cmd/reprise-format4", options.binary); err != nil {
 			return nil, err
 		}
 	}

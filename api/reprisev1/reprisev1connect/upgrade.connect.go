@@ -42,6 +42,12 @@ const (
 	// UpgradeServiceRaiseFormatVersionProcedure is the fully-qualified name of the UpgradeService's
 	// RaiseFormatVersion RPC.
 	UpgradeServiceRaiseFormatVersionProcedure = "/reprise.v1.UpgradeService/RaiseFormatVersion"
+	// UpgradeServiceGetUpgradeStatusProcedure is the fully-qualified name of the UpgradeService's
+	// GetUpgradeStatus RPC.
+	UpgradeServiceGetUpgradeStatusProcedure = "/reprise.v1.UpgradeService/GetUpgradeStatus"
+	// UpgradeServiceAdvanceUpgradeProcedure is the fully-qualified name of the UpgradeService's
+	// AdvanceUpgrade RPC.
+	UpgradeServiceAdvanceUpgradeProcedure = "/reprise.v1.UpgradeService/AdvanceUpgrade"
 )
 
 // UpgradeServiceClient is a client for the reprise.v1.UpgradeService service.
@@ -51,6 +57,10 @@ type UpgradeServiceClient interface {
 	// Raises the active format version of the group that this node leads, if all five nodes support it. The caller
 	// must first establish that the nodes of all other groups do.
 	RaiseFormatVersion(context.Context, *reprisev1.RaiseFormatVersionRequest) (*reprisev1.RaiseFormatVersionResponse, error)
+	// Returns the progress of an upgrade on this node.
+	GetUpgradeStatus(context.Context, *reprisev1.GetUpgradeStatusRequest) (*reprisev1.UpgradeStatus, error)
+	// Moves the group that this node leads to another phase, and returns the status afterwards.
+	AdvanceUpgrade(context.Context, *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error)
 }
 
 // NewUpgradeServiceClient constructs a client for the reprise.v1.UpgradeService service. By
@@ -76,6 +86,18 @@ func NewUpgradeServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(upgradeServiceMethods.ByName("RaiseFormatVersion")),
 			connect.WithClientOptions(opts...),
 		),
+		getUpgradeStatus: connect.NewClient[reprisev1.GetUpgradeStatusRequest, reprisev1.UpgradeStatus](
+			httpClient,
+			baseURL+UpgradeServiceGetUpgradeStatusProcedure,
+			connect.WithSchema(upgradeServiceMethods.ByName("GetUpgradeStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		advanceUpgrade: connect.NewClient[reprisev1.AdvanceUpgradeRequest, reprisev1.UpgradeStatus](
+			httpClient,
+			baseURL+UpgradeServiceAdvanceUpgradeProcedure,
+			connect.WithSchema(upgradeServiceMethods.ByName("AdvanceUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -83,6 +105,8 @@ func NewUpgradeServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type upgradeServiceClient struct {
 	getNodeVersion     *connect.Client[reprisev1.GetNodeVersionRequest, reprisev1.NodeVersion]
 	raiseFormatVersion *connect.Client[reprisev1.RaiseFormatVersionRequest, reprisev1.RaiseFormatVersionResponse]
+	getUpgradeStatus   *connect.Client[reprisev1.GetUpgradeStatusRequest, reprisev1.UpgradeStatus]
+	advanceUpgrade     *connect.Client[reprisev1.AdvanceUpgradeRequest, reprisev1.UpgradeStatus]
 }
 
 // GetNodeVersion calls reprise.v1.UpgradeService.GetNodeVersion.
@@ -103,6 +127,24 @@ func (c *upgradeServiceClient) RaiseFormatVersion(ctx context.Context, req *repr
 	return nil, err
 }
 
+// GetUpgradeStatus calls reprise.v1.UpgradeService.GetUpgradeStatus.
+func (c *upgradeServiceClient) GetUpgradeStatus(ctx context.Context, req *reprisev1.GetUpgradeStatusRequest) (*reprisev1.UpgradeStatus, error) {
+	response, err := c.getUpgradeStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AdvanceUpgrade calls reprise.v1.UpgradeService.AdvanceUpgrade.
+func (c *upgradeServiceClient) AdvanceUpgrade(ctx context.Context, req *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error) {
+	response, err := c.advanceUpgrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // UpgradeServiceHandler is an implementation of the reprise.v1.UpgradeService service.
 type UpgradeServiceHandler interface {
 	// Returns the versions of this node.
@@ -110,6 +152,10 @@ type UpgradeServiceHandler interface {
 	// Raises the active format version of the group that this node leads, if all five nodes support it. The caller
 	// must first establish that the nodes of all other groups do.
 	RaiseFormatVersion(context.Context, *reprisev1.RaiseFormatVersionRequest) (*reprisev1.RaiseFormatVersionResponse, error)
+	// Returns the progress of an upgrade on this node.
+	GetUpgradeStatus(context.Context, *reprisev1.GetUpgradeStatusRequest) (*reprisev1.UpgradeStatus, error)
+	// Moves the group that this node leads to another phase, and returns the status afterwards.
+	AdvanceUpgrade(context.Context, *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error)
 }
 
 // NewUpgradeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -131,12 +177,28 @@ func NewUpgradeServiceHandler(svc UpgradeServiceHandler, opts ...connect.Handler
 		connect.WithSchema(upgradeServiceMethods.ByName("RaiseFormatVersion")),
 		connect.WithHandlerOptions(opts...),
 	)
+	upgradeServiceGetUpgradeStatusHandler := connect.NewUnaryHandlerSimple(
+		UpgradeServiceGetUpgradeStatusProcedure,
+		svc.GetUpgradeStatus,
+		connect.WithSchema(upgradeServiceMethods.ByName("GetUpgradeStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	upgradeServiceAdvanceUpgradeHandler := connect.NewUnaryHandlerSimple(
+		UpgradeServiceAdvanceUpgradeProcedure,
+		svc.AdvanceUpgrade,
+		connect.WithSchema(upgradeServiceMethods.ByName("AdvanceUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/reprise.v1.UpgradeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case UpgradeServiceGetNodeVersionProcedure:
 			upgradeServiceGetNodeVersionHandler.ServeHTTP(w, r)
 		case UpgradeServiceRaiseFormatVersionProcedure:
 			upgradeServiceRaiseFormatVersionHandler.ServeHTTP(w, r)
+		case UpgradeServiceGetUpgradeStatusProcedure:
+			upgradeServiceGetUpgradeStatusHandler.ServeHTTP(w, r)
+		case UpgradeServiceAdvanceUpgradeProcedure:
+			upgradeServiceAdvanceUpgradeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -152,4 +214,12 @@ func (UnimplementedUpgradeServiceHandler) GetNodeVersion(context.Context, *repri
 
 func (UnimplementedUpgradeServiceHandler) RaiseFormatVersion(context.Context, *reprisev1.RaiseFormatVersionRequest) (*reprisev1.RaiseFormatVersionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.UpgradeService.RaiseFormatVersion is not implemented"))
+}
+
+func (UnimplementedUpgradeServiceHandler) GetUpgradeStatus(context.Context, *reprisev1.GetUpgradeStatusRequest) (*reprisev1.UpgradeStatus, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.UpgradeService.GetUpgradeStatus is not implemented"))
+}
+
+func (UnimplementedUpgradeServiceHandler) AdvanceUpgrade(context.Context, *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.UpgradeService.AdvanceUpgrade is not implemented"))
 }

@@ -25,6 +25,8 @@ const (
 	Version4 = 4
 	// Latest is the highest version that this source tree implements.
 	Latest = Version4
+	// BridgeOffset is added to the version of an entry with an upgrade command, so that earlier releases refuse it.
+	BridgeOffset = 40
 )
 
 // limit, if the linker sets it, is the highest version that the executable supports. Tests of the rolling upgrade

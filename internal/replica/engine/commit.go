@@ -91,21 +91,13 @@ func (s *State) applyDecision(decision *enginepb.Decision) {
 		return
 	}
 	t.Ending.Attesters = decision.Attesters
-	if failure := t.Ending.Failure; failure != nil {
-		message := failure.Message
-		if t.Ending.Diagnostic != "" {
-			message += ": " + t.Ending.Diagnostic
-		}
-		s.abortTransaction(t, failure.Code, message)
-		return
-	}
 	s.commitIfReady(t)
 }
 
 func (s *State) handlePrepared(source int, message *groupMessage) {
 	t := s.expireOrModifyTransaction(message.transaction)
 	s.checkProgramEnded(t)
-	if t == nil {
+	if t == nil || t.Phase == phaseRunning && s.root.Upgrade.GetIsHeld() {
 		return
 	}
 	if message.failure != nil {
@@ -127,7 +119,22 @@ func (t *Transaction) removeAwaited(group int) {
 // keys can miss a decided commit. The timestamp is above its clock, and thus above that of every read that it has
 // completed, and is at least that of each prepare.
 func (s *State) commitIfReady(t *Transaction) {
-	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) {
+	if t.Ending.GetAttesters() == 0 {
+		return
+	}
+	if s.root.Upgrade.GetIsHeld() {
+		s.timers.Insert(s.newDeferredOutcome(t))
+		return
+	}
+	if failure := t.Ending.Failure; failure != nil {
+		message := failure.Message
+		if t.Ending.Diagnostic != "" {
+			message += ": " + t.Ending.Diagnostic
+		}
+		s.abortTransaction(t, failure.Code, message)
+		return
+	}
+	if len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) {
 		return
 	}
 	if failure := s.checkEffects(&t.local, t.local.effects); failure != nil {

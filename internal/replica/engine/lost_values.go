@@ -70,6 +70,8 @@ type lostValueTracker struct {
 	hasShortSuspects bool
 	// suspectCounters has the addresses of the counters that a lost value may have overwritten.
 	suspectCounters map[string]bool
+	// suspectKeys maps the address of each suspect key to whether it is quarantined; see upgrade_damage.go.
+	suspectKeys map[string]bool
 	// stepHistories is indexed by transaction number. term is the Raft term of the present entry.
 	stepHistories map[uint64]*stepHistory
 	term          uint64
@@ -86,7 +88,7 @@ type lostValueTracker struct {
 // TrackLostValues must precede Load and Apply for data that the release of format version 3 may have written.
 func (s *State) TrackLostValues(handler LostValueHandler) {
 	s.accounts.lostValues = &lostValueTracker{
-		state: s, handler: handler, suspectCounters: map[string]bool{},
+		state: s, handler: handler, suspectCounters: map[string]bool{}, suspectKeys: map[string]bool{},
 		stepHistories: map[uint64]*stepHistory{}, unverifiedFailures: map[uint64]*enginepb.Failure{},
 		successorHashes: map[uint64]uint64{}, verifiedRecords: map[uint64]bool{},
 		outboxes: make([]outboxReplay, s.groupCount),
@@ -140,6 +142,9 @@ func (l *lostValueTracker) observeWrite(a *account) {
 	}
 	getVarintSize := func(value []byte) int { return protowire.SizeVarint(uint64(len(value))) }
 	growth := getVarintSize(a.value) - getVarintSize(a.stored.value)
+	if (growth > 0 || l.suspectKeys[string(a.address)]) && !l.state.IsQuiesced() {
+		l.suspectKeys[string(a.address)] = false // The log proves the new value.
+	}
 	if growth <= 0 {
 		return
 	}

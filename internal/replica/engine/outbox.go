@@ -149,6 +149,10 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, cases, message.timestamp,
 			message.startTime, message.mayHaveRunInSource)
 		s.setLockTimeout(transaction, message.request.id, message)
+	case kindUnprepare:
+		s.handleUnprepare(transaction)
+	case kindWaitTimeout:
+		s.setWaitTimeout(s.modifyParticipation(transaction), message)
 	case kindResumed:
 		s.handleResumed(message)
 	case kindLockTimeout:

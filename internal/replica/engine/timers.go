@@ -96,6 +96,13 @@ func (s *State) HasDueTimer(entryTime int64) bool {
 
 // GetNextTimerTime returns the least Entry.Time with which the next entry fires a timer, or math.MaxInt64.
 func (s *State) GetNextTimerTime() int64 {
+	if dueTime := s.getFirstDueTime(); dueTime <= s.root.Time || !s.IsQuiesced() {
+		return dueTime
+	}
+	return math.MaxInt64
+}
+
+func (s *State) getFirstDueTime() int64 {
 	timer, exists := s.seekTimer(memory.Item{})
 	_, probeTime := s.seekHeldProbe()
 	if !exists || int64(timer.Key) > s.limitExpiryTime(math.MaxInt64) {

@@ -148,3 +148,18 @@ func (l *legacyDatabases) closeDatabases() (err error) {
 	l.databases = nil
 	return err
 }
+
+// BeginConversion starts to convert the legacy databases without waiting for a new block.
+func (s *Store) BeginConversion() {
+	if s.err != nil || s.stored.isUpgraded || !s.mayCommit() {
+		return
+	}
+	s.config.Loop.Submit(platform.QueueHistory, func() func() {
+		s.storage.isUpgraded = true
+		status := s.storage.getStatus()
+		return func() { s.stored = status }
+	})
+}
+
+// IsConverted reports whether the next Sync leaves no file of legacyFormatVersion.
+func (s *Store) IsConverted() bool { return s.stored.isUpgraded && s.stored.firstLegacySequence == 0 }

@@ -316,6 +316,9 @@ func (f *fetchScheduler) startQueuedFetches() {
 func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 	endpoint := f.getEndpoint(queue.name)
 	f.startClaimedJobs(queue, &endpoint)
+	if f.state.IsQuiesced {
+		return
+	}
 	// A request is claimed only for a free slot, because a change of leader gives it an unknown outcome.
 	maxStartedCount := endpoint.MaxConcurrency
 	if f.isClaimingPaused && !endpoint.Idempotent {

@@ -117,6 +117,9 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	for len(entry.RandomSeed) < 32 {
 		entry.RandomSeed = binary.LittleEndian.AppendUint64(entry.RandomSeed, p.loop.Random().Uint64())
 	}
+	if entry.PhaseChange != nil || entry.UpgradeHold != nil {
+		entry.FormatVersion += formatversion.BridgeOffset
+	}
 	p.encoded = wire.Append(p.encoded[:0], entry)
 	if err := p.log.Propose(p.encoded); err != nil {
 		return false

@@ -240,6 +240,11 @@ func (s *scheduler) measureLoad(backlog writeBacklog) overloadStatus {
 }
 
 func (s *scheduler) submitRequest(r *Request, done func([]request.WriteResult, *request.Error)) {
+	if s.state.IsQuiesced {
+		done(nil, request.NewError(request.Unavailable,
+			"group %d is paused for an upgrade, which 'reprise cluster upgrade --to 5' completes", s.self.Group))
+		return
+	}
 	s.admission.admitRequest(r, func(results []request.WriteResult) {
 		s.outputs.AwaitConfirmation(func(isConfirmed bool) {
 			if isConfirmed {
@@ -275,6 +280,9 @@ func (s *scheduler) flushOutputs() {
 
 func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	index, stateHash := applied.Index, applied.StateHash
+	if s.state.IsQuiesced && !applied.Summary.IsQuiesced {
+		s.resumer.scan = &resumptionScan{}
+	}
 	*s.state = applied.Summary
 	s.clock.ObserveEntry(s.state.Time)
 	// The fetches are revoked before any answer can tell that they have ended.
@@ -349,7 +357,10 @@ func (s *scheduler) handleTick() {
 	s.fetches.removeEndedJobs()
 	s.streams.handleTick(now)
 	s.steps.handleTick()
-	s.cancellations.handleTick()
+	// A cancellation must not overtake the steps that an upgrade delays.
+	if !s.state.IsQuiesced {
+		s.cancellations.handleTick()
+	}
 	s.admission.handleTick()
 	s.resumer.handleTick(now)
 	s.repairer.handleTick()

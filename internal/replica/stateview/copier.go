@@ -81,7 +81,7 @@ func (c *Copier) updateSummary(groupCount int) {
 	s, state := &c.summary, c.state
 	s.HasVersion4, s.HasLostMapValues = state.HasVersion4(), state.HasLostMapValues()
 	s.Time, s.Usage, s.HasWakeUps = state.GetTime(), state.GetUsage(), state.HasWakeUps()
-	s.NeedsMessageRepair = state.NeedsMessageRepair()
+	s.NeedsMessageRepair, s.IsQuiesced = state.NeedsMessageRepair(), state.IsQuiesced()
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
 	// Apply replaces the configuration instead of modifying it.
 	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()

@@ -24,6 +24,7 @@ type Summary struct {
 	// NeedsMessageRepair is the result of engine.State.NeedsMessageRepair.
 	NeedsMessageRepair bool
 	HasVersion4        bool
+	IsQuiesced         bool
 	HasLostMapValues   bool
 	// InheritedFailures is the result of engine.State.GetUnverifiedFailures at the beginning of the term.
 	InheritedFailures map[uint64]*enginepb.Failure

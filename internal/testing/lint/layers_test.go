@@ -61,7 +61,7 @@ var layers = []struct{ name, imports string }{
 	{"freight", "localcluster admin examples"},
 	{"distribution", "format"},
 	{"cmd/internal", "format"},
-	{"cmd/reprise", "cmd/internal node admin localcluster"},
+	{"cmd/reprise-format4", "cmd/internal node admin localcluster"},
 	{"cmd/freight", "cmd/internal freight"},
 
 	// Test infrastructure.

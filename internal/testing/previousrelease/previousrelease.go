@@ -23,7 +23,7 @@ const (
 )
 
 // Build writes the executable of a main package to outputPath. packagePath is relative to the repository's root, such
-// as "cmd/reprise". A package that the release lacks is taken from the working tree, and linked with the release's
+// as "cmd/reprise-format4". A package that the release lacks is taken from the working tree, and linked with the release's
 // packages. flags are passed to go build.
 func (r Release) Build(ctx context.Context, outputPath, packagePath string, flags ...string) error {
 	outputPath, err := filepath.Abs(outputPath)

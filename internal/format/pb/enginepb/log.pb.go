@@ -187,40 +187,46 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT GroupMessageKind = 70
 	// To every other group, when a restored group starts its timers. timestamp is a hash of the operator's decisions.
 	GroupMessageKind_GROUP_MESSAGE_KIND_RESUMED GroupMessageKind = 71
+	// To the participants of an undecided transaction that an upgrade has made runnable again.
+	GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARE GroupMessageKind = 100
+	// To the owner of a wait, during an upgrade. timestamp is the timeout time of operation_id.
+	GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_TIMEOUT GroupMessageKind = 101
 )
 
 // Enum value maps for GroupMessageKind.
 var (
 	GroupMessageKind_name = map[int32]string{
-		0:  "GROUP_MESSAGE_KIND_UNSPECIFIED",
-		1:  "GROUP_MESSAGE_KIND_REQUEST",
-		2:  "GROUP_MESSAGE_KIND_RELEASE",
-		3:  "GROUP_MESSAGE_KIND_PREPARE",
-		4:  "GROUP_MESSAGE_KIND_COMMIT",
-		5:  "GROUP_MESSAGE_KIND_ABORT",
-		6:  "GROUP_MESSAGE_KIND_ANSWER",
-		7:  "GROUP_MESSAGE_KIND_PREPARED",
-		8:  "GROUP_MESSAGE_KIND_ABORTED",
-		9:  "GROUP_MESSAGE_KIND_SUBSCRIBE",
-		10: "GROUP_MESSAGE_KIND_UNSUBSCRIBE",
-		11: "GROUP_MESSAGE_KIND_PUBLICATION",
-		12: "GROUP_MESSAGE_KIND_EXPIRE",
-		13: "GROUP_MESSAGE_KIND_EXPIRED",
-		14: "GROUP_MESSAGE_KIND_PROBE_LOCK",
-		15: "GROUP_MESSAGE_KIND_PROBE_HOLDER",
-		16: "GROUP_MESSAGE_KIND_DEADLOCK",
-		17: "GROUP_MESSAGE_KIND_QUERY_RECIPIENT",
-		18: "GROUP_MESSAGE_KIND_REPORT_RECIPIENT",
-		19: "GROUP_MESSAGE_KIND_REJECT",
-		30: "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
-		31: "GROUP_MESSAGE_KIND_CHECK_CYCLE",
-		60: "GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH",
-		61: "GROUP_MESSAGE_KIND_WAIT_DEPTH",
-		62: "GROUP_MESSAGE_KIND_HOLDER_DEPTH",
-		63: "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
-		35: "GROUP_MESSAGE_KIND_REPORT_FENCE",
-		70: "GROUP_MESSAGE_KIND_LOCK_TIMEOUT",
-		71: "GROUP_MESSAGE_KIND_RESUMED",
+		0:   "GROUP_MESSAGE_KIND_UNSPECIFIED",
+		1:   "GROUP_MESSAGE_KIND_REQUEST",
+		2:   "GROUP_MESSAGE_KIND_RELEASE",
+		3:   "GROUP_MESSAGE_KIND_PREPARE",
+		4:   "GROUP_MESSAGE_KIND_COMMIT",
+		5:   "GROUP_MESSAGE_KIND_ABORT",
+		6:   "GROUP_MESSAGE_KIND_ANSWER",
+		7:   "GROUP_MESSAGE_KIND_PREPARED",
+		8:   "GROUP_MESSAGE_KIND_ABORTED",
+		9:   "GROUP_MESSAGE_KIND_SUBSCRIBE",
+		10:  "GROUP_MESSAGE_KIND_UNSUBSCRIBE",
+		11:  "GROUP_MESSAGE_KIND_PUBLICATION",
+		12:  "GROUP_MESSAGE_KIND_EXPIRE",
+		13:  "GROUP_MESSAGE_KIND_EXPIRED",
+		14:  "GROUP_MESSAGE_KIND_PROBE_LOCK",
+		15:  "GROUP_MESSAGE_KIND_PROBE_HOLDER",
+		16:  "GROUP_MESSAGE_KIND_DEADLOCK",
+		17:  "GROUP_MESSAGE_KIND_QUERY_RECIPIENT",
+		18:  "GROUP_MESSAGE_KIND_REPORT_RECIPIENT",
+		19:  "GROUP_MESSAGE_KIND_REJECT",
+		30:  "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
+		31:  "GROUP_MESSAGE_KIND_CHECK_CYCLE",
+		60:  "GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH",
+		61:  "GROUP_MESSAGE_KIND_WAIT_DEPTH",
+		62:  "GROUP_MESSAGE_KIND_HOLDER_DEPTH",
+		63:  "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
+		35:  "GROUP_MESSAGE_KIND_REPORT_FENCE",
+		70:  "GROUP_MESSAGE_KIND_LOCK_TIMEOUT",
+		71:  "GROUP_MESSAGE_KIND_RESUMED",
+		100: "GROUP_MESSAGE_KIND_UNPREPARE",
+		101: "GROUP_MESSAGE_KIND_WAIT_TIMEOUT",
 	}
 	GroupMessageKind_value = map[string]int32{
 		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
@@ -252,6 +258,8 @@ var (
 		"GROUP_MESSAGE_KIND_REPORT_FENCE":     35,
 		"GROUP_MESSAGE_KIND_LOCK_TIMEOUT":     70,
 		"GROUP_MESSAGE_KIND_RESUMED":          71,
+		"GROUP_MESSAGE_KIND_UNPREPARE":        100,
+		"GROUP_MESSAGE_KIND_WAIT_TIMEOUT":     101,
 	}
 )
 
@@ -342,6 +350,9 @@ type Entry struct {
 	ExemptFetches []*FetchClaim `protobuf:"bytes,76,rep,name=exempt_fetches,json=exemptFetches,proto3" json:"exempt_fetches,omitempty"`
 	// From format version 4.
 	MessageRepair *MessageRepair `protobuf:"bytes,71,opt,name=message_repair,json=messageRepair,proto3" json:"message_repair,omitempty"`
+	// An entry with one of these has formatversion.BridgeOffset added to its format_version.
+	PhaseChange   *PhaseChange `protobuf:"bytes,100,opt,name=phase_change,json=phaseChange,proto3" json:"phase_change,omitempty"`
+	UpgradeHold   *UpgradeHold `protobuf:"bytes,101,opt,name=upgrade_hold,json=upgradeHold,proto3" json:"upgrade_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +649,20 @@ func (x *Entry) GetExemptFetches() []*FetchClaim {
 func (x *Entry) GetMessageRepair() *MessageRepair {
 	if x != nil {
 		return x.MessageRepair
+	}
+	return nil
+}
+
+func (x *Entry) GetPhaseChange() *PhaseChange {
+	if x != nil {
+		return x.PhaseChange
+	}
+	return nil
+}
+
+func (x *Entry) GetUpgradeHold() *UpgradeHold {
+	if x != nil {
+		return x.UpgradeHold
 	}
 	return nil
 }
@@ -2538,7 +2563,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xff\x0e\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x85\x10\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2588,7 +2613,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x123\n" +
 	"\x15cancellation_requests\x18K \x03(\tR\x14cancellationRequests\x12D\n" +
 	"\x0eexempt_fetches\x18L \x03(\v2\x1d.reprise.engine.v1.FetchClaimR\rexemptFetches\x12G\n" +
-	"\x0emessage_repair\x18G \x01(\v2 .reprise.engine.v1.MessageRepairR\rmessageRepair\"q\n" +
+	"\x0emessage_repair\x18G \x01(\v2 .reprise.engine.v1.MessageRepairR\rmessageRepair\x12A\n" +
+	"\fphase_change\x18d \x01(\v2\x1e.reprise.engine.v1.PhaseChangeR\vphaseChange\x12A\n" +
+	"\fupgrade_hold\x18e \x01(\v2\x1e.reprise.engine.v1.UpgradeHoldR\vupgradeHold\"q\n" +
 	"\rMessageRepair\x12\x1c\n" +
 	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12!\n" +
 	"\faccept_times\x18\x02 \x03(\x03R\vacceptTimes\x12\x1f\n" +
@@ -2767,7 +2794,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x82\b\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xc9\b\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2798,7 +2825,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_REPORT_FENCE\x10#\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_LOCK_TIMEOUT\x10F\x12\x1e\n" +
-	"\x1aGROUP_MESSAGE_KIND_RESUMED\x10GB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x1aGROUP_MESSAGE_KIND_RESUMED\x10G\x12 \n" +
+	"\x1cGROUP_MESSAGE_KIND_UNPREPARE\x10d\x12#\n" +
+	"\x1fGROUP_MESSAGE_KIND_WAIT_TIMEOUT\x10eB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once
@@ -2847,11 +2876,13 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*Configuration)(nil),       // 29: reprise.engine.v1.Configuration
 	(*StartCheck)(nil),          // 30: reprise.engine.v1.StartCheck
 	(*FetchUpdate)(nil),         // 31: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 32: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 33: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 34: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 35: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 36: reprise.program.v1.Choice
+	(*PhaseChange)(nil),         // 32: reprise.engine.v1.PhaseChange
+	(*UpgradeHold)(nil),         // 33: reprise.engine.v1.UpgradeHold
+	(*programpb.Manifest)(nil),  // 34: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 35: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 36: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 37: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 38: reprise.program.v1.Choice
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	8,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
@@ -2873,34 +2904,36 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	31, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
 	25, // 17: reprise.engine.v1.Entry.exempt_fetches:type_name -> reprise.engine.v1.FetchClaim
 	4,  // 18: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
-	0,  // 19: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	7,  // 20: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	0,  // 21: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	32, // 22: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	1,  // 23: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	26, // 24: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	14, // 25: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	33, // 26: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	17, // 27: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	2,  // 28: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	34, // 29: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	35, // 30: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	36, // 31: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	23, // 32: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	22, // 33: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	18, // 34: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	21, // 35: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	20, // 36: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	19, // 37: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
-	20, // 38: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
-	14, // 39: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	36, // 40: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	23, // 41: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	32, // 19: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
+	33, // 20: reprise.engine.v1.Entry.upgrade_hold:type_name -> reprise.engine.v1.UpgradeHold
+	0,  // 21: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	7,  // 22: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	0,  // 23: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	34, // 24: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	1,  // 25: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	26, // 26: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	14, // 27: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	35, // 28: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	17, // 29: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	2,  // 30: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	36, // 31: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	37, // 32: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	38, // 33: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	23, // 34: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	22, // 35: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	18, // 36: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	21, // 37: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	20, // 38: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	19, // 39: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
+	20, // 40: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
+	14, // 41: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	38, // 42: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	23, // 43: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2911,6 +2944,7 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_start_proto_init()
+	file_reprise_engine_v1_upgrade_proto_init()
 	file_reprise_engine_v1_log_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

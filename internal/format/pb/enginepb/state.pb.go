@@ -130,7 +130,8 @@ type Root struct {
 	// Set from the raise of a converted group to format version 4 until a MessageRepair with is_complete.
 	NeedsMessageRepair bool `protobuf:"varint,71,opt,name=needs_message_repair,json=needsMessageRepair,proto3" json:"needs_message_repair,omitempty"`
 	// A new reservation waits for no undecided transaction with a lower sequence. From format version 4.
-	FirstAwaitedMark uint64 `protobuf:"varint,96,opt,name=first_awaited_mark,json=firstAwaitedMark,proto3" json:"first_awaited_mark,omitempty"`
+	FirstAwaitedMark uint64        `protobuf:"varint,96,opt,name=first_awaited_mark,json=firstAwaitedMark,proto3" json:"first_awaited_mark,omitempty"`
+	Upgrade          *UpgradeState `protobuf:"bytes,100,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -345,6 +346,13 @@ func (x *Root) GetFirstAwaitedMark() uint64 {
 		return x.FirstAwaitedMark
 	}
 	return 0
+}
+
+func (x *Root) GetUpgrade() *UpgradeState {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
 }
 
 type Restoration struct {
@@ -2292,7 +2300,8 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xff\t\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xba\n" +
+	"\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2321,7 +2330,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
 	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
 	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\x12,\n" +
-	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\xaf\a\n" +
+	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\x129\n" +
+	"\aupgrade\x18d \x01(\v2\x1f.reprise.engine.v1.UpgradeStateR\aupgrade\"\xaf\a\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -2570,15 +2580,16 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*BackupCut)(nil),            // 20: reprise.engine.v1.BackupCut
 	(*ShardMap)(nil),             // 21: reprise.engine.v1.ShardMap
 	(*Configuration)(nil),        // 22: reprise.engine.v1.Configuration
-	(UncertainKeyPolicy)(0),      // 23: reprise.engine.v1.UncertainKeyPolicy
-	(*EndpointPolicy)(nil),       // 24: reprise.engine.v1.EndpointPolicy
-	(*programpb.Manifest)(nil),   // 25: reprise.program.v1.Manifest
-	(*Failure)(nil),              // 26: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 27: reprise.program.v1.OperationKind
-	(*FetchState)(nil),           // 28: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),     // 29: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 30: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 31: reprise.engine.v1.MessageContent
+	(*UpgradeState)(nil),         // 23: reprise.engine.v1.UpgradeState
+	(UncertainKeyPolicy)(0),      // 24: reprise.engine.v1.UncertainKeyPolicy
+	(*EndpointPolicy)(nil),       // 25: reprise.engine.v1.EndpointPolicy
+	(*programpb.Manifest)(nil),   // 26: reprise.program.v1.Manifest
+	(*Failure)(nil),              // 27: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0), // 28: reprise.program.v1.OperationKind
+	(*FetchState)(nil),           // 29: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),     // 30: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),  // 31: reprise.program.v1.Operation
+	(*MessageContent)(nil),       // 32: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2588,31 +2599,32 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
 	21, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
 	22, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
-	2,  // 7: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
-	23, // 8: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	24, // 9: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	25, // 10: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 11: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	11, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	10, // 13: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	8,  // 14: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	9,  // 15: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	11, // 16: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	7,  // 17: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	6,  // 18: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	26, // 19: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	27, // 20: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	28, // 21: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	13, // 22: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	29, // 23: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	30, // 24: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	31, // 25: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	18, // 26: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 7: reprise.engine.v1.Root.upgrade:type_name -> reprise.engine.v1.UpgradeState
+	2,  // 8: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
+	24, // 9: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	25, // 10: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	26, // 11: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 12: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	11, // 13: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	10, // 14: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	8,  // 15: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	9,  // 16: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	11, // 17: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	7,  // 18: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	6,  // 19: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	27, // 20: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	28, // 21: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	29, // 22: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	13, // 23: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	30, // 24: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	31, // 25: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	32, // 26: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	18, // 27: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2623,6 +2635,7 @@ func file_reprise_engine_v1_state_proto_init() {
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_log_proto_init()
+	file_reprise_engine_v1_upgrade_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

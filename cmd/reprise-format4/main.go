@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/internal/node"
 )
 
 // reloadsAnnotation marks a command that reloads its configuration at SIGHUP instead of stopping.
@@ -26,12 +28,24 @@ func main() {
 	// A closed standard output or error must not end a node or a cluster.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	err := root.ExecuteContext(ctx)
+	flushLog := func() {
+		if output, isQueued := root.ErrOrStderr().(*queuedWriter); isQueued {
+			output.waitUntilDrained(logFlushTimeout)
+		}
+	}
+	if errors.Is(err, node.ErrUpgradeCommitted) {
+		flushLog()
+		// From here on a signal ends the process, instead of being lost with it.
+		signal.Reset(stopSignals...)
+		if ctx.Err() != nil {
+			return
+		}
+		err = executeSuccessor()
+	}
 	if err != nil {
 		fmt.Fprintln(root.ErrOrStderr(), "reprise:", err)
 	}
-	if output, isQueued := root.ErrOrStderr().(*queuedWriter); isQueued {
-		output.waitUntilDrained(logFlushTimeout)
-	}
+	flushLog()
 	if failure, hasStatus := errors.AsType[exitStatusError](err); hasStatus {
 		os.Exit(failure.GetExitStatus())
 	} else if err != nil {
@@ -56,7 +70,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.AddCommand(newDevCommand(), newDeployCommand(), newDeploymentCommand(), newNodeCommand())
-	root.AddCommand(newVetCommand(), newBuildCommand(), newExportCommand(), newVerifyCommand())
+	root.AddCommand(newVetCommand(), newBuildCommand(), newExportCommand(), newVerifyCommand(), newExportBackupCommand())
 	addTransactionCommands(root)
 	addBackupCommands(root)
 	addClusterCommands(root)

@@ -48,6 +48,7 @@ majority of the group has loaded them. SIGTERM hands over leadership and stops t
 			output.reportLoss = func(lineCount int) {
 				config.Logger.Warn("dropped log lines while the output was blocked", "line_count", lineCount)
 			}
+			config.Successor = os.Getenv(successorVariable)
 			return node.Run(command.Context(), config)
 		},
 	}
