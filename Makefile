@@ -4,10 +4,14 @@ VERSION :=
 SOAK_FLAGS :=
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build demo dist test test-race promise-check soak lint lint-go lint-shell lint-typescript generate clean
+.PHONY: build bridge demo dist test test-race promise-check soak lint lint-go lint-shell lint-typescript generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
+
+# Builds bin/reprise-format4, which opens the data of earlier releases. See docs/upgrade.md.
+bridge:
+	$(GO) run ./internal/distribution -bridge bin
 
 demo: build
 	bin/freight demo

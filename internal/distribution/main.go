@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -21,8 +22,15 @@ var architectures = []string{"amd64", "arm64"}
 
 func main() {
 	version := flag.String("version", "", "the version of the release (default: that of the source archive, or else from git describe)")
+	bridgeDirectory := flag.String("bridge", "", "only build the bridge for this machine, into this directory")
 	flag.Parse()
-	if err := buildRelease(*version); err != nil {
+	var err error
+	if *bridgeDirectory != "" {
+		err = buildBridge(*bridgeDirectory)
+	} else {
+		err = buildRelease(*version)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "distribution:", err)
 		os.Exit(1)
 	}
@@ -39,6 +47,11 @@ func buildRelease(requestedVersion string) error {
 		return err
 	}
 	sources[buildinfo.ReleaseVersionPath] = file{content: []byte(version + "\n")}
+	bridgeSource, err := readBridgeSource()
+	if err != nil {
+		return err
+	}
+	sources[bridgeSourcePath] = file{content: []byte(bridgeSource)}
 
 	// Compiling a copy of the archived files shows that the source archive is complete.
 	buildDirectory, err := os.MkdirTemp("", "reprise-dist-")
@@ -46,13 +59,14 @@ func buildRelease(requestedVersion string) error {
 		return err
 	}
 	defer os.RemoveAll(buildDirectory)
-	if err := sources.writeDirectory(buildDirectory); err != nil {
+	bridgeDirectory := filepath.Join(buildDirectory, buildinfo.BridgeName)
+	if err := errors.Join(sources.writeDirectory(buildDirectory), extractBridgeSource(bridgeSource, bridgeDirectory)); err != nil {
 		return err
 	}
 	names, trees := []string{"reprise-" + version + "-source"}, []fileTree{sources}
 	for _, architecture := range architectures {
 		fmt.Fprintf(os.Stderr, "Compiling %s for linux/%s...\n", version, architecture)
-		tree, err := buildBinaryTree(sources, buildDirectory, architecture)
+		tree, err := buildBinaryTree(sources, buildDirectory, bridgeDirectory, architecture)
 		if err != nil {
 			return err
 		}

@@ -46,9 +46,10 @@ var layers = []struct{ name, imports string }{
 	{"auth", "rpc topology"},
 	{"admin/backup", "rpc topology"},
 	{"admin/inspection", "rpc"},
-	{"admin/restore", "admin/backup replica"},
+	{"admin/upgrade", "rpc"},
+	{"admin/restore", "admin/upgrade admin/backup replica"},
 	{"node", "auth admin/inspection admin/restore"},
-	{"client", "auth admin/backup admin/inspection"},
+	{"client", "auth admin/backup admin/inspection admin/upgrade"},
 	{"admin", "client replica/engine"},
 
 	// The SDK.

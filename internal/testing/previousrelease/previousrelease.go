@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 )
 
 // Release is the commit of a release.
@@ -44,6 +46,11 @@ func (r Release) Build(ctx context.Context, outputPath, packagePath string, flag
 	arguments := append([]string{"build", "-trimpath", "-buildvcs=false", "-o", outputPath}, flags...)
 	_, err = runCommand(ctx, sourceDirectory, "go", append(arguments, "./"+packagePath)...)
 	return err
+}
+
+// BuildBridge writes the bridge to directory, where a reprise executable of that directory finds it.
+func BuildBridge(ctx context.Context, directory string) error {
+	return Release(buildinfo.BridgeCommit).Build(ctx, filepath.Join(directory, buildinfo.BridgeName), "cmd/"+buildinfo.BridgeName)
 }
 
 func (r Release) extractSource(ctx context.Context, sourceDirectory, packagePath string) error {

@@ -35,7 +35,7 @@ const (
 )
 
 // Batch is the unit of an export file. The first has only the header. The rows of a file are in the order of these
-// fields, and those of one kind in ascending order of their first fields.
+// fields, and those of one kind, except values, in ascending order of their first fields.
 type Batch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Header          *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`

@@ -1,0 +1,9 @@
+package buildinfo
+
+// The bridge is the executable that opens data of format versions 2 to 4. See docs/upgrade.md.
+const (
+	BridgeName    = "reprise-format4"
+	BridgePackage = "github.com/gendry-freight/reprise/cmd/" + BridgeName
+	// BridgeCommit is the ancestor of this source tree that has BridgePackage.
+	BridgeCommit = "83d78dc24b3e60c1cd1c7ffa453894162ac61ecf"
+)
