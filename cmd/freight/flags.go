@@ -77,8 +77,6 @@ func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	flags.StringVar(&e.options.FeedAddress, "feed", "", "use the running feed at this `host:port` address")
 	flags.BoolVar(&e.options.EnableProfiling, "enable-profiling", false, "serve pprof on the started nodes and print their addresses")
 	flags.IntVar(&e.options.FetchConcurrency, "fetch-concurrency", 0, "limit of quote requests in flight per started group (default: the node's)")
-	flags.IntVar(&e.options.FetchPipelineDepth, "fetch-pipeline-depth", 1,
-		"quote requests that started nodes send in one write; 1 disables pipelining")
 	flags.Func("setting", "a topology setting of the started nodes, as `NAME=VALUE`, such as batch_interval=5ms; repeatable", func(text string) error {
 		return parseSetting(text, &e.options.Settings)
 	})

@@ -3,6 +3,7 @@ package platform
 import (
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
@@ -67,7 +68,7 @@ type FetchStatus uint8
 const (
 	// FetchReplied means that a reply arrived. A 2xx reply has passed signature verification.
 	FetchReplied FetchStatus = iota
-	// FetchNotSent means that no byte of the request left this process.
+	// FetchNotSent means that no byte of the request has reached the service, or that TLS or HTTP/2 has refused it.
 	FetchNotSent
 	// FetchLost means that the request may have been sent and no complete reply arrived.
 	FetchLost
@@ -87,12 +88,32 @@ type FetchResult struct {
 	HTTPStatus int
 	Body       []byte
 	Signature  []byte
-	// RetryAfter is the delay that a reply other than 2xx asks for, or zero.
+	// SignedBody is the body as the service has sent it, if it has a Signature and Body is its conversion to UTF-8.
+	SignedBody []byte
+	// RetryAfter is the delay that an unsuccessful reply asks for. It is zero only without that header.
 	RetryAfter time.Duration
 	// IsConnectionShared means that a reply without a signature may belong to another request.
 	IsConnectionShared bool
 	// Detail explains a failure. It contains no URL, header value or other secret.
 	Detail string
+}
+
+// GetSignedBody returns the bytes that Signature covers.
+func (r *FetchResult) GetSignedBody() []byte {
+	if len(r.SignedBody) > 0 {
+		return r.SignedBody
+	}
+	return r.Body
+}
+
+// IsTemporaryRefusal reports whether the service has not processed this attempt, and may accept a later one.
+func (r *FetchResult) IsTemporaryRefusal() bool {
+	return httpstatus.IsTemporaryRefusal(r.HTTPStatus) || httpstatus.IsFinalRefusal(r.HTTPStatus) && r.RetryAfter != 0
+}
+
+// IsFinalRefusal reports whether the service has rejected this attempt permanently.
+func (r *FetchResult) IsFinalRefusal() bool {
+	return httpstatus.IsFinalRefusal(r.HTTPStatus) && !r.IsTemporaryRefusal()
 }
 
 // Fetcher sends requests to endpoints. Its methods are called on the loop and never block.

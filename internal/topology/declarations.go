@@ -32,8 +32,8 @@ func (e Endpoint) newDeclaration(name string) *enginepb.EndpointDeclaration {
 	publicURL, query := e.splitURL()
 	declaration := &enginepb.EndpointDeclaration{
 		Name: name, Url: publicURL, ReadOnly: e.IsReadOnly(), Idempotent: e.IsIdempotent(),
-		MaxConcurrency: uint32(e.MaxConcurrency), PipelineDepth: uint32(e.PipelineDepth),
-		Timeout: e.Timeout.GetMicroseconds(), KeyRetention: e.KeyRetention.GetMicroseconds(),
+		MaxConcurrency: uint32(e.MaxConcurrency),
+		Timeout:        e.Timeout.GetMicroseconds(), KeyRetention: e.KeyRetention.GetMicroseconds(),
 	}
 	for _, text := range e.PublicKeys {
 		key, _ := base64.StdEncoding.DecodeString(text) // Validation has decoded it.

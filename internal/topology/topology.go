@@ -50,9 +50,7 @@ type Endpoint struct {
 	CAFile string `toml:"ca_file,omitempty" json:",omitempty"`
 	// MaxConcurrency limits the requests in flight per group.
 	MaxConcurrency int `toml:"max_concurrency,omitempty"`
-	// PipelineDepth, if above 1, lets that many requests share one connection and one write. It saves
-	// most of a fetch's CPU time (journal/fetch-client.md). It is off by default because most servers
-	// answer pipelined requests one after another; set it for one that overlaps them. It requires Idempotent.
+	// PipelineDepth is ignored. Files of earlier releases may have it.
 	PipelineDepth int `toml:"pipeline_depth,omitempty"`
 	// Timeout limits one attempt.
 	Timeout Duration `toml:"timeout,omitempty"`

@@ -16,11 +16,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/signing"
 )
 
-const (
-	// MaxEndpointConcurrency limits Endpoint.MaxConcurrency. Each request in flight needs a local port.
-	MaxEndpointConcurrency = 65535
-	maxPipelineDepth       = 128
-)
+// MaxEndpointConcurrency limits Endpoint.MaxConcurrency. Each request in flight needs a local port.
+const MaxEndpointConcurrency = 65535
 
 var (
 	variableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
@@ -62,12 +59,6 @@ func (e Endpoint) validateFields(field string) error {
 	}
 	if e.MaxConcurrency < 0 || e.MaxConcurrency > MaxEndpointConcurrency {
 		return newFieldError(field+".max_concurrency", "is %d, expected 0 to %d", e.MaxConcurrency, MaxEndpointConcurrency)
-	}
-	if e.PipelineDepth < 0 || e.PipelineDepth > maxPipelineDepth {
-		return newFieldError(field+".pipeline_depth", "is %d, expected 0 to %d", e.PipelineDepth, maxPipelineDepth)
-	}
-	if e.PipelineDepth > 1 && !e.IsIdempotent() {
-		return newFieldError(field+".pipeline_depth", "is %d, which requires idempotent = true, because a closed connection loses all its requests", e.PipelineDepth)
 	}
 	return cmp.Or(e.Timeout.validateRange(field+".timeout"), e.validateKeyRetention(field+".key_retention"))
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-func TestEmptyReplyWithoutALengthIsNotRetried(t *testing.T) {
+func TestEmptyReplyWithoutALengthIsLost(t *testing.T) {
 	t.Parallel()
 	sendHeaders := func(response http.ResponseWriter, _ *http.Request) {
 		if socket, _, err := http.NewResponseController(response).Hijack(); err == nil {

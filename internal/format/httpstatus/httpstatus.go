@@ -3,20 +3,25 @@ package httpstatus
 
 // The statuses that differ from the others of their class.
 const (
-	Unauthorized    = 401
-	RequestTimeout  = 408
-	Conflict        = 409
-	TooManyRequests = 429
+	Unauthorized       = 401
+	RequestTimeout     = 408
+	Conflict           = 409
+	MisdirectedRequest = 421
+	TooEarly           = 425
+	TooManyRequests    = 429
 )
 
 // IsSuccess reports whether the service has processed the request.
 func IsSuccess(status int) bool { return status/100 == 2 }
 
 // IsTemporaryRefusal reports whether the service has not processed this attempt, and may accept a later one.
-func IsTemporaryRefusal(status int) bool { return status == Unauthorized || status == TooManyRequests }
+func IsTemporaryRefusal(status int) bool {
+	return status == Unauthorized || status == MisdirectedRequest || status == TooEarly || status == TooManyRequests
+}
 
-// IsFinalRefusal reports whether the service has rejected this attempt permanently. It says nothing about earlier
-// attempts. A status for which all three functions return false leaves it open whether the attempt was processed.
+// IsFinalRefusal reports whether a recorded status means that the service has rejected the last attempt. Records of
+// earlier releases contain MisdirectedRequest and TooEarly, so its results must not change. A status for which all three
+// functions return false leaves it open whether the attempt was processed.
 func IsFinalRefusal(status int) bool {
-	return status/100 == 4 && status != RequestTimeout && !IsTemporaryRefusal(status)
+	return status/100 == 4 && status != RequestTimeout && status != Unauthorized && status != TooManyRequests
 }

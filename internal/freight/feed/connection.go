@@ -15,9 +15,7 @@ import (
 
 const (
 	// maxConnections allows 100,000 requests per second at a latency of several seconds.
-	maxConnections = 1 << 20
-	// PipelineDepth is the number of pipelined quote requests that fit into connectionBufferBytes.
-	PipelineDepth         = 64
+	maxConnections        = 1 << 20
 	connectionBufferBytes = 20 << 10
 	// socketLoopCount suffices for about 130,000 requests per second with TLS.
 	socketLoopCount = 7

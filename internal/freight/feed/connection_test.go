@@ -15,7 +15,7 @@ import (
 )
 
 func TestEachPipelinedRequestHasTheFullLatencyOnce(t *testing.T) {
-	const latency = 300 * time.Millisecond
+	const latency, requestCount = 300 * time.Millisecond, 64
 	feed := startTestFeed(t, Behavior{Latency: trace.NewTime(latency)})
 	socket, err := net.Dial("tcp", feed.quotes.Addr)
 	testkit.RequireNoError(t, err)
@@ -28,14 +28,14 @@ func TestEachPipelinedRequestHasTheFullLatencyOnce(t *testing.T) {
 			t.Fatalf("%d of %d rounds took less than %v; expected 2", withinLimitCount, round, 2*latency)
 		}
 		var requests strings.Builder
-		for index := range PipelineDepth {
+		for index := range requestCount {
 			fmt.Fprintf(&requests, "POST /quote HTTP/1.1\r\nHost: feed\r\nIdempotency-Key: %d-%d\r\n", round, index)
 			requests.WriteString("Content-Length: 16\r\n\r\n" + `{"contract":"c"}`)
 		}
 		startTime := time.Now()
 		_, err := socket.Write([]byte(requests.String()))
 		testkit.RequireNoError(t, err)
-		for index := range PipelineDepth {
+		for index := range requestCount {
 			var response fasthttp.Response
 			testkit.RequireNoError(t, response.Read(reader))
 			elapsed, status := time.Since(startTime), response.StatusCode()

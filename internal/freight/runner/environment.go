@@ -41,13 +41,12 @@ type Options struct {
 	FeedAddress string
 	// FeedArguments are passed to a feed that is started.
 	FeedArguments []string
-	// GroupCount, Settings, Secure, EnableProfiling and the Fetch fields apply to a cluster that is started.
-	GroupCount         int
-	Settings           topology.Settings
-	Secure             bool
-	EnableProfiling    bool
-	FetchConcurrency   int
-	FetchPipelineDepth int
+	// GroupCount, Settings, Secure, EnableProfiling and FetchConcurrency apply to a cluster that is started.
+	GroupCount       int
+	Settings         topology.Settings
+	Secure           bool
+	EnableProfiling  bool
+	FetchConcurrency int
 	// ClusterDirectory, if not empty, receives the files of a cluster that is started, and Close keeps them.
 	ClusterDirectory string
 	// Shard is the part of each trace that this process plays.
@@ -214,7 +213,6 @@ func (e *Environment) connectFeed(ctx context.Context, executable string) (endpo
 	}
 	if endpoint.Idempotent {
 		endpoint.ReadOnly = new(true)
-		endpoint.PipelineDepth = e.FetchPipelineDepth
 	}
 	if e.Secure && status.HTTPS != nil {
 		endpoint.URL, endpoint.CAFile = status.HTTPS.QuoteURL, filepath.Join(e.directory, "feed.crt")

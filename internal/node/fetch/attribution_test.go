@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"bufio"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -46,20 +45,20 @@ func startSurplusServer(t *testing.T, surplusReply string) (url string) {
 
 func TestSurplusReplyIsNoResultOfAnotherRequest(t *testing.T) {
 	for name, settings := range map[string]topology.Endpoint{
-		"unsigned":               {Idempotent: true},
-		"unsigned and pipelined": {Idempotent: true, PipelineDepth: 4},
-		"signed":                 {PublicKeys: publicKeys},
-		"signed and idempotent":  {Idempotent: true, PublicKeys: publicKeys},
+		"unsigned":              {Idempotent: true},
+		"signed and read-only":  newReusingEndpoint(""),
+		"signed":                {PublicKeys: publicKeys},
+		"signed and idempotent": {Idempotent: true, PublicKeys: publicKeys},
 	} {
 		for _, surplusReply := range []string{formatSignedReply("1", "1"), refusalReply} {
 			settings.URL, settings.MaxConcurrency = startSurplusServer(t, surplusReply), 1
 			client := newClient(t, Config{}, settings)
 			for _, key := range []string{"0", "1", "2", "3"} {
 				result := testkit.Receive(t, startFetch(client, key))
-				if result.Status == platform.FetchInvalidSignature && settings.Idempotent {
+				if result.Status == platform.FetchInvalidSignature && settings.IsReadOnly() {
 					result = testkit.Receive(t, startFetch(client, key))
 				}
-				if result.HTTPStatus == http.StatusBadRequest && result.IsConnectionShared && settings.Idempotent {
+				if result.HTTPStatus == http.StatusBadRequest && result.IsConnectionShared && settings.IsReadOnly() {
 					result = testkit.Receive(t, startIsolatedFetch(client, key))
 				}
 				if result.Status != platform.FetchReplied || string(result.Body) != key {
@@ -122,11 +121,11 @@ func TestRefusalIsFollowedByNoOtherRequest(t *testing.T) {
 	}
 }
 
-func TestBodyWithoutALengthIsCompleteIfItIsBlankOrIgnored(t *testing.T) {
+func TestBodyWithoutALengthIsCompleteIfItIsIgnored(t *testing.T) {
 	for _, decodesReply := range []bool{false, true} {
 		for _, body := range []string{"", "\n", "1"} {
 			expected := platform.FetchReplied
-			if decodesReply && body == "1" {
+			if decodesReply {
 				expected = platform.FetchLost
 			}
 			url, requests := startScriptedServer(t)
@@ -171,12 +170,9 @@ func TestBodyWithoutALengthIsLostIfItMayBeTruncatedJSON(t *testing.T) {
 }
 
 func TestCutReplyIsLost(t *testing.T) {
-	formatSignature := func(body string) string {
-		return signing.SignatureHeader + ": " + signReply("key", []byte(requestBody), []byte(body)) + "\r\n"
-	}
 	for reply, expected := range map[string]platform.FetchStatus{
-		"HTTP/1.1 200 OK\r\n" + formatSignature("135000") + "\r\n":                                        platform.FetchLost,
-		"HTTP/1.1 200 OK\r\n" + formatSignature("") + "\r\n":                                              platform.FetchReplied,
+		"HTTP/1.1 200 OK\r\n" + formatSignatureHeader("135000") + "\r\n":                                  platform.FetchLost,
+		"HTTP/1.1 200 OK\r\n" + formatSignatureHeader("") + "\r\n":                                        platform.FetchReplied,
 		"HTTP/1.0 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n6\r\n":                                      platform.FetchLost,
 		"HTTP/1.0 200 OK\r\nContent-Length: 3\r\ntransfer-encoding: chunked\r\n\r\n3\r\n135\r\n0\r\n\r\n": platform.FetchLost,
 		"HTTP/1.0 200 OK\r\n\r\n6\r\n":                                                                    platform.FetchReplied,
@@ -202,43 +198,23 @@ func TestCutReplyIsLost(t *testing.T) {
 func TestReplyThatHasArrivedIsReadAfterItsDeadline(t *testing.T) {
 	url, requests := startScriptedServer(t)
 	client := newClient(t, Config{}, topology.Endpoint{URL: url})
-	endpoint, results := client.getEndpoints()[endpointName], make(chan platform.FetchResult, 1)
+	endpoint, results := client.getEndpoints()[endpointName], make(chan error, 1)
 	client.loops.StartTask(func(task *socketloop.Task) {
-		connection := &connection{target: endpoint.target, task: task}
+		connection := &pooledConnection{endpoint: endpoint, task: task}
 		defer connection.closeSocket()
-		call := &inFlightRequest{request: platform.FetchRequest{IdempotencyKey: "key"}, deadline: time.Now().Add(time.Hour)}
-		result, isSent := endpoint.sendRequests(connection, []*inFlightRequest{call})
-		if isSent {
+		err := connection.ensureOpen(time.Now().Add(time.Hour))
+		if err == nil {
+			_, err = connection.stream.Write(endpoint.target.appendRequest(nil, platform.FetchRequest{IdempotencyKey: "key"}))
+		}
+		if err == nil {
 			for !connection.socket.HasInput() && t.Context().Err() == nil {
 				time.Sleep(time.Millisecond)
 			}
 			_ = connection.socket.SetDeadline(time.Now())
-			result = connection.readReply()
+			_, err = connection.readResponse()
 		}
-		results <- result
+		results <- err
 	})
 	testkit.Receive(t, requests).sendReply(emptyReply)
-	expectStatus(t, results, platform.FetchReplied)
-}
-
-func TestReplyWithOversizedHeadersCountsByItsStatus(t *testing.T) {
-	for status, expected := range map[int]platform.FetchStatus{200: platform.FetchReplyTooLarge, 404: platform.FetchReplied} {
-		reply := fmt.Sprintf("HTTP/1.1 %d Text\r\nX: %s\r\nContent-Length: 2\r\n\r\n{}", status, strings.Repeat("x", maxReplyHeaderBytes))
-		if result := readReplies(strings.NewReader(reply), secrets{}, 1)[0]; result.Status != expected || result.HTTPStatus != status {
-			t.Errorf("the status %d gives %d %d (%s)", status, result.Status, result.HTTPStatus, result.Detail)
-		}
-	}
-}
-
-func TestKnownIssueReplyWithoutALengthCanLoseItsWholeBody(t *testing.T) {
-	url, requests := startScriptedServer(t)
-	results := startFetch(newClient(t, Config{}, topology.Endpoint{URL: url, Idempotent: true}), "key")
-	request := testkit.Receive(t, requests)
-	request.sendReply("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n")
-	request.socket.Close()
-	var violation error
-	if result := testkit.Receive(t, results); result.Status != platform.FetchLost {
-		violation = fmt.Errorf("the reply counts as complete with the body %q", result.Body)
-	}
-	testkit.ExpectFailure(t, violation)
+	testkit.RequireNoError(t, testkit.Receive(t, results))
 }

@@ -66,7 +66,7 @@ func BenchmarkFetch(b *testing.B) {
 		run := func(name string, settings topology.Endpoint) {
 			b.Run(fmt.Sprintf("rate=%d/%s", rate, name), func(b *testing.B) {
 				loop := eventloop.New()
-				settings.PublicKeys, settings.Idempotent = publicKeys, true
+				settings.PublicKeys, settings.ReadOnly = publicKeys, new(true)
 				client := newClient(b, Config{Post: loop.Post}, settings)
 				startCPUTime := getStatus().CPUTime
 				requestCount := runLoad(b, loop, client, int(float64(rate)*burstInterval.Seconds()))
@@ -76,7 +76,6 @@ func BenchmarkFetch(b *testing.B) {
 		}
 		run("http", topology.Endpoint{URL: url})
 		run("https", topology.Endpoint{URL: https.QuoteURL, CAFile: writeCAFile(b, []byte(https.Certificate))})
-		run("pipelined", topology.Endpoint{URL: url, PipelineDepth: feed.PipelineDepth})
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package fetch implements platform.Fetcher over HTTP. Redirects are not followed, and a request is not resent after a
 // failure.
 //
-// HTTP/1.1 matches replies to requests by their position, so one surplus reply shifts all later ones. A connection
-// therefore serves several requests only if signatures reveal such a shift, and the requests can be repeated.
+// HTTP/1.1 matches replies to requests by their position, so one surplus reply shifts all later ones. Such a
+// connection therefore serves several requests only if signatures reveal the shift, and the requests have no effects.
 package fetch
 
 import (
@@ -43,7 +43,7 @@ type Client struct {
 	localSettings map[string]resolvedSettings
 	replicated    *enginepb.Configuration
 
-	// loops run the workers of all endpoints.
+	// loops run the workers of each pooledTransport.
 	loops   *socketloop.Pool
 	results *resultQueue
 	// ctx ends at Close, which aborts the setup of connections.
@@ -54,12 +54,12 @@ type Client struct {
 
 var _ platform.Fetcher = (*Client)(nil)
 
-// inFlightRequest is one request in flight through a worker and the resultQueue.
+// inFlightRequest is one request in flight through a transport and the resultQueue.
 type inFlightRequest struct {
 	request platform.FetchRequest
 	result  platform.FetchResult
 	done    func(platform.FetchResult)
-	// deadline ends the attempt, including its wait for a worker.
+	// deadline ends the attempt, including its wait for a connection.
 	deadline time.Time
 	// pendingVerifier is nil if the endpoint has no keys, and once the reply has been verified.
 	pendingVerifier *signing.Verifier
@@ -67,6 +67,17 @@ type inFlightRequest struct {
 	lacksLength         bool
 	mayBeTruncated      bool
 	hasInvalidSignature *atomic.Bool
+}
+
+func (c *inFlightRequest) maySend() bool { return c.request.MaySend == nil || c.request.MaySend() }
+
+// ignoresBody and needsValue are both false for an executable whose SDK does not state its reply type.
+func (c *inFlightRequest) ignoresBody() bool {
+	return c.request.DecodesReply != nil && !*c.request.DecodesReply
+}
+
+func (c *inFlightRequest) needsValue() bool {
+	return c.request.DecodesReply != nil && *c.request.DecodesReply
 }
 
 // needsVerification holds only for a 2xx reply, the only kind that is signed.
@@ -151,12 +162,12 @@ func (c *Client) VerifyReply(
 // Close aborts the requests in flight, posts their results, and waits for the client's goroutines.
 func (c *Client) Close() {
 	for _, endpoint := range c.getEndpoints() {
-		endpoint.stopWorkers()
+		endpoint.drainConnections()
 	}
 	c.cancel()
 	c.loops.Close()
-	c.results.waitUntilDelivered()
 	c.goroutines.Wait()
+	c.results.waitUntilDelivered()
 }
 
 func isValidIdempotencyKey(key string) bool {

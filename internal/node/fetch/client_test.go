@@ -87,16 +87,11 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 			endpoint := client.getEndpoints()[endpointName]
 			results := make(chan platform.FetchResult, 2)
 			client.loops.StartTask(func(task *socketloop.Task) {
-				connection := &connection{target: endpoint.target, task: task}
+				connection := &pooledConnection{endpoint: endpoint, task: task}
 				defer connection.closeSocket()
 				for range cap(results) {
-					calls := []*inFlightRequest{{request: platform.FetchRequest{IdempotencyKey: "key"}}}
-					calls[0].deadline = time.Now().Add(endpoint.Timeout)
-					result, isSent := endpoint.sendRequests(connection, calls)
-					if isSent {
-						result = connection.readReply()
-					}
-					results <- result
+					request := platform.FetchRequest{IdempotencyKey: "key"}
+					results <- connection.exchangeRequest(&inFlightRequest{request: request, deadline: time.Now().Add(endpoint.Timeout)})
 					// This blocks the loop, so that the server's packet arrives without an event.
 					for connection.socket != nil && !connection.socket.HasInput() && t.Context().Err() == nil {
 						time.Sleep(time.Millisecond)
@@ -133,7 +128,10 @@ func TestRepliesAreClassified(t *testing.T) {
 		{name: "large length", reply: "HTTP/1.1 200 OK\r\nContent-Length: 65537\r\n\r\n", status: platform.FetchReplyTooLarge, httpStatus: 200, detail: "65536"},
 		{name: "large stream", reply: "HTTP/1.0 200 OK\r\n\r\nx" + largestBody, status: platform.FetchReplyTooLarge, httpStatus: 200},
 		{name: "large chunks", reply: chunked + "10000\r\n" + largestBody + "\r\n1\r\nx\r\n0\r\n\r\n", status: platform.FetchReplyTooLarge, httpStatus: 200},
-		{name: "large headers", reply: "HTTP/1.1 200 OK\r\nX: " + largestBody, status: platform.FetchReplyTooLarge, httpStatus: 200, detail: "16384"},
+		{name: "large headers", reply: "HTTP/1.1 200 OK\r\nX: " + largestBody + "\r\n\r\n{}", httpStatus: 200, body: "{}"},
+		{name: "large error", reply: "HTTP/1.1 503 Busy\r\nContent-Length: 65537\r\n\r\n", httpStatus: 503},
+		{name: "status zero", reply: "HTTP/1.1 000 Failed\r\nContent-Length: 2\r\n\r\n{}", status: platform.FetchLost},
+		{name: "other version", reply: "HTTP/2.0 200 OK\r\n\r\n13", status: platform.FetchLost},
 		{name: "truncated", reply: emptyReply[:len(emptyReply)-1], status: platform.FetchLost, detail: "closed"},
 		{name: "truncated chunks", reply: chunked + "1\r\na\r\n", status: platform.FetchLost},
 		{name: "malformed", reply: "secret\r\n\r\n", status: platform.FetchLost, detail: "protocol error"},
@@ -219,8 +217,8 @@ func TestOnlyUnusedConnectionsExpire(t *testing.T) {
 	busy := testkit.Receive(t, requests)
 	idle.sendSignedReply("{}")
 	expectStatus(t, results, platform.FetchReplied)
-	endpoint.stopUnusedWorkers()
-	endpoint.stopUnusedWorkers()
+	endpoint.transport.closeUnusedConnections()
+	endpoint.transport.closeUnusedConnections()
 	testkit.WaitUntil(t, "the idle connection is closed", func() bool { return idle.socket.SetNoDelay(true) != nil })
 	busy.sendSignedReply("{}")
 	expectStatus(t, busyResults, platform.FetchReplied)

@@ -81,13 +81,13 @@ func (c *Client) replaceEndpoints() {
 		if previous.hasSettings(effective[name]) {
 			next[name] = previous // It keeps its connections.
 		} else {
-			previous.stopWorkers()
+			previous.drainConnections()
 		}
 	}
 	for name, settings := range effective {
 		if next[name] == nil {
 			next[name] = newEndpoint(c, name, settings)
-			c.goroutines.Go(next[name].expireIdleWorkers)
+			c.goroutines.Go(next[name].expireIdleConnections)
 		}
 	}
 	c.endpoints.Store(&next)
@@ -96,9 +96,9 @@ func (c *Client) replaceEndpoints() {
 func convertDeclaration(declared *enginepb.EndpointDeclaration) topology.Endpoint {
 	endpoint := topology.Endpoint{
 		URL: declared.Url, ReadOnly: new(declared.ReadOnly), Idempotent: declared.Idempotent,
-		MaxConcurrency: int(declared.MaxConcurrency), PipelineDepth: int(declared.PipelineDepth),
-		Timeout:      topology.Duration(time.Duration(declared.Timeout) * time.Microsecond),
-		KeyRetention: topology.Duration(time.Duration(declared.KeyRetention) * time.Microsecond),
+		MaxConcurrency: int(declared.MaxConcurrency),
+		Timeout:        topology.Duration(time.Duration(declared.Timeout) * time.Microsecond),
+		KeyRetention:   topology.Duration(time.Duration(declared.KeyRetention) * time.Microsecond),
 	}
 	for _, key := range declared.PublicKeys {
 		endpoint.PublicKeys = append(endpoint.PublicKeys, base64.StdEncoding.EncodeToString(key))

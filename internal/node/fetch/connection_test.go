@@ -4,18 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
-	"testing/iotest"
 
-	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/platform/socketloop"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -69,32 +64,6 @@ func TestUnsolicitedReplyInTheTLSBufferIsNotGivenToTheNextRequest(t *testing.T) 
 	}
 }
 
-// readReplies parses replyCount pipelined replies from stream.
-func readReplies(stream io.Reader, endpointSecrets secrets, replyCount int) (results []platform.FetchResult) {
-	c := &connection{
-		target: &requestTemplate{secrets: endpointSecrets}, socket: socketloop.NewSocket(new(net.TCPConn)),
-		reader: bufio.NewReaderSize(stream, maxReplyHeaderBytes),
-	}
-	for range replyCount {
-		results = append(results, c.readReply())
-	}
-	return results
-}
-
-func TestOversizedErrorReplyKeepsItsStatus(t *testing.T) {
-	reply := "HTTP/1.1 503 Busy\r\nContent-Length: 65537\r\n\r\n" + strings.Repeat("x", limits.MaxPayloadBytes+1)
-	if result := readReplies(strings.NewReader(reply), secrets{}, 1)[0]; result.Status != platform.FetchReplied || result.HTTPStatus != 503 || len(result.Body) > 0 {
-		t.Fatalf("result = %d %d %.40q, expected a reply with status 503 and no body", result.Status, result.HTTPStatus, result.Body)
-	}
-}
-
-func TestStatusZeroIsNotASuccess(t *testing.T) {
-	const reply = "HTTP/1.1 000 Failed\r\nContent-Length: 2\r\n\r\n{}"
-	if result := readReplies(strings.NewReader(reply), secrets{}, 1)[0]; result.Status != platform.FetchLost {
-		t.Fatalf("result = %d %d, expected FetchLost", result.Status, result.HTTPStatus)
-	}
-}
-
 func TestSecretsAreMaskedInTheFormInWhichTheyAreSent(t *testing.T) {
 	const secret = "0123456789abcdef"
 	for _, value := range []string{secret + " ", "\t" + secret, "Bearer " + secret + " ", "Bearer\t" + secret} {
@@ -107,42 +76,4 @@ func TestSecretsAreMaskedInTheFormInWhichTheyAreSent(t *testing.T) {
 			}
 		}
 	}
-}
-
-// FuzzReadReplies requires that packet boundaries change no result, and that net/http finds the same status and body
-// in each leading reply that both parsers accept.
-func FuzzReadReplies(f *testing.F) {
-	f.Add([]byte(emptyReply + "HTTP/1.1 503 Busy\r\nContent-Length: 6\r\nConnection: close\r\n\r\nsecret" + emptyReply))
-	f.Add([]byte("HTTP/1.1 103 Hints\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1;a=b\r\nx\r\n0\r\nA: b\r\n\r\n" + emptyReply))
-	f.Add([]byte("HTTP/1.1 204 No Content\r\nContent-Length: 2\r\n\r\nHTTP/1.0 200 OK\r\n\r\nrest"))
-	f.Add([]byte("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1  000 \r\n\r\nbody"))
-	f.Add([]byte("HTTP/2.0 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n"))
-	f.Fuzz(func(t *testing.T, stream []byte) {
-		const replyCount = 3
-		results := readReplies(bytes.NewReader(stream), secrets{}, replyCount)
-		for index, split := range readReplies(iotest.OneByteReader(bytes.NewReader(stream)), secrets{}, replyCount) {
-			whole := results[index]
-			whole.Detail, split.Detail = "", ""
-			if fmt.Sprint(whole) != fmt.Sprint(split) || len(whole.Body) > limits.MaxPayloadBytes {
-				t.Fatalf("reply %d is %+v from one read, and %+v from single bytes", index, whole, split)
-			}
-		}
-		reader := bufio.NewReader(bytes.NewReader(stream))
-		for index, result := range results {
-			expected, err := http.ReadResponse(reader, nil)
-			for err == nil && expected.StatusCode/100 == 1 && expected.StatusCode != http.StatusSwitchingProtocols {
-				expected, err = http.ReadResponse(reader, nil)
-			}
-			if err != nil || result.Status != platform.FetchReplied || result.HTTPStatus/100 != 2 {
-				return
-			}
-			body, err := io.ReadAll(expected.Body)
-			if err != nil {
-				return
-			}
-			if result.HTTPStatus != expected.StatusCode || !bytes.Equal(result.Body, body) {
-				t.Fatalf("reply %d is %d %q, but net/http reads %d %q", index, result.HTTPStatus, result.Body, expected.StatusCode, body)
-			}
-		}
-	})
 }

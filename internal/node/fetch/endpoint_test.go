@@ -23,16 +23,16 @@ func TestRequestWaitsForAConnectionWhileNoHandshakeIsDue(t *testing.T) {
 	settings := newReusingEndpoint(server.URL)
 	settings.CAFile = writeCAFile(t, encodeCertificate(server))
 	client := newClient(t, Config{}, settings)
-	endpoint := client.getEndpoints()[endpointName]
+	pool := client.getEndpoints()[endpointName].transport.(*pooledTransport)
 	first := startFetch(client, "first")
 	firstAddress := testkit.Receive(t, addresses)
-	endpoint.mutex.Lock()
-	endpoint.nextStartTime = time.Now().Add(time.Hour)
-	endpoint.mutex.Unlock()
+	pool.mutex.Lock()
+	pool.nextStartTime = time.Now().Add(time.Hour)
+	pool.mutex.Unlock()
 	expired, second, last := startFetch(client, "expired"), startFetch(client, "second"), startFetch(client, "last")
-	endpoint.mutex.Lock()
-	endpoint.waitingPipelines[0][0].deadline = time.Now()
-	endpoint.mutex.Unlock()
+	pool.mutex.Lock()
+	pool.waitingCalls[0].deadline = time.Now()
+	pool.mutex.Unlock()
 
 	release <- struct{}{}
 	expectStatus(t, first, platform.FetchReplied)

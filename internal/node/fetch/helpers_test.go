@@ -115,7 +115,7 @@ func encodeCertificate(server *httptest.Server) []byte {
 
 // newReusingEndpoint returns settings with which a connection serves several requests.
 func newReusingEndpoint(url string) topology.Endpoint {
-	return topology.Endpoint{URL: url, Idempotent: true, PublicKeys: publicKeys}
+	return topology.Endpoint{URL: url, ReadOnly: new(true), PublicKeys: publicKeys}
 }
 
 // formatSignedReply returns the reply to the request of startFetch with key.
@@ -125,3 +125,28 @@ func formatSignedReply(key, body string) string {
 }
 
 func (r receivedRequest) sendSignedReply(body string) { r.sendReply(formatSignedReply(r.key, body)) }
+
+// forEachTransport runs test with the settings, without a URL, of a signed endpoint of each transport.
+func forEachTransport(t *testing.T, test func(t *testing.T, settings topology.Endpoint)) {
+	t.Run("standard", func(t *testing.T) { test(t, topology.Endpoint{Idempotent: true, PublicKeys: publicKeys}) })
+	t.Run("pooled", func(t *testing.T) { test(t, newReusingEndpoint("")) })
+}
+
+// fetchReply answers a request with reply, and closes the connection.
+func fetchReply(t *testing.T, settings topology.Endpoint, decodesReply bool, reply string) platform.FetchResult {
+	url, requests := startScriptedServer(t)
+	settings.URL = url
+	results := make(chan platform.FetchResult, 1)
+	newClient(t, Config{}, settings).Fetch(
+		platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: "key", Body: []byte(requestBody), DecodesReply: &decodesReply},
+		func(result platform.FetchResult) { results <- result })
+	request := testkit.Receive(t, requests)
+	request.sendReply(reply)
+	request.socket.Close()
+	return testkit.Receive(t, results)
+}
+
+// formatSignatureHeader returns the header line that signs body for fetchReply.
+func formatSignatureHeader(body string) string {
+	return signing.SignatureHeader + ": " + signReply("key", []byte(requestBody), []byte(body)) + "\r\n"
+}

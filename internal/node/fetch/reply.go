@@ -1,21 +1,13 @@
 package fetch
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/ed25519"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"reflect"
-	"regexp"
-	"strings"
-	"unicode"
-
-	"github.com/valyala/fasthttp"
 
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/limits"
@@ -23,136 +15,95 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// readReply reads the reply to the oldest unanswered request. It does not verify the signature.
-func (c *connection) readReply() platform.FetchResult {
-	if c.socket == nil {
-		return platform.FetchResult{Status: platform.FetchLost, Detail: "the connection ended at an earlier pipelined request"}
-	}
-	response := &c.response
-	err := c.readResponse()
-	if err != nil || c.hasInvalidFraming || response.ConnectionClose() || response.StatusCode() == http.StatusSwitchingProtocols {
-		c.closeSocket()
-	}
-	if errors.Is(err, fasthttp.ErrBodyTooLarge) || err == errHeadersTooLarge {
-		result := platform.FetchResult{
-			Status: platform.FetchReplyTooLarge, HTTPStatus: response.StatusCode(),
-			Detail: fmt.Sprintf("reply body exceeds the limit of %d bytes", limits.MaxPayloadBytes),
-		}
-		if err == errHeadersTooLarge {
-			result.Detail = err.Error()
-		}
-		// The status of an error decides whether the request is repeated, whatever the size of its page.
-		if !httpstatus.IsSuccess(result.HTTPStatus) {
-			result.Status, result.RetryAfter = platform.FetchReplied, parseRetryAfter(&response.Header)
-		}
-		return result
-	}
-	if err != nil {
-		return platform.FetchResult{Status: platform.FetchLost, Detail: "no complete reply: " + describeError(err)}
-	}
-	result := platform.FetchResult{
-		Status: platform.FetchReplied, HTTPStatus: response.StatusCode(),
-		Body: bytes.Clone(response.Body()), Signature: decodeSignature(response.Header.Peek(signing.SignatureHeader)),
-	}
-	if !httpstatus.IsSuccess(result.HTTPStatus) {
-		result.RetryAfter = parseRetryAfter(&response.Header)
-	}
-	return c.target.secrets.filterReply(result)
-}
-
-var errHeadersTooLarge = fmt.Errorf("reply headers exceed the limit of %d bytes", maxReplyHeaderBytes)
-
-// readResponse fills c.response. It reads the body separately, because fasthttp gives every finished one a length.
-// The status is also valid after errHeadersTooLarge and fasthttp.ErrBodyTooLarge.
-func (c *connection) readResponse() error {
-	header := &c.response.Header
-	c.response.SkipBody, c.lacksLength, c.hasInvalidFraming = true, false, false
-	hasInvalidFraming := c.peekInvalidFraming()
-	err := c.response.Read(c.reader)
-	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge && c.parseBufferedStatusLine() {
-		return errHeadersTooLarge
-	}
-	if err == nil {
-		err = checkStatusLine(header)
-	}
-	status, contentLength := header.StatusCode(), header.ContentLength()
-	if err != nil || status < http.StatusOK || status == http.StatusNoContent || status == http.StatusNotModified {
-		return err
-	}
-	c.hasInvalidFraming = hasInvalidFraming
-	if err := c.response.ReadBody(c.reader, limits.MaxPayloadBytes); err != nil {
-		return err
-	}
-	if contentLength == chunkedContentLength {
-		return header.ReadTrailer(c.reader)
-	}
-	c.lacksLength = contentLength < 0
-	return nil
-}
+// maxReplyHeaderBytes limits the status line and the headers of a reply.
+const maxReplyHeaderBytes = 1 << 20
 
 var (
-	headerEndPattern     = regexp.MustCompile(`\n\r?\n`)
-	chunkedHeaderPattern = regexp.MustCompile(`(?im)^transfer-encoding\s*:.*chunked`)
-	retryHeaderPattern   = regexp.MustCompile(`(?m)^(?i:retry-after|date):[\t -~]*\r\n`)
+	errBodyTooLarge      = fmt.Errorf("reply body exceeds the limit of %d bytes", limits.MaxPayloadBytes)
+	errInvalidStatusLine = errors.New("the status or the version of the reply is invalid")
 )
 
-// peekInvalidFraming reports whether the next reply is HTTP/1.0 and chunked (RFC 9112, section 6.1). fasthttp drops
-// that header, so the sizes of the chunks would become part of the body. The next read repeats any error.
-func (c *connection) peekInvalidFraming() bool {
-	const version = "HTTP/1.0"
-	input, err := c.reader.Peek(len(version))
-	for err == nil && bytes.HasPrefix(input, []byte(version)) {
-		input, _ = c.reader.Peek(c.reader.Buffered())
-		if end := headerEndPattern.FindIndex(input); end != nil {
-			return chunkedHeaderPattern.Match(input[:end[0]])
+// classifyResponse reads the body of response, for both transports. It does not verify the signature.
+func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Response, hasInvalidFraming bool) platform.FetchResult {
+	// Only a reply on an HTTP/2 connection has the field TLS.
+	if response.StatusCode < http.StatusContinue || response.ProtoMajor != 1 && response.TLS == nil {
+		return e.classifyExchangeError(errInvalidStatusLine)
+	}
+	body, err := readBody(response.Body, response.ContentLength)
+	if err == nil {
+		body, err = decompressBody(body, response.Header)
+	}
+	result := platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: response.StatusCode}
+	switch {
+	case err != nil && err != errBodyTooLarge:
+		return e.classifyExchangeError(err)
+	case !httpstatus.IsSuccess(result.HTTPStatus): // The status of an error counts whatever the size of its page.
+		result.Body, result.RetryAfter = body, parseRetryAfter(response.Header)
+		if err != nil {
+			result.Detail = err.Error()
 		}
-		input, err = c.reader.Peek(len(input) + 1)
+		return e.target.secrets.filterReply(result)
+	case !call.ignoresBody() && !isFinal(response):
+		return platform.FetchResult{
+			Status: platform.FetchLost, RetryAfter: parseRetryAfter(response.Header),
+			Detail: fmt.Sprintf("no final reply: the reply with status %d announces a later or larger result", result.HTTPStatus),
+		}
+	case err != nil:
+		result.Status, result.Detail = platform.FetchReplyTooLarge, err.Error()
+		return result
 	}
-	return false
+	result.Body, result.Signature = body, decodeSignature(response.Header.Get(signing.SignatureHeader))
+	if !call.ignoresBody() {
+		result.Body, err = decodeText(body, response.Header.Get("Content-Type"))
+	}
+	call.lacksLength = lacksLength(response)
+	call.mayBeTruncated = hasInvalidFraming ||
+		call.lacksLength && (err != nil || e.mayLackBytes(call, result.Body, result.Signature != nil))
+	if call.mayBeTruncated && !call.ignoresBody() && e.verifier == nil {
+		return truncatedResult
+	}
+	if err != nil {
+		// No release of the SDK decodes this body, whereas each would replace the invalid characters of the original.
+		result.Body, result.Detail = []byte(undecodableBody), err.Error()
+	}
+	if result.Signature != nil && !bytes.Equal(result.Body, body) {
+		result.SignedBody = body
+	}
+	return e.target.secrets.filterReply(result)
 }
 
-// chunkedContentLength is what fasthttp reports for a chunked body. Another negative length means that the end of the
-// connection ends the body.
-const chunkedContentLength = -1
-
-// parseBufferedStatusLine reports whether the unread input begins with the status line of a final reply.
-// It also parses the complete buffered headers that parseRetryAfter uses.
-func (c *connection) parseBufferedStatusLine() bool {
-	header := &c.response.Header
-	buffered, _ := c.reader.Peek(c.reader.Buffered())
-	line, headerLines, isComplete := bytes.Cut(buffered, []byte("\r\n"))
-	retryHeaders := bytes.Join(retryHeaderPattern.FindAll(headerLines, -1), nil)
-	text := string(line) + "\r\n" + string(retryHeaders) + "\r\n"
-	return isComplete && header.Read(bufio.NewReaderSize(strings.NewReader(text), len(text))) == nil &&
-		checkStatusLine(header) == nil && header.StatusCode() >= http.StatusOK
+// readBody takes the length of body, or a negative one if that is unknown. It returns nil with an error.
+func readBody(body io.Reader, length int64) (content []byte, err error) {
+	switch {
+	case length > limits.MaxPayloadBytes:
+		return nil, errBodyTooLarge
+	case length >= 0:
+		content = make([]byte, length)
+		_, err = io.ReadFull(body, content)
+	default:
+		content, err = io.ReadAll(io.LimitReader(body, limits.MaxPayloadBytes+1))
+	}
+	if len(content) > limits.MaxPayloadBytes {
+		err = errBodyTooLarge
+	}
+	if err != nil {
+		return nil, err
+	}
+	return content, nil
 }
 
-// isJSONPrefix reports whether body is not empty, and is the beginning of a longer JSON value. An empty body or
-// plain text is what many services answer to the reply type struct{}, and no other type decodes it.
-func isJSONPrefix(body []byte) bool {
-	if json.Valid(body) {
-		return unicode.IsDigit(rune(body[len(body)-1]))
+// isFinal reports whether the body of a 2xx response is the whole result, and not the description of a job.
+func isFinal(response *http.Response) bool {
+	if response.StatusCode == http.StatusAccepted {
+		header := response.Header
+		return header["Location"] == nil && header["Operation-Location"] == nil && header["Retry-After"] == nil
 	}
-	return json.NewDecoder(bytes.NewReader(body)).Decode(new(json.RawMessage)) == io.ErrUnexpectedEOF
-}
-
-var statusCodeField, _ = reflect.TypeFor[fasthttp.ResponseHeader]().FieldByName("statusCode")
-
-// checkStatusLine refuses what fasthttp misreads. It reads every version but 1.1 as 1.0, so chunk headers would become
-// part of the body. All its methods report the status 000 as 200, so only the parsed field shows it.
-func checkStatusLine(header *fasthttp.ResponseHeader) error {
-	if !header.IsHTTP11() && string(header.Protocol()) != "HTTP/1.0" {
-		return errors.New("the version is neither HTTP/1.1 nor HTTP/1.0")
-	}
-	if reflect.ValueOf(header).Elem().FieldByIndex(statusCodeField.Index).Int() == 0 {
-		return errors.New("the status is 000")
-	}
-	return nil
+	return response.StatusCode != http.StatusPartialContent
 }
 
 // decodeSignature returns nil unless header is a signature in standard base64.
-func decodeSignature(header []byte) []byte {
-	signature, err := base64.StdEncoding.AppendDecode(nil, header)
+func decodeSignature(header string) []byte {
+	signature, err := base64.StdEncoding.DecodeString(header)
 	if err != nil || len(signature) != ed25519.SignatureSize {
 		return nil
 	}

@@ -10,18 +10,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// checkReplyStatus answers a request with reply, and closes the connection.
 func checkReplyStatus(t *testing.T, settings topology.Endpoint, decodesReply bool, reply string, expected platform.FetchStatus) error {
-	url, requests := startScriptedServer(t)
-	settings.URL = url
-	results := make(chan platform.FetchResult, 1)
-	newClient(t, Config{}, settings).Fetch(
-		platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: "key", Body: []byte(requestBody), DecodesReply: &decodesReply},
-		func(result platform.FetchResult) { results <- result })
-	request := testkit.Receive(t, requests)
-	request.sendReply(reply)
-	request.socket.Close()
-	if status := testkit.Receive(t, results).Status; status != expected {
+	if status := fetchReply(t, settings, decodesReply, reply).Status; status != expected {
 		return fmt.Errorf("%q gives the status %d, expected %d", reply, status, expected)
 	}
 	return nil
@@ -51,10 +41,12 @@ func TestBlankReplyWithAnUnknownKeyIsKeptUnlessItCanBeRetried(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSignedReplyWithoutItsIgnoredBodyIsKept(t *testing.T) {
+// The same bytes are a complete blank reply under a key that is not configured yet. No program gets it before a key
+// has verified it.
+func TestSignedReplyWithoutItsIgnoredBodyStaysUnverified(t *testing.T) {
 	settings, reply := topology.Endpoint{PublicKeys: publicKeys}, formatCutReply("HTTP/1.1 200 OK", "135000", "")
 	testkit.RequireNoError(t, checkReplyStatus(t, settings, true, reply, platform.FetchLost))
-	testkit.ExpectFailure(t, checkReplyStatus(t, settings, false, reply, platform.FetchLost))
+	testkit.RequireNoError(t, checkReplyStatus(t, settings, false, reply, platform.FetchInvalidSignature))
 }
 
 func TestChunkedHTTP10ReplyIsAcceptedIfItIsSignedOrIgnored(t *testing.T) {

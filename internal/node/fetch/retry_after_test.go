@@ -19,7 +19,7 @@ func TestRetryAfterIsReadAsSecondsOrDate(t *testing.T) {
 	for value, expected := range map[string]time.Duration{
 		"120": 2 * time.Minute, "99999999999999999999": limits.MaxDuration, "-1": 0, "soon": 0,
 		"Sun, 06 Nov 1994 08:50:07 GMT" + date: 30 * time.Second,
-		"Sun, 06 Nov 1994 08:50:07 GMT":        0,
+		"Sun, 06 Nov 1994 08:50:07 GMT":        minRetryAfter, "0": minRetryAfter,
 	} {
 		results := startFetch(client, "key")
 		reply := "HTTP/1.1 429 Too Many Requests\r\nContent-Length: 0\r\nRetry-After: " + value + "\r\n\r\n"
@@ -29,6 +29,8 @@ func TestRetryAfterIsReadAsSecondsOrDate(t *testing.T) {
 		}
 	}
 }
+
+const largeHeaderBytes = 100_000
 
 const rateLimitStatusLine = "HTTP/1.1 429 Too Many Requests\r\n"
 
@@ -48,19 +50,17 @@ func checkRetryAfter(t *testing.T, headers string, expected time.Duration) error
 	return nil
 }
 
-func TestRetryAfterIsReadFromOversizedHeaders(t *testing.T) {
+func TestRetryAfterIsReadBeforeLargeHeaders(t *testing.T) {
 	for headers, expected := range map[string]time.Duration{
 		"Retry-After: 30\r\n": 30 * time.Second,
 		"date: Sun, 06 Nov 1994 08:49:37 GMT\r\nretry-after: Sun, 06 Nov 1994 08:50:37 GMT\r\n": time.Minute,
 		"X-Retry-After: 30\r\n": 0,
 		"Retry-After: soon\r\n": 0,
-		// The limit truncates this value after its first digit.
-		formatPaddingHeader(maxReplyHeaderBytes-len(rateLimitStatusLine+"Retry-After: 3")) + "Retry-After: 3x\r\n": 0,
 	} {
-		testkit.RequireNoError(t, checkRetryAfter(t, headers+formatPaddingHeader(maxReplyHeaderBytes), expected))
+		testkit.RequireNoError(t, checkRetryAfter(t, headers+formatPaddingHeader(largeHeaderBytes), expected))
 	}
 }
 
-func TestKnownIssueRetryAfterBeyondTheHeaderLimitIsIgnored(t *testing.T) {
-	testkit.ExpectFailure(t, checkRetryAfter(t, formatPaddingHeader(maxReplyHeaderBytes)+"Retry-After: 30\r\n", 30*time.Second))
+func TestRetryAfterIsReadAfterLargeHeaders(t *testing.T) {
+	testkit.RequireNoError(t, checkRetryAfter(t, formatPaddingHeader(largeHeaderBytes)+"Retry-After: 30\r\n", 30*time.Second))
 }

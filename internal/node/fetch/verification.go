@@ -24,7 +24,7 @@ func verifyBatch(verifier *signing.Verifier, calls []*inFlightRequest) {
 	for _, call := range calls {
 		if call.pendingVerifier == verifier && call.needsVerification() {
 			start, request := len(buffer), &call.request
-			buffer = signing.AppendSignedMessage(buffer, request.IdempotencyKey, request.Body, call.result.Body)
+			buffer = signing.AppendSignedMessage(buffer, request.IdempotencyKey, request.Body, call.result.GetSignedBody())
 			items = append(items, signing.SignedMessage{Message: buffer[start:], Signature: call.result.Signature})
 			verified, call.pendingVerifier = append(verified, call), nil
 		}
@@ -56,7 +56,7 @@ func (c *inFlightRequest) rejectSignature(verifier *signing.Verifier) {
 
 // lacksSignedNewline reports whether the signature covers the body and a newline after it.
 func (c *inFlightRequest) lacksSignedNewline(verifier *signing.Verifier) bool {
-	message := signing.AppendSignedMessage(nil, c.request.IdempotencyKey, c.request.Body, c.result.Body)
+	message := signing.AppendSignedMessage(nil, c.request.IdempotencyKey, c.request.Body, c.result.GetSignedBody())
 	return verifier.Verify(append(message, '\n'), c.result.Signature) ||
 		verifier.Verify(append(message, "\r\n"...), c.result.Signature)
 }

@@ -1,0 +1,77 @@
+package fetch
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+var errTLSHandshake = errors.New("TLS handshake failed")
+
+// handshakeAlerts are handshake_failure, bad_certificate and certificate_required (RFC 8446, section 6.2). With TLS 1.3
+// they arrive after the client's handshake has ended, but the server has accepted no application data.
+var handshakeAlerts = []string{tls.AlertError(40).Error(), tls.AlertError(42).Error(), tls.AlertError(116).Error()}
+
+// findRemoteAlert returns the text of the TLS alert that the server has sent, or "".
+func findRemoteAlert(err error) string {
+	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "remote error" {
+		return operation.Err.Error()
+	}
+	return ""
+}
+
+func isRefusedHandshake(err error) bool {
+	return slices.Contains(handshakeAlerts, findRemoteAlert(err))
+}
+
+// streamError has the fields of net/http's unexported error for an HTTP/2 stream, which errors.As converts to it.
+type streamError struct {
+	StreamID uint32
+	Code     uint32
+	Cause    error
+}
+
+func (e streamError) Error() string { return fmt.Sprint("HTTP/2 error code ", e.Code) }
+
+// isRefusedStream reports whether the server has stated that it has not processed the request (RFC 9113, section 8.7).
+func isRefusedStream(err error) bool {
+	const refusedStreamCode = 7
+	stream, _ := errors.AsType[streamError](err)
+	// net/http has no type for the error of a stream above the last one that GOAWAY names.
+	return stream.Code == refusedStreamCode || strings.HasSuffix(err.Error(), "received Server's graceful shutdown GOAWAY")
+}
+
+// describeError classifies err without quoting it, because its text may contain the host or parts of
+// the reply, and the description is stored in the transaction's record.
+func describeError(err error) string {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno.Error()
+	}
+	if _, ok := errors.AsType[*net.DNSError](err); ok {
+		return "the host name was not resolved"
+	}
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return "the server's certificate is not valid"
+	}
+	if stream, ok := errors.AsType[streamError](err); ok {
+		return stream.Error()
+	}
+	switch alert := findRemoteAlert(err); {
+	case alert != "":
+		return fmt.Sprintf("the server has sent the TLS alert %q", strings.TrimPrefix(alert, "tls: "))
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, context.DeadlineExceeded):
+		return "timeout"
+	case errors.Is(err, errTLSHandshake):
+		return errTLSHandshake.Error()
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, net.ErrClosed), errors.Is(err, context.Canceled):
+		return "the connection was closed"
+	}
+	return "protocol error"
+}

@@ -1,0 +1,184 @@
+package fetch
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// protocolCase is one way in which a request reaches a TLS server.
+type protocolCase struct{ isHTTP2, isPooled bool }
+
+func forEachProtocol(t *testing.T, test func(t *testing.T, protocol protocolCase)) {
+	for name, protocol := range map[string]protocolCase{"HTTP1": {}, "HTTP2": {isHTTP2: true}, "pooled": {isPooled: true}} {
+		t.Run(name, func(t *testing.T) { test(t, protocol) })
+	}
+}
+
+// startServer starts server with TLS, and returns a client of it.
+func (p protocolCase) startServer(t *testing.T, server *httptest.Server) *Client {
+	server.EnableHTTP2, server.Config.ErrorLog = p.isHTTP2, log.New(io.Discard, "", 0)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return newClient(t, Config{}, topology.Endpoint{
+		URL: server.URL, CAFile: writeCAFile(t, encodeCertificate(server)), PublicKeys: publicKeys, ReadOnly: &p.isPooled,
+	})
+}
+
+// replyWithAddress answers with the signed address of the client.
+func replyWithAddress(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	key := request.Header.Get(signing.IdempotencyKeyHeader)
+	writer.Header().Set(signing.SignatureHeader, signReply(key, body, []byte(request.RemoteAddr)))
+	fmt.Fprint(writer, request.RemoteAddr)
+}
+
+func startRequest(client *Client, request platform.FetchRequest) <-chan platform.FetchResult {
+	results := make(chan platform.FetchResult, 1)
+	request.Endpoint = endpointName
+	client.Fetch(request, func(result platform.FetchResult) { results <- result })
+	return results
+}
+
+func TestRequestIsNotResentIfTheServerClosesAfterProcessing(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, protocol protocolCase) {
+		for _, body := range []string{requestBody, ""} {
+			var paymentCount atomic.Int32
+			server := httptest.NewUnstartedServer(nil)
+			server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.Header.Get(signing.IdempotencyKeyHeader) == "payment" {
+					paymentCount.Add(1)
+					server.CloseClientConnections()
+				}
+				replyWithAddress(writer, request)
+			})
+			client := protocol.startServer(t, server)
+			expectStatus(t, startFetch(client, "first"), platform.FetchReplied)
+			expectStatus(t, startRequest(client, platform.FetchRequest{IdempotencyKey: "payment", Body: []byte(body)}), platform.FetchLost)
+			expectStatus(t, startFetch(client, "last"), platform.FetchReplied)
+			if count := paymentCount.Load(); count != 1 {
+				t.Errorf("the payment with the body %q has arrived %d times", body, count)
+			}
+		}
+	})
+}
+
+func TestRequestsLeaveAConnectionThatAnswersWithAnError(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, protocol protocolCase) {
+		var failingAddress atomic.Value
+		client := protocol.startServer(t, httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if failingAddress.CompareAndSwap(nil, request.RemoteAddr) || failingAddress.Load() == request.RemoteAddr {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+			replyWithAddress(writer, request)
+		})))
+		for _, expected := range []int{http.StatusServiceUnavailable, http.StatusOK} {
+			if status := expectStatus(t, startFetch(client, "key"), platform.FetchReplied).HTTPStatus; status != expected {
+				t.Fatalf("the status is %d, expected %d", status, expected)
+			}
+		}
+	})
+}
+
+func TestRefusedClientCertificateLeavesTheRequestUnsent(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, protocol protocolCase) {
+		for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+			server := httptest.NewUnstartedServer(http.HandlerFunc(replyWithAddress))
+			server.TLS = &tls.Config{ClientAuth: tls.RequireAnyClientCert, MaxVersion: version}
+			client := protocol.startServer(t, server)
+			for index := range 10 {
+				request := platform.FetchRequest{IdempotencyKey: "key", Body: make([]byte, index%2*60_000)}
+				if result := expectStatus(t, startRequest(client, request), platform.FetchNotSent); !strings.Contains(result.Detail, "TLS alert") {
+					t.Fatalf("with %s the detail is %q, expected the alert", tls.VersionName(version), result.Detail)
+				}
+			}
+		}
+	})
+}
+
+func TestRevokedRequestIsNotSent(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, protocol protocolCase) {
+		var requestCount atomic.Int32
+		client := protocol.startServer(t, httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			replyWithAddress(writer, request)
+		})))
+		revoked := platform.FetchRequest{IdempotencyKey: "revoked", MaySend: func() bool { return false }}
+		expectStatus(t, startRequest(client, revoked), platform.FetchRevoked)
+		expectStatus(t, startFetch(client, "next"), platform.FetchReplied)
+		if count := requestCount.Load(); count != 1 {
+			t.Errorf("the server has received %d requests, expected 1", count)
+		}
+	})
+}
+
+func TestBurstSharesOneHTTP2ConnectionUntilItsMaximumAge(t *testing.T) {
+	client := protocolCase{isHTTP2: true}.startServer(t, httptest.NewUnstartedServer(http.HandlerFunc(replyWithAddress)))
+	var burst []<-chan platform.FetchResult
+	for index := range 50 {
+		burst = append(burst, startFetch(client, fmt.Sprint(index)))
+	}
+	addresses := map[string]bool{}
+	for _, results := range burst {
+		addresses[string(expectStatus(t, results, platform.FetchReplied).Body)] = true
+	}
+	if len(addresses) != 1 {
+		t.Fatalf("the requests came from %v, expected one address", addresses)
+	}
+	standard := client.getEndpoints()[endpointName].transport.(*standardTransport)
+	standard.mutex.Lock()
+	for _, connection := range standard.shared {
+		connection.openTime = time.Now().Add(-maxConnectionAge)
+	}
+	standard.mutex.Unlock()
+	standard.closeUnusedConnections()
+	if result := expectStatus(t, startFetch(client, "key"), platform.FetchReplied); addresses[string(result.Body)] {
+		t.Error("the connection was reused after maxConnectionAge")
+	}
+}
+
+func TestOnlyAStreamThatTheServerRefusesIsUnsent(t *testing.T) {
+	const headersFrame, resetFrame, settingsFrame, goAwayFrame = 1, 3, 4, 7
+	const prefaceBytes, internalErrorCode, refusedStreamCode = 24, 2, 7
+	encodeFrame := func(kind, streamID byte, words ...uint32) []byte {
+		frame, _ := binary.Append([]byte{0, 0, byte(4 * len(words)), kind, 0, 0, 0, 0, streamID}, binary.BigEndian, words)
+		return frame
+	}
+	for name, test := range map[string]struct {
+		frame    []byte
+		expected platform.FetchStatus
+	}{
+		"refused stream":           {encodeFrame(resetFrame, 1, refusedStreamCode), platform.FetchNotSent},
+		"GOAWAY before the stream": {encodeFrame(goAwayFrame, 0, 0, 0), platform.FetchNotSent},
+		"failed stream":            {encodeFrame(resetFrame, 1, internalErrorCode), platform.FetchLost},
+		"GOAWAY after the stream":  {encodeFrame(goAwayFrame, 0, 1, 0), platform.FetchLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			serveConnection := func(_ *http.Server, session *tls.Conn, _ http.Handler) {
+				_, err := io.CopyN(io.Discard, session, prefaceBytes)
+				for header := make([]byte, 9); err == nil && header[3] != headersFrame; {
+					_, _ = io.CopyN(io.Discard, session, int64(binary.BigEndian.Uint16(header[1:])))
+					_, err = io.ReadFull(session, header)
+				}
+				_, _ = session.Write(append(encodeFrame(settingsFrame, 0), test.frame...))
+				_ = session.CloseWrite()
+				_, _ = io.Copy(io.Discard, session)
+			}
+			server := httptest.NewUnstartedServer(nil)
+			server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){protocolHTTP2: serveConnection}
+			expectStatus(t, startFetch(protocolCase{isHTTP2: true}.startServer(t, server), "key"), test.expected)
+		})
+	}
+}
