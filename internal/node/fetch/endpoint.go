@@ -67,7 +67,7 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 		settings: settings,
 	}
 	if e.ReadOnly && len(settings.PublicKeys) > 0 {
-		e.transport = newKeepAliveTransport(e)
+		e.transport = &pooledTransport{endpoint: e}
 	} else {
 		e.transport = newStandardTransport(e)
 	}
