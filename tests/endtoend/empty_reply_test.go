@@ -25,7 +25,7 @@ func TestEmptyReplyWithoutALengthIsLost(t *testing.T) {
 	c := startProgramCluster(t, fetchProgramPath, localcluster.Config{Endpoints: map[string]topology.Endpoint{
 		"idempotent": {URL: server.URL, Idempotent: true}, "once": {URL: server.URL}, "notifications": {URL: server.URL},
 	}})
-	for name, expected := range map[string]string{"idempotent": "undecodable_reply", "once": "undecodable_reply", "notifications": "price 0"} {
+	for name, expected := range map[string]string{"idempotent": "price 7", "once": "outcome_unknown", "notifications": "price 0"} {
 		c.startAll(newFetchCall(name, name, 0))
 		c.checkFetchResult(name, expected)
 	}
