@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 func TestDefaultClusterExchangesChunksBetweenAllGroups(t *testing.T) {
@@ -26,9 +25,6 @@ func TestDefaultClusterExchangesChunksBetweenAllGroups(t *testing.T) {
 	c.RequireCounter(accounts, "payee", 60)
 	for source := range 3 {
 		state := c.groups[source].state
-		if version := state.GetFormatVersion(); version != formatversion.Latest {
-			t.Errorf("group %d has format version %d, expected %d", source, version, formatversion.Latest)
-		}
 		for destination := range 3 {
 			stream := state.GetStream(destination)
 			if source != destination && (stream.LastSent == 0 || stream.LastAcknowledged != stream.LastSent) {

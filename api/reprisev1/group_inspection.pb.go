@@ -1146,14 +1146,13 @@ const file_reprise_v1_group_inspection_proto_rawDesc = "" +
 	"shardCount\"$\n" +
 	"\x12CloseExportRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x15\n" +
-	"\x13CloseExportResponse2\xa2\a\n" +
+	"\x13CloseExportResponse2\xbd\x06\n" +
 	"\x16GroupInspectionService\x12V\n" +
 	"\vInspectHome\x12&.reprise.v1.DescribeTransactionRequest\x1a\x1f.reprise.v1.InspectHomeResponse\x12V\n" +
 	"\vReplayWaits\x12&.reprise.v1.DescribeTransactionRequest\x1a\x1f.reprise.v1.ReplayWaitsResponse\x12c\n" +
 	"\x12InspectParticipant\x12%.reprise.v1.InspectParticipantRequest\x1a&.reprise.v1.InspectParticipantResponse\x12f\n" +
 	"\x13ResolveTransactions\x12&.reprise.v1.ResolveTransactionsRequest\x1a'.reprise.v1.ResolveTransactionsResponse\x12]\n" +
-	"\x10ScanTransactions\x12#.reprise.v1.ScanTransactionsRequest\x1a$.reprise.v1.ScanTransactionsResponse\x12c\n" +
-	"\x12CompareLockedReads\x12%.reprise.v1.CompareLockedReadsRequest\x1a&.reprise.v1.CompareLockedReadsResponse\x12]\n" +
+	"\x10ScanTransactions\x12#.reprise.v1.ScanTransactionsRequest\x1a$.reprise.v1.ScanTransactionsResponse\x12]\n" +
 	"\x10ScanReservations\x12#.reprise.v1.ListReservationsRequest\x1a$.reprise.v1.ListReservationsResponse\x12K\n" +
 	"\n" +
 	"OpenExport\x12\x1d.reprise.v1.OpenExportRequest\x1a\x1e.reprise.v1.OpenExportResponse\x12K\n" +
@@ -1222,23 +1221,21 @@ var file_reprise_v1_group_inspection_proto_depIdxs = []int32{
 	2,  // 14: reprise.v1.GroupInspectionService.InspectParticipant:input_type -> reprise.v1.InspectParticipantRequest
 	4,  // 15: reprise.v1.GroupInspectionService.ResolveTransactions:input_type -> reprise.v1.ResolveTransactionsRequest
 	7,  // 16: reprise.v1.GroupInspectionService.ScanTransactions:input_type -> reprise.v1.ScanTransactionsRequest
-	10, // 17: reprise.v1.GroupInspectionService.CompareLockedReads:input_type -> reprise.v1.CompareLockedReadsRequest
-	26, // 18: reprise.v1.GroupInspectionService.ScanReservations:input_type -> reprise.v1.ListReservationsRequest
-	13, // 19: reprise.v1.GroupInspectionService.OpenExport:input_type -> reprise.v1.OpenExportRequest
-	15, // 20: reprise.v1.GroupInspectionService.ReadExport:input_type -> reprise.v1.ReadExportRequest
-	17, // 21: reprise.v1.GroupInspectionService.CloseExport:input_type -> reprise.v1.CloseExportRequest
-	0,  // 22: reprise.v1.GroupInspectionService.InspectHome:output_type -> reprise.v1.InspectHomeResponse
-	1,  // 23: reprise.v1.GroupInspectionService.ReplayWaits:output_type -> reprise.v1.ReplayWaitsResponse
-	3,  // 24: reprise.v1.GroupInspectionService.InspectParticipant:output_type -> reprise.v1.InspectParticipantResponse
-	5,  // 25: reprise.v1.GroupInspectionService.ResolveTransactions:output_type -> reprise.v1.ResolveTransactionsResponse
-	8,  // 26: reprise.v1.GroupInspectionService.ScanTransactions:output_type -> reprise.v1.ScanTransactionsResponse
-	11, // 27: reprise.v1.GroupInspectionService.CompareLockedReads:output_type -> reprise.v1.CompareLockedReadsResponse
-	27, // 28: reprise.v1.GroupInspectionService.ScanReservations:output_type -> reprise.v1.ListReservationsResponse
-	14, // 29: reprise.v1.GroupInspectionService.OpenExport:output_type -> reprise.v1.OpenExportResponse
-	16, // 30: reprise.v1.GroupInspectionService.ReadExport:output_type -> reprise.v1.ReadExportResponse
-	18, // 31: reprise.v1.GroupInspectionService.CloseExport:output_type -> reprise.v1.CloseExportResponse
-	22, // [22:32] is the sub-list for method output_type
-	12, // [12:22] is the sub-list for method input_type
+	26, // 17: reprise.v1.GroupInspectionService.ScanReservations:input_type -> reprise.v1.ListReservationsRequest
+	13, // 18: reprise.v1.GroupInspectionService.OpenExport:input_type -> reprise.v1.OpenExportRequest
+	15, // 19: reprise.v1.GroupInspectionService.ReadExport:input_type -> reprise.v1.ReadExportRequest
+	17, // 20: reprise.v1.GroupInspectionService.CloseExport:input_type -> reprise.v1.CloseExportRequest
+	0,  // 21: reprise.v1.GroupInspectionService.InspectHome:output_type -> reprise.v1.InspectHomeResponse
+	1,  // 22: reprise.v1.GroupInspectionService.ReplayWaits:output_type -> reprise.v1.ReplayWaitsResponse
+	3,  // 23: reprise.v1.GroupInspectionService.InspectParticipant:output_type -> reprise.v1.InspectParticipantResponse
+	5,  // 24: reprise.v1.GroupInspectionService.ResolveTransactions:output_type -> reprise.v1.ResolveTransactionsResponse
+	8,  // 25: reprise.v1.GroupInspectionService.ScanTransactions:output_type -> reprise.v1.ScanTransactionsResponse
+	27, // 26: reprise.v1.GroupInspectionService.ScanReservations:output_type -> reprise.v1.ListReservationsResponse
+	14, // 27: reprise.v1.GroupInspectionService.OpenExport:output_type -> reprise.v1.OpenExportResponse
+	16, // 28: reprise.v1.GroupInspectionService.ReadExport:output_type -> reprise.v1.ReadExportResponse
+	18, // 29: reprise.v1.GroupInspectionService.CloseExport:output_type -> reprise.v1.CloseExportResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name

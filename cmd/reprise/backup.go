@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +25,6 @@ type backupOutput struct {
 	ExecutableCount      int       `json:"executable_count"`
 	StoredBytes          int64     `json:"stored_bytes"`
 	DurationMs           int64     `json:"duration_ms"`
-	RepairCount          int       `json:"repair_count,omitempty"`
 }
 
 func addBackupCommands(root *cobra.Command) {
@@ -96,16 +94,6 @@ memory and the temporary disk space of one group's state.`,
 	return command
 }
 
-// printRepairs lists the damaged map entries and counters of source on standard error, and returns their number.
-func printRepairs(command *cobra.Command, source *restore.Source) (count int) {
-	lines := source.FormatRepairs()
-	count = strings.Count(lines, "\n")
-	if count > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "The source cluster had lost map values. A restore repairs these %d keys; see \"Lost map values\" in docs/upgrade.md.\n%s", count, lines)
-	}
-	return count
-}
-
 func addTemporaryDirectoryFlag(command *cobra.Command, temporaryDirectory *string) {
 	command.Flags().StringVar(temporaryDirectory, "temp-dir", "", "the `DIRECTORY` for temporary files (default: the system's)")
 }
@@ -126,7 +114,6 @@ func printBackup(command *cobra.Command, action string, source *restore.Source, 
 	for _, group := range source.Groups {
 		output.OpenTransactionCount += group.OpenTransactionCount
 	}
-	output.RepairCount = printRepairs(command, source)
 	if printsJSON {
 		return printJSON(command, output)
 	}

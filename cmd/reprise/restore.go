@@ -49,7 +49,6 @@ and its own group's directory. The cluster starts paused; see 'reprise restore s
 			if err != nil {
 				return err
 			}
-			printRepairs(command, source)
 			fmt.Fprintf(command.OutOrStdout(), "Restored %s for node %v of cluster %s.\n", config.DataDirectory, config.Self, config.Topology.ClusterID)
 			return nil
 		},
@@ -94,7 +93,6 @@ func newRestoreDevCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			printRepairs(command, source)
 			fmt.Fprintf(command.OutOrStdout(), "Restored %d nodes. 'reprise dev --data-dir %s' starts them, paused.\n", platform.GroupSize*len(source.Groups), directory)
 			return nil
 		},

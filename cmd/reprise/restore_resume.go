@@ -15,7 +15,6 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 const (
@@ -95,7 +94,7 @@ type restoredGroup struct {
 
 func (g restoredGroup) mayHoldRequests() bool {
 	holdsEndpoint := slices.ContainsFunc(g.EndpointRequests, func(text string) bool { return strings.HasSuffix(text, "="+requestsHold) })
-	return g.FormatVersion >= formatversion.Version4 && (g.UncertainKeys == "" || g.UncertainKeys == requestsHold || holdsEndpoint)
+	return (g.UncertainKeys == "" || g.UncertainKeys == requestsHold || holdsEndpoint)
 }
 
 // getEndpointPolicy returns an empty string if endpoint has no policy.
@@ -150,7 +149,7 @@ func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus) restoreStatusOu
 		}
 		if status.RepeatsRequests {
 			group.NonIdempotentRequests = requestsSend
-		} else if !status.IsPaused && status.FormatVersion >= formatversion.Version4 {
+		} else if !status.IsPaused {
 			group.NonIdempotentRequests = requestsUnknown
 		}
 		group.UncertainKeys, group.EndpointRequests = formatKeyPolicy(status.UncertainKeyPolicy), []string{}
@@ -306,7 +305,7 @@ type resumeFlags struct {
 	nonIdempotentRequests, uncertainKeys        string
 	idempotentRequests                          string
 	endpointRequests                            map[string]string
-	repeatsUpgrade, keepsWrongReads             bool
+	repeatsUpgrade                              bool
 }
 
 // newRequest returns a request that lacks only what completeRequest adds.
@@ -406,9 +405,6 @@ overdue transactions can still commit.`,
 				return err
 			}
 			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-				if err := options.checkRestoredReads(ctx, command, cluster); err != nil {
-					return err
-				}
 				// The duration of that check depends on the number of locks, so --timeout starts again.
 				ctx, cancel := context.WithTimeout(command.Context(), options.timeout)
 				defer cancel()
@@ -448,7 +444,6 @@ overdue transactions can still commit.`,
 		"`ENDPOINT=POLICY` for every request of a restored transaction to an idempotent endpoint: hold, unknown or send")
 	flags.BoolVar(&options.repeatsUpgrade, "repeat-upgrade", false,
 		"state that the source cluster raised its format version to 4 before the starts that are repeated next")
-	addKeepWrongReadsFlag(command, &options.keepsWrongReads)
 	command.MarkFlagsMutuallyExclusive("hold-timers", "abort-overdue")
 	return command
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // Apply implements consensus.Application. It has three phases: decodeEntry, applyToState and distributeResult.
-func (r *Replica) Apply(index, term uint64, data []byte) {
+func (r *Replica) Apply(index, _ uint64, data []byte) {
 	if r.isStopped || r.divergence.hasApplyFailed() {
 		return
 	}
@@ -33,9 +33,6 @@ func (r *Replica) Apply(index, term uint64, data []byte) {
 	}
 	// Applying takes milliseconds under load. The messages with the new commit index must not wait for it.
 	r.flushFrames()
-	if !r.prepareStateFor(index, data) {
-		return
-	}
 	entry := &r.entry
 	if err := decodeEntry(entry, index, data); err != nil {
 		r.stopForReplacement(err)
@@ -45,10 +42,6 @@ func (r *Replica) Apply(index, term uint64, data []byte) {
 	if r.machine.state.BeginsBackupEpoch(entry) {
 		r.checkpoints.handleCut(index-1, entry, r.configuration.getConfiguration().GetRetention(), r.estimateTime())
 	}
-	if entry.FormatVersion >= formatversion.Version4 && !r.machine.state.HasVersion4() && !r.machine.isNewGroup() {
-		r.replayCheck.isUpgradeUnconfirmed = true
-	}
-	r.machine.state.SetLogTerm(term)
 	result := r.applyToState(index, entry)
 	// No component may see a result that rests on a failed read of the data store or on a wrong shard map.
 	if err := r.machine.data.Err(); err != nil {
@@ -176,15 +169,12 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 		if r.IsLeading() && attestation.HasExecuted(entry) {
 			r.replayer.RecordExecutions(count, replays)
 		} else {
-			r.replayer.ReplayTransactions(index, stateHash, count, r.revertMisreadsOfOldLeader(replays))
+			r.replayer.ReplayTransactions(index, stateHash, count, replays)
 		}
 	}
 	r.replayTasks.Flush()
 	r.replayer.DeleteReplays(result.Ended)
 	if serving := r.leadership.leader; serving != nil {
-		if r.replayCheck.isUpgradeUnconfirmed {
-			serving.RequireMajorityConfirmation()
-		}
 		serving.HandleApplied(index, stateHash, entry, result, r.config.Statistics.prepareOwnEntry(entry, result))
 		// The watchers follow the Leader, whose AwaitConfirmation covers this entry only after HandleApplied.
 		r.watchers.notifyOutcomes(result, serving.AwaitConfirmation)

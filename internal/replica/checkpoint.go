@@ -134,17 +134,12 @@ func (c *checkpointer) logRemoval(err error) {
 func (c *checkpointer) handleCut(index uint64, next *enginepb.Entry, retentionMicros, groupTime int64) {
 	cut := next.BackupCut
 	c.discardCheckpoint(fmt.Sprintf("the backup of epoch %d has replaced it", cut.Epoch))
-	unverifiedID := c.machine.state.FindUnverifiedTransactionID()
 	switch age := time.Duration(groupTime-next.Time) * time.Microsecond; {
 	case int(cut.Slot) != c.self.Slot:
 		c.lastFailure = fmt.Sprintf("the node in slot %d has the checkpoint of epoch %d", cut.Slot, cut.Epoch)
 	case age > checkpointIdleTimeout:
 		c.lastFailure = fmt.Sprintf("the cut was %v old when it was applied",
 			age.Round(time.Second))
-	case unverifiedID != "":
-		// A backup has no step histories, so its restore would run the step again, and could commit a reported abort.
-		c.lastFailure = fmt.Sprintf("the previous release may have aborted transaction %q; "+
-			"repeat the backup after its next step, which waits while its deployment is paused", unverifiedID)
 	default:
 		now := c.loop.Now()
 		c.current = &storedCheckpoint{

@@ -42,8 +42,6 @@ type Config struct {
 	Observer Observer
 	// AddressHashBits is zero outside the simulator; see engine.State.SetAddressHashBits.
 	AddressHashBits int
-	// InitialFormatVersion is zero outside the simulator. It limits the format version at which a new group starts.
-	InitialFormatVersion uint32
 	// Statistics may be nil.
 	Statistics *Statistics
 

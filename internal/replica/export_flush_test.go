@@ -2,7 +2,7 @@ package replica
 
 // RequestEntry makes the Leader propose an entry at its next flush.
 func (r *Replica) RequestEntry() {
-	r.leadership.leader.RaiseFormatVersion(r.machine.getFormatVersion(), func(bool) {})
+	r.leadership.leader.ProposeEntry(func(bool) {})
 }
 
 // StopWithError stops the replica as a failed read of the data store does.

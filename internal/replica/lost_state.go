@@ -22,7 +22,7 @@ const receiptProbeInterval = time.Second
 // count, because each may be damaged, and a report outlasts the damage. An acknowledgment suffices alone, since a peer
 // of its sender has confirmed it.
 //
-// From format version 4 on, a leader sends a barrier to each group that it has never written to, so that every other
+// A leader sends a barrier to each group that it has never written to, so that every other
 // group has such a count. A new group writes no entry before their leaders have reported zero; see shardMapGuard.
 type lostStateDetector struct {
 	environment
@@ -53,7 +53,7 @@ func (d *lostStateDetector) newProbeReply(group int, isStateTrusted bool) *peerp
 	// The count of a leader is taken as current, so it must have applied the whole log.
 	status := d.leadership.consensus.GetStatus()
 	mayLag := status.Role == consensus.RoleLeader && !status.Serving
-	if d.machine.state == nil || d.machine.version2 != nil || !isStateTrusted || mayLag {
+	if d.machine.state == nil || !isStateTrusted || mayLag {
 		return &peerpb.Frame{}
 	}
 	return &peerpb.Frame{ReceivedSequence: new(d.machine.state.GetStream(group).LastReceived)}
@@ -62,7 +62,7 @@ func (d *lostStateDetector) newProbeReply(group int, isStateTrusted bool) *peerp
 // handleTick repeats a new leader's probes of the groups that it has never written to, until they have answered. It then
 // sends them a first chunk.
 func (d *lostStateDetector) handleTick() {
-	if leader := d.leadership.leader; leader != nil && d.machine.state.HasVersion4() {
+	if leader := d.leadership.leader; leader != nil {
 		for group, hasReported := range d.hasReported {
 			if hasReported && d.machine.state.GetStream(group).LastSent == 0 {
 				leader.SendBarrier(group)
@@ -81,7 +81,7 @@ func (d *lostStateDetector) handleTick() {
 
 // leadsNewGroup reports whether this replica is about to write its group's first entry.
 func (d *lostStateDetector) leadsNewGroup() bool {
-	return d.machine.isNewGroup() && d.machine.version2 == nil && d.leadership.consensus.GetStatus().Serving
+	return d.machine.isNewGroup() && d.leadership.consensus.GetStatus().Serving
 }
 
 func (d *lostStateDetector) observeFrame(from platform.NodeID, frame *peerpb.Frame) {

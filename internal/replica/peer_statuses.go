@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
@@ -123,7 +122,7 @@ func (s *peerStatuses) describeMember(slot int) attestation.Member {
 	case !status.Voter:
 		member.SkipDetail = "it is not yet a voter"
 	default:
-		member.SkipReason, member.IgnoresTaskChecks = attestation.NotSkipped, status.MaxFormatVersion < formatversion.Version4
+		member.SkipReason = attestation.NotSkipped
 	}
 	return member
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"github.com/gendry-freight/reprise/internal/consensus"
-	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
@@ -30,8 +29,7 @@ type indexedHash struct{ Index, Hash uint64 }
 type confirmedState struct {
 	State             indexedHash
 	DurableBlockCount uint64
-	// SupersededStepCount is the number of superseded steps that the replay voided. One more invalidates State.
-	SupersededStepCount uint64
+	_                 uint64
 }
 
 func (s confirmedState) encodeRecord() []byte {
@@ -45,8 +43,7 @@ func (s confirmedState) encodeRecord() []byte {
 // It stores the latest state hash that a peer has had too. That hash includes a chain over all earlier entries. One
 // that no peer has confirmed may come from damaged memory, which a restart is meant to repair.
 //
-// From format version 4 on, those hashes come from the confirmation entries, which cover every output of the group.
-// Before, they come from the statuses of the peers.
+// Those hashes come from the confirmation entries, which cover every output of the group.
 type replayCheck struct {
 	environment
 	fileSystem platform.FileSystem
@@ -60,15 +57,9 @@ type replayCheck struct {
 	// confirmed is the latest hash that a peer has had too, and stored the latest one in the file.
 	confirmed, stored indexedHash
 	durableBlockCount uint64
-	// supersededStepCount is constant, because the replica restarts when it records a superseded step.
-	supersededStepCount uint64
 	// nextRecord is the record that does not hold stored.
 	nextRecord int
 	isWriting  bool
-	// isUpgradeUnconfirmed is set from the raise to format version 4 to the first confirmation entry. The repair of lost
-	// map values can make two replicas differ from the others in the same way, so that entry requires a majority. No
-	// snapshot is written meanwhile, so a restart derives the same value.
-	isUpgradeUnconfirmed bool
 }
 
 // openReplayCheck blocks. It ignores a damaged or unreadable record, which only makes the check cover less of the log.
@@ -80,12 +71,6 @@ func openReplayCheck(env environment, fileSystem platform.FileSystem, directory 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(platform.ClassifyReadError(err), platform.ErrUnreadable) {
 		return nil, err
 	}
-	// The stateLoader reports a damaged file, for which the replica is rebuilt.
-	supersededSteps, err := readSupersededSteps(fileSystem, directory)
-	if err != nil && !errors.Is(platform.ClassifyReadError(err), platform.ErrCorrupt) {
-		return nil, err
-	}
-	c.supersededStepCount = uint64(len(supersededSteps))
 	recordBytes := len(confirmedState{}.encodeRecord())
 	for record := range confirmedStateRecordCount {
 		encoded := content[min(record*confirmedStateBlockBytes, len(content)):]
@@ -94,7 +79,7 @@ func openReplayCheck(env environment, fileSystem platform.FileSystem, directory 
 		if err == nil {
 			_, err = binary.Decode(payload, binary.LittleEndian, &decoded)
 		}
-		if err == nil && decoded.SupersededStepCount == c.supersededStepCount && decoded.State.Index > c.stored.Index {
+		if err == nil && decoded.State.Index > c.stored.Index {
 			c.stored, c.nextRecord = decoded.State, (record+1)%confirmedStateRecordCount
 			c.durableBlockCount = decoded.DurableBlockCount
 		}
@@ -119,7 +104,6 @@ func (c *replayCheck) isPending() bool { return c.expected.Index != 0 }
 // handleSnapshot is called when the state is replaced by that after the entry at index, which a peer has confirmed.
 func (c *replayCheck) handleSnapshot(index uint64) {
 	clear(c.recentHashes[:])
-	c.isUpgradeUnconfirmed = false
 	if index >= c.expected.Index {
 		c.expected = indexedHash{}
 	}
@@ -143,7 +127,6 @@ func (c *replayCheck) checkEntry(index, hash uint64) error {
 // checkLoggedHash takes the content of a confirmation entry. The error matches platform.ErrIrreproducibleState if an
 // earlier process has had the logged hash. After any error, isPending is true.
 func (c *replayCheck) checkLoggedHash(logged indexedHash) error {
-	c.isUpgradeUnconfirmed = false
 	own := c.recentHashes[logged.Index%recentHashCount]
 	if own.Index != logged.Index {
 		return nil // The entry precedes the snapshot, or is so old that its confirmation releases no output.
@@ -168,18 +151,6 @@ func newReplayError(difference error) error {
 		"start the release that wrote the log, and see docs/recovery.md", platform.ErrIrreproducibleState, difference)
 }
 
-func (c *replayCheck) getLatestHash() *peerpb.StateHash {
-	return &peerpb.StateHash{Index: c.latest.Index, Hash: c.latest.Hash}
-}
-
-// recordPeerHash accepts nil.
-func (c *replayCheck) recordPeerHash(reported *peerpb.StateHash) {
-	peerHash := indexedHash{reported.GetIndex(), reported.GetHash()}
-	if peerHash.Index > c.confirmed.Index && c.recentHashes[peerHash.Index%recentHashCount] == peerHash {
-		c.confirmed = peerHash
-	}
-}
-
 // handleTick stores the confirmed hash. After an error the next tick tries again.
 func (c *replayCheck) handleTick(durableBlockCount uint64) {
 	c.durableBlockCount = durableBlockCount
@@ -187,7 +158,7 @@ func (c *replayCheck) handleTick(durableBlockCount uint64) {
 		return
 	}
 	c.isWriting = true
-	confirmed, record := confirmedState{c.confirmed, durableBlockCount, c.supersededStepCount}, c.nextRecord
+	confirmed, record := confirmedState{State: c.confirmed, DurableBlockCount: durableBlockCount}, c.nextRecord
 	c.loop.Submit(platform.QueueMaintenance, func() func() {
 		err := c.writeRecord(record, confirmed)
 		return func() {
@@ -204,7 +175,7 @@ func (c *replayCheck) storeLastHash() error {
 	if c.confirmed == c.stored {
 		return nil
 	}
-	return c.writeRecord(c.nextRecord, confirmedState{c.confirmed, c.durableBlockCount, c.supersededStepCount})
+	return c.writeRecord(c.nextRecord, confirmedState{State: c.confirmed, DurableBlockCount: c.durableBlockCount})
 }
 
 func (c *replayCheck) writeRecord(record int, confirmed confirmedState) error {

@@ -7,19 +7,13 @@ type replayedState struct {
 	machine *stateMachine
 	// isIntact returns false once an entry may have been applied in part.
 	isIntact func() bool
-	// prepareFetch returns the view on which a pending fetch is replayed.
-	prepareFetch func(stateview.Fetch) stateview.Fetch
 }
 
 func (s replayedState) FindFetch(key stateview.FetchKey) (view stateview.Fetch, isPending bool) {
 	if s.machine.state == nil || !s.isIntact() {
 		return view, false
 	}
-	view, isPending = stateview.NewReader(s.machine.state).FindFetch(key)
-	if isPending {
-		view = s.prepareFetch(view)
-	}
-	return view, isPending
+	return stateview.NewReader(s.machine.state).FindFetch(key)
 }
 
 func (s replayedState) GetDeploymentDigest(number uint32) []byte {

@@ -40,7 +40,6 @@ type Replica struct {
 	Deployments  *DeploymentService
 	Backups      *BackupService
 	Restores     *RestoreService
-	Upgrades     *UpgradeService
 	Inspection   *InspectionService
 
 	config Config
@@ -150,9 +149,6 @@ func (r *Replica) checkStoredLog() error {
 	payloads, _ := r.consensus.ReadLogPrefix(checkedLogBytes)
 	state := engine.New(r.config.Self.Group, r.config.GroupCount)
 	for _, payload := range payloads {
-		if isVersion2Entry(payload) {
-			continue // Its replay checks it, and writes nothing.
-		}
 		if attestation.IsConfirmationEntry(payload) {
 			continue
 		}
@@ -207,7 +203,7 @@ func (r *Replica) createComponents(env environment) {
 		r.consensus.StepDown()
 	})
 	r.confirmation = newSnapshotConfirmation(func(index, hash uint64) bool {
-		return !r.replayCheck.isPending() && !r.replayCheck.isUpgradeUnconfirmed && r.divergence.hasPeerHash(index, hash)
+		return !r.replayCheck.isPending() && r.divergence.hasPeerHash(index, hash)
 	})
 	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
 	r.configuration = newConfigurationManager(env, r.machine, r.history, r.statuses, r.leadership)
@@ -226,7 +222,7 @@ func (r *Replica) createReplayer() {
 	r.replayer = attestation.NewReplayer(attestation.ReplayerConfig{
 		Tasks:              r.replayTasks,
 		GetNow:             r.config.Loop.Now,
-		State:              replayedState{r.machine, func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() }, r.revertMisreadsBeforeFetch},
+		State:              replayedState{r.machine, func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() }},
 		IsBehindLog:        func() bool { return r.isFarBehindCommitIndex(r.appliedIndex) },
 		SendToLeader:       func(frame *peerpb.Frame) { r.peers.SendToScheduler(r.config.Self.Group, frame) },
 		InitialCommitIndex: r.consensus.GetStatus().CommitIndex,
@@ -246,7 +242,6 @@ func (r *Replica) createServices(env environment) {
 	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Stages, r.config.Fetcher)
 	r.Backups = newBackupService(env, r.leadership, r.machine, r.history, r.checkpoints)
 	r.Restores = newRestoreService(env, r.leadership, r.machine, r.clock, r.configuration)
-	r.Upgrades = newUpgradeService(env, r.leadership, r.machine, r.statuses)
 	r.Inspection = newInspectionService(env, r.leadership, r.machine, r.history, r.shardMap, r.replayTasks)
 }
 

@@ -58,7 +58,7 @@ func (r *Replica) GetReport() *Report {
 	if err := r.checkEligibility(); err != nil {
 		report.Consensus.Reason = cmp.Or(report.Consensus.Reason, "the node avoids leadership: "+err.Error())
 	}
-	if state := r.machine.state; state != nil && r.machine.version2 == nil {
+	if state := r.machine.state; state != nil {
 		report.IsStateLoaded, report.IsHistoryComplete = true, r.history.IsComplete()
 		report.StateHash, report.Usage = state.GetAttestedHash(), state.GetUsage()
 		for _, deployment := range state.GetDeployments() {
@@ -81,8 +81,6 @@ func (r *Replica) checkReadiness() error {
 	switch {
 	case r.divergence.isDiverged:
 		return errors.New("the state differs from the majority's")
-	case r.machine.version2 != nil:
-		return errConversionPending
 	case r.machine.state != nil && r.machine.isExcluded(r.config.Self.Slot):
 		return errors.New("the replica is excluded from attesting")
 	case status.IsReceivingSnapshot:

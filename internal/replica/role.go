@@ -45,10 +45,6 @@ func (r *Replica) updateLeadership() {
 	if len(r.shardMap.listAwaitedGroups()) > 0 {
 		return
 	}
-	if r.machine.version2 != nil {
-		r.proposeConversion(status)
-		return
-	}
 	isSampled, agrees := r.clock.GetQuality()
 	isClockReady := agrees || (isSampled && now-l.electedTime >= clockAgreementTimeout)
 	if status.Serving {
@@ -68,8 +64,8 @@ func (r *Replica) startLeading(term uint64) {
 	l.leader = leader.New(leader.Config{
 		SchedulerConfig: leader.SchedulerConfig{
 			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount,
-			Settings: config.Settings, FormatVersion: r.Upgrades.selectFormatVersion(config.InitialFormatVersion),
-			Logger: config.Logger, Log: newObservedLog(proposer, config.Observer),
+			Settings: config.Settings,
+			Logger:   config.Logger, Log: newObservedLog(proposer, config.Observer),
 			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryBytes: config.MemoryBytes,
 		},
 		Stage: config.Stages[platform.StageState], Scheduling: r.scheduling,

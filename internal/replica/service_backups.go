@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 )
@@ -34,7 +35,7 @@ type BackupCut struct {
 
 func (s *BackupService) describeCut() *BackupCut {
 	cut := s.machine.state.GetBackupCut()
-	return &BackupCut{cut.GetEpoch(), cut.GetSlot(), s.machine.state.GetFormatVersion()}
+	return &BackupCut{cut.GetEpoch(), cut.GetSlot(), formatversion.Latest}
 }
 
 // GetBackupCut returns the group's latest cut, as of some moment after the call. A cut for a higher epoch

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -73,7 +74,7 @@ func (s *RestoreService) GetRestoreStatus(done func(*RestoreStatus, *request.Err
 		status := &RestoreStatus{
 			Group: s.self.Group, BackupID: restoration.GetBackupId(), BackupTime: restoration.GetBackupTime(),
 			IsPaused: restoration.GetIsPaused(), HoldsTimers: restoration.GetHoldsTimers(),
-			OpenTransactionCount: state.GetUsage().OpenTransactionCount, FormatVersion: state.GetFormatVersion(),
+			OpenTransactionCount: state.GetUsage().OpenTransactionCount, FormatVersion: formatversion.Latest,
 			RepeatsRequests: restoration.GetRepeatsRequests(), UncertainKeyPolicy: restoration.GetUncertainKeyPolicy(),
 			EndpointPolicies: proto.CloneOf(restoration).GetEndpointPolicies(),
 			HasUncertainKeys: restoration.GetHasUncertainKeys() && len(s.listIdempotentEndpoints()) > 0,

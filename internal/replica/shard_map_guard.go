@@ -130,7 +130,7 @@ func (g *shardMapGuard) listAwaitedGroups() []int {
 		return nil
 	}
 	groups := g.votes.listUnconfirmedGroups()
-	if g.machine.isNewGroup() && g.machine.version2 == nil {
+	if g.machine.isNewGroup() {
 		for group, isEmpty := range g.hasEmptyStream {
 			if !isEmpty && group != g.self.Group && !slices.Contains(groups, group) {
 				groups = append(groups, group)
@@ -150,9 +150,6 @@ func (g *shardMapGuard) requestVotes() {
 func (g *shardMapGuard) findFault(role consensus.Role) error {
 	if g.refusal != nil {
 		return g.refusal
-	}
-	if g.machine.version2 != nil {
-		return errConversionPending
 	}
 	if groups := g.listAwaitedGroups(); len(groups) > 0 && role == consensus.RoleLeader {
 		return fmt.Errorf(

@@ -3,9 +3,7 @@ package replica
 import (
 	"errors"
 	"math"
-	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
@@ -16,9 +14,6 @@ import (
 // A stopping follower says so in its status, and stays while the leader's status requires it. The leader releases it
 // once a remaining majority has applied an entry that follows the announcement. Without such a majority, it first pauses
 // its claims and logs their replies.
-//
-// A node of the previous release neither announces its stop nor requires a follower. So a leader does not count on such
-// a follower, and the follower of such a leader looks for claims in its own state.
 type shutdownCoordinator struct {
 	statuses   *peerStatuses
 	leadership *leadership
@@ -26,8 +21,6 @@ type shutdownCoordinator struct {
 	isStopping bool
 	// isHandoverPending is set while the handoverPolicy needs the claims paused.
 	isHandoverPending bool
-	// stopTime is when isStopping was set. Before nextScanTime, the state is assumed to have a claim.
-	stopTime, nextScanTime time.Duration
 	// pause is nil unless the present Leader's claims are paused.
 	pause *claimPause
 	// probes has an element for each stopping peer, by slot.
@@ -77,7 +70,7 @@ func (c *shutdownCoordinator) hasRemainingMajority(minAppliedIndex uint64) bool 
 	for slot, peer := range c.statuses.peers {
 		// A peer whose disk fails is still a voter, but is delayed.
 		status := c.statuses.getStatus(slot)
-		if status != nil && isRemainingVoter(status) && coordinatesShutdown(status) && !peer.isDelayed &&
+		if status != nil && isRemainingVoter(status) && !peer.isDelayed &&
 			status.GetAppliedIndex() >= minAppliedIndex {
 			remainingCount++
 		}
@@ -104,10 +97,6 @@ func (c *shutdownCoordinator) updateProbe(slot int) *majorityProbe {
 }
 
 func isRemainingVoter(status *peerpb.Status) bool { return status.Voter && !status.Stopping }
-
-func coordinatesShutdown(status *peerpb.Status) bool {
-	return status.MaxFormatVersion >= formatversion.Version4
-}
 
 func (c *shutdownCoordinator) fillStatus(status *peerpb.Status) {
 	c.updatePause()
@@ -136,8 +125,7 @@ func (c *shutdownCoordinator) checkEligibility() error {
 // a claimed request. Call it repeatedly.
 func (r *Replica) PrepareShutdown() (isPrepared bool) {
 	if shutdown := &r.handover.shutdown; !shutdown.isStopping && !r.isStopped {
-		shutdown.isStopping, shutdown.stopTime = true, r.config.Loop.Now()
-		shutdown.nextScanTime = shutdown.stopTime + statusInterval // The last claims may not be applied here yet.
+		shutdown.isStopping = true
 		r.broadcastStatus()
 	}
 	if r.IsLeading() {
@@ -148,24 +136,5 @@ func (r *Replica) PrepareShutdown() (isPrepared bool) {
 		return true
 	}
 	status := r.statuses.getStatus(leaderSlot)
-	if status != nil && !coordinatesShutdown(status) {
-		return !r.isRequiredByOldLeader()
-	}
 	return status.GetRequiredSlots()&(1<<r.config.Self.Slot) == 0
-}
-
-// isRequiredByOldLeader reports whether a leader of the previous release may need this replica to log a reply.
-func (r *Replica) isRequiredByOldLeader() bool {
-	shutdown, now := &r.handover.shutdown, r.config.Loop.Now()
-	if now < shutdown.nextScanTime {
-		return true
-	}
-	// By then, the status of a peer that was stopped within statusTimeout after this replica has expired.
-	areStatusesCurrent := now-shutdown.stopTime > 2*statusTimeout
-	if areStatusesCurrent && r.statuses.countPeers(isRemainingVoter) >= platform.Majority ||
-		r.machine.state == nil || !r.machine.state.HasClaimedFetch() {
-		return false
-	}
-	shutdown.nextScanTime = r.config.Loop.Now() + statusInterval
-	return true
 }

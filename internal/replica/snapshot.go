@@ -17,15 +17,12 @@ func (r *Replica) PrepareSnapshot(done func(error)) {
 // It also makes the history durable, because the log that could recreate the history is about to be compacted.
 func (r *Replica) WriteSnapshot(directory string, done func(error)) {
 	finishPart := joinCompletions(4, done)
-	frozen, stepHistories := r.machine.state.Freeze(), r.machine.state.EncodeStepHistories()
+	frozen := r.machine.state.Freeze()
 	r.machine.data.Checkpoint(filepath.Join(directory, checkpointDirectoryName), finishPart)
 	r.history.Sync(finishPart)
 	r.confirmation.awaitConfirmation(r.appliedIndex, frozen.GetHash(), finishPart)
 	r.config.Loop.Submit(platform.QueueSnapshot, func() func() {
 		err := r.loader.dumpMemory(frozen, directory)
-		if err == nil {
-			err = r.loader.writeStepHistories(stepHistories, directory)
-		}
 		return func() {
 			frozen.Release()
 			if errors.Is(err, platform.ErrDamagedMemory) {

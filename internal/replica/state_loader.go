@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/maprepair"
 )
 
 // The contents of a snapshot directory.
@@ -27,8 +25,6 @@ type stateLoader struct {
 	group, groupCount, addressHashBits int
 	storeConfig                        datastore.Config
 	paceSnapshot                       func(io.Writer) io.Writer
-	dataDirectory                      string
-	logger                             *slog.Logger
 
 	// openStores tracks each data store from its loading job on, since the loop may stop before the job's completion.
 	mutex      sync.Mutex
@@ -43,19 +39,12 @@ func newStateLoader(config Config) *stateLoader {
 			Directory:  filepath.Join(config.Directory, "data"),
 			CacheBytes: config.DataCacheBytes, IsResident: engine.HasReservations,
 		},
-		paceSnapshot: config.PaceSnapshot, dataDirectory: config.Directory, logger: config.Logger,
+		paceSnapshot: config.PaceSnapshot,
 	}
 }
 
 // loadState verifies the state hash. It returns the initial state if directory is empty.
 func (l *stateLoader) loadState(directory string) (stateMachine, error) {
-	return l.loadAndRepairState(directory, (*lostValueHandler).acceptRepair)
-}
-
-// loadAndRepairState fails if acceptRepair does, which it calls whether or not the snapshot needed a repair.
-func (l *stateLoader) loadAndRepairState(
-	directory string, acceptRepair func(*lostValueHandler) error,
-) (stateMachine, error) {
 	checkpointDirectory := ""
 	if directory != "" {
 		checkpointDirectory = filepath.Join(directory, checkpointDirectoryName)
@@ -68,19 +57,8 @@ func (l *stateLoader) loadAndRepairState(
 	state.SetAddressHashBits(l.addressHashBits)
 	state.AttachData(data)
 	machine := stateMachine{state: state, data: data, group: l.group, groupCount: l.groupCount}
-	lostValues := &lostValueHandler{
-		fileSystem: l.storeConfig.FileSystem, directory: l.dataDirectory, logger: l.logger, state: state, data: data,
-	}
-	state.TrackLostValues(lostValues)
-	lostValues.supersededSteps, err = readSupersededSteps(l.storeConfig.FileSystem, l.dataDirectory)
-	if err == nil && directory != "" {
+	if directory != "" {
 		err = l.loadMemory(&machine, directory)
-		if err == nil {
-			err = l.loadStepHistories(state, directory)
-		}
-	}
-	if err == nil {
-		err = acceptRepair(lostValues)
 	}
 	if err != nil {
 		return stateMachine{}, errors.Join(err, data.Shutdown())
@@ -98,7 +76,7 @@ func (l *stateLoader) loadMemory(machine *stateMachine, directory string) error 
 	}
 	size, err := file.Size()
 	if err == nil {
-		err = machine.loadDump(io.NewSectionReader(file, 0, size))
+		err = machine.state.Load(io.NewSectionReader(file, 0, size))
 	}
 	return errors.Join(err, file.Close())
 }
@@ -139,73 +117,34 @@ func (l *stateLoader) shutDownStores() (err error) {
 
 // LoadedCheckpoint is the state of a backup's checkpoint outside a running replica. Its methods block.
 type LoadedCheckpoint struct {
-	loader     *stateLoader
-	machine    stateMachine
-	directory  string
-	lostValues *lostValueHandler
+	loader    *stateLoader
+	machine   stateMachine
+	directory string
 }
 
 // LoadCheckpoint loads the state files in directory and verifies the state hash. It uses the fields Self,
 // GroupCount, FileSystem and Engine of config, and keeps a working copy under config.Directory until Close.
 func LoadCheckpoint(config Config, directory string) (*LoadedCheckpoint, error) {
 	loader := newStateLoader(config)
-	var lostValues *lostValueHandler
-	machine, err := loader.loadAndRepairState(directory, func(handler *lostValueHandler) error {
-		lostValues = handler // No log follows a backup, so no repair can change an outcome.
-		return nil
-	})
+	machine, err := loader.loadState(directory)
 	if err != nil {
 		return nil, err
 	}
-	return &LoadedCheckpoint{loader, machine, directory, lostValues}, nil
+	return &LoadedCheckpoint{loader, machine, directory}, nil
 }
-
-// CompleteRepair must precede MarkRestored. It uses readHistories only if the checkpoint had lost map values.
-func (c *LoadedCheckpoint) CompleteRepair(readHistories maprepair.HistoryReader) error {
-	if report := c.GetRepairReport(); report != nil {
-		return report.ApplyHistory(c.machine.data, readHistories)
-	}
-	return nil
-}
-
-// GetRepairReport returns nil unless the checkpoint had lost map values.
-func (c *LoadedCheckpoint) GetRepairReport() *maprepair.Report { return c.lostValues.report }
 
 // DescribeCheckpoint returns what the replica that wrote the checkpoint reported, without the files and the retention.
 func (c *LoadedCheckpoint) DescribeCheckpoint() *Checkpoint {
-	description := c.machine.describeCheckpoint()
-	if c.GetRepairReport() != nil {
-		description.StateHash = c.lostValues.writtenHash
-	}
-	return description
+	return c.machine.describeCheckpoint()
 }
 
 // MarkRestored rewrites the state files as the first snapshot of a restored group.
 func (c *LoadedCheckpoint) MarkRestored(backupID string) error {
-	isDataChanged := c.machine.version2 != nil || c.GetRepairReport() != nil
-	if c.machine.version2 != nil {
-		if err := c.machine.convertVersion2(); err != nil {
-			return err
-		}
-	}
-	if isDataChanged {
-		if err := c.replaceDataCheckpoint(); err != nil {
-			return err
-		}
-	}
 	state := c.machine.state
 	state.MarkRestored(backupID)
 	frozen := state.Freeze()
 	defer frozen.Release()
 	return c.loader.dumpMemory(frozen, c.directory)
-}
-
-func (c *LoadedCheckpoint) replaceDataCheckpoint() error {
-	directory := filepath.Join(c.directory, checkpointDirectoryName)
-	if err := c.loader.storeConfig.FileSystem.RemoveAll(directory); err != nil {
-		return err
-	}
-	return c.machine.data.WriteCheckpoint(directory)
 }
 
 // Close deletes the working copy.

@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
@@ -22,7 +21,6 @@ func (r *Replica) handleTick() {
 		r.stopForReplacement(err)
 	}
 	r.configuration.updateConfiguration()
-	r.checkRepairedHashes()
 	if err := r.divergence.handleTick(); err != nil {
 		r.stopForReplacement(err)
 	}
@@ -78,11 +76,9 @@ func (r *Replica) sendStatus(slot int) {
 		StoredDeployments: r.replicator.listStoredDeployments(),
 		HistoryComplete:   r.machine.state != nil && r.history.IsDurablyComplete(),
 		Diverged:          r.divergence.isDiverged,
-		MaxFormatVersion:  formatversion.GetMax(),
 		Voter:             consensusStatus.VoterSlots&(1<<r.config.Self.Slot) != 0,
 		EchoDelay:         int64(r.statuses.getStatusAge(slot)),
 		AppliedIndex:      new(consensusStatus.AppliedIndex),
-		AppliedHash:       r.replayCheck.getLatestHash(),
 		AwaitsFullAudit:   r.confirmation.awaitsFullAudit(),
 	}
 	if r.IsServing() {
@@ -99,9 +95,6 @@ func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
 	r.clock.ReceiveStatus(slot, status)
 	r.statuses.recordStatus(slot, status, r.appliedIndex)
 	r.divergence.recordPeerHashes(slot, status.StateHashes)
-	if r.machine.state != nil && !r.machine.state.HasVersion4() {
-		r.replayCheck.recordPeerHash(status.AppliedHash)
-	}
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
 	if !r.IsLeading() {
 		// An elected replica may be waiting for this peer's clock.

@@ -15,7 +15,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -202,7 +201,7 @@ func verifyWorkerSide(w *workspace, recorded *transcript, formatVersion uint32) 
 			result.Step = convertStepToProtocol1(w, result.Step)
 		}
 	}
-	if formatVersion < formatversion.Version4 {
+	if formatVersion < 4 {
 		removeNewerFields(w, actual.results)
 	}
 	requireEqualResults(w, actual.results, expected.results)

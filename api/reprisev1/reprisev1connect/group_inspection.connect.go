@@ -50,9 +50,6 @@ const (
 	// GroupInspectionServiceScanTransactionsProcedure is the fully-qualified name of the
 	// GroupInspectionService's ScanTransactions RPC.
 	GroupInspectionServiceScanTransactionsProcedure = "/reprise.v1.GroupInspectionService/ScanTransactions"
-	// GroupInspectionServiceCompareLockedReadsProcedure is the fully-qualified name of the
-	// GroupInspectionService's CompareLockedReads RPC.
-	GroupInspectionServiceCompareLockedReadsProcedure = "/reprise.v1.GroupInspectionService/CompareLockedReads"
 	// GroupInspectionServiceScanReservationsProcedure is the fully-qualified name of the
 	// GroupInspectionService's ScanReservations RPC.
 	GroupInspectionServiceScanReservationsProcedure = "/reprise.v1.GroupInspectionService/ScanReservations"
@@ -79,8 +76,6 @@ type GroupInspectionServiceClient interface {
 	ResolveTransactions(context.Context, *reprisev1.ResolveTransactionsRequest) (*reprisev1.ResolveTransactionsResponse, error)
 	// Continues a scan of the open or the finished transactions for a bounded time.
 	ScanTransactions(context.Context, *reprisev1.ScanTransactionsRequest) (*reprisev1.ScanTransactionsResponse, error)
-	// Compares recorded values with the committed ones, for the locks that this group has granted and not released.
-	CompareLockedReads(context.Context, *reprisev1.CompareLockedReadsRequest) (*reprisev1.CompareLockedReadsResponse, error)
 	// Is ListReservations for the keys of this group.
 	ScanReservations(context.Context, *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error)
 	// Samples the counters and returns the group's clock: the first phase of a snapshot read.
@@ -131,12 +126,6 @@ func NewGroupInspectionServiceClient(httpClient connect.HTTPClient, baseURL stri
 			connect.WithSchema(groupInspectionServiceMethods.ByName("ScanTransactions")),
 			connect.WithClientOptions(opts...),
 		),
-		compareLockedReads: connect.NewClient[reprisev1.CompareLockedReadsRequest, reprisev1.CompareLockedReadsResponse](
-			httpClient,
-			baseURL+GroupInspectionServiceCompareLockedReadsProcedure,
-			connect.WithSchema(groupInspectionServiceMethods.ByName("CompareLockedReads")),
-			connect.WithClientOptions(opts...),
-		),
 		scanReservations: connect.NewClient[reprisev1.ListReservationsRequest, reprisev1.ListReservationsResponse](
 			httpClient,
 			baseURL+GroupInspectionServiceScanReservationsProcedure,
@@ -171,7 +160,6 @@ type groupInspectionServiceClient struct {
 	inspectParticipant  *connect.Client[reprisev1.InspectParticipantRequest, reprisev1.InspectParticipantResponse]
 	resolveTransactions *connect.Client[reprisev1.ResolveTransactionsRequest, reprisev1.ResolveTransactionsResponse]
 	scanTransactions    *connect.Client[reprisev1.ScanTransactionsRequest, reprisev1.ScanTransactionsResponse]
-	compareLockedReads  *connect.Client[reprisev1.CompareLockedReadsRequest, reprisev1.CompareLockedReadsResponse]
 	scanReservations    *connect.Client[reprisev1.ListReservationsRequest, reprisev1.ListReservationsResponse]
 	openExport          *connect.Client[reprisev1.OpenExportRequest, reprisev1.OpenExportResponse]
 	readExport          *connect.Client[reprisev1.ReadExportRequest, reprisev1.ReadExportResponse]
@@ -217,15 +205,6 @@ func (c *groupInspectionServiceClient) ResolveTransactions(ctx context.Context, 
 // ScanTransactions calls reprise.v1.GroupInspectionService.ScanTransactions.
 func (c *groupInspectionServiceClient) ScanTransactions(ctx context.Context, req *reprisev1.ScanTransactionsRequest) (*reprisev1.ScanTransactionsResponse, error) {
 	response, err := c.scanTransactions.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// CompareLockedReads calls reprise.v1.GroupInspectionService.CompareLockedReads.
-func (c *groupInspectionServiceClient) CompareLockedReads(ctx context.Context, req *reprisev1.CompareLockedReadsRequest) (*reprisev1.CompareLockedReadsResponse, error) {
-	response, err := c.compareLockedReads.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -281,8 +260,6 @@ type GroupInspectionServiceHandler interface {
 	ResolveTransactions(context.Context, *reprisev1.ResolveTransactionsRequest) (*reprisev1.ResolveTransactionsResponse, error)
 	// Continues a scan of the open or the finished transactions for a bounded time.
 	ScanTransactions(context.Context, *reprisev1.ScanTransactionsRequest) (*reprisev1.ScanTransactionsResponse, error)
-	// Compares recorded values with the committed ones, for the locks that this group has granted and not released.
-	CompareLockedReads(context.Context, *reprisev1.CompareLockedReadsRequest) (*reprisev1.CompareLockedReadsResponse, error)
 	// Is ListReservations for the keys of this group.
 	ScanReservations(context.Context, *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error)
 	// Samples the counters and returns the group's clock: the first phase of a snapshot read.
@@ -329,12 +306,6 @@ func NewGroupInspectionServiceHandler(svc GroupInspectionServiceHandler, opts ..
 		connect.WithSchema(groupInspectionServiceMethods.ByName("ScanTransactions")),
 		connect.WithHandlerOptions(opts...),
 	)
-	groupInspectionServiceCompareLockedReadsHandler := connect.NewUnaryHandlerSimple(
-		GroupInspectionServiceCompareLockedReadsProcedure,
-		svc.CompareLockedReads,
-		connect.WithSchema(groupInspectionServiceMethods.ByName("CompareLockedReads")),
-		connect.WithHandlerOptions(opts...),
-	)
 	groupInspectionServiceScanReservationsHandler := connect.NewUnaryHandlerSimple(
 		GroupInspectionServiceScanReservationsProcedure,
 		svc.ScanReservations,
@@ -371,8 +342,6 @@ func NewGroupInspectionServiceHandler(svc GroupInspectionServiceHandler, opts ..
 			groupInspectionServiceResolveTransactionsHandler.ServeHTTP(w, r)
 		case GroupInspectionServiceScanTransactionsProcedure:
 			groupInspectionServiceScanTransactionsHandler.ServeHTTP(w, r)
-		case GroupInspectionServiceCompareLockedReadsProcedure:
-			groupInspectionServiceCompareLockedReadsHandler.ServeHTTP(w, r)
 		case GroupInspectionServiceScanReservationsProcedure:
 			groupInspectionServiceScanReservationsHandler.ServeHTTP(w, r)
 		case GroupInspectionServiceOpenExportProcedure:
@@ -408,10 +377,6 @@ func (UnimplementedGroupInspectionServiceHandler) ResolveTransactions(context.Co
 
 func (UnimplementedGroupInspectionServiceHandler) ScanTransactions(context.Context, *reprisev1.ScanTransactionsRequest) (*reprisev1.ScanTransactionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.GroupInspectionService.ScanTransactions is not implemented"))
-}
-
-func (UnimplementedGroupInspectionServiceHandler) CompareLockedReads(context.Context, *reprisev1.CompareLockedReadsRequest) (*reprisev1.CompareLockedReadsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.GroupInspectionService.CompareLockedReads is not implemented"))
 }
 
 func (UnimplementedGroupInspectionServiceHandler) ScanReservations(context.Context, *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {

@@ -101,7 +101,7 @@ func ListOmittedGroups(cursorText string) (groups []*reprisev1.UnreachableGroup)
 
 // canMatch reports whether the filter admits any transaction of the present phase.
 func (l *listing) canMatch() bool {
-	if l.cursor.Finished && (len(l.filter.WaitsFor) > 0 || l.filter.HasWrongRead) {
+	if l.cursor.Finished && len(l.filter.WaitsFor) > 0 {
 		return false
 	}
 	return len(l.filter.Statuses) == 0 || slices.ContainsFunc(l.filter.Statuses, func(state reprisev1.TransactionState) bool {
@@ -147,9 +147,6 @@ func (l *listing) fillBuffers(ctx context.Context) error {
 		if position := l.cursor.Positions[group]; !position.Complete && len(l.buffers[group].GetTransactions()) == 0 {
 			responses[group], err = callGroup(ctx, l.Coordinator, group, optionalGroupTimeout, groupClient.ScanTransactions,
 				&reprisev1.ScanTransactionsRequest{Filter: l.filter, Finished: l.cursor.Finished, Position: position, MaxCount: uint32(maxCount)})
-			if err == nil && l.filter.HasWrongRead {
-				err = l.removeCorrectReaders(ctx, group, responses[group])
-			}
 		}
 		return err
 	})

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +25,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/history"
-	"github.com/gendry-freight/reprise/internal/replica/maprepair"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -40,8 +38,6 @@ type Source struct {
 	directory string
 	// OnProgress, unless nil, gets the number of stored bytes that were just processed. It may be called concurrently.
 	OnProgress func(byteCount int)
-	// repairs has the report of each group whose state was loaded and had lost map values.
-	repairs []atomic.Pointer[maprepair.Report]
 }
 
 // Open reads the manifest of the backup in directory, and checks that this release supports its format.
@@ -55,19 +51,7 @@ func Open(directory string) (*Source, error) {
 			return nil, fmt.Errorf("group %d of the backup: %w", index, err)
 		}
 	}
-	repairs := make([]atomic.Pointer[maprepair.Report], len(manifest.Groups))
-	return &Source{Manifest: manifest, directory: directory, repairs: repairs}, nil
-}
-
-// FormatRepairs returns one line for each map entry or counter that Verify or RestoreNode has found damaged by the
-// release of format version 3.
-func (s *Source) FormatRepairs() (lines string) {
-	for group := range s.repairs {
-		if report := s.repairs[group].Load(); report != nil {
-			lines += report.FormatFindings()
-		}
-	}
-	return lines
+	return &Source{Manifest: manifest, directory: directory}, nil
 }
 
 // GetRestoredClusterID returns the ID that a cluster restored from the backup has, apart from an optional label.
@@ -214,17 +198,6 @@ func (s *Source) readHistory(ctx context.Context, group int, visit func([]byte) 
 	})
 }
 
-// newHistoryReader returns a reader of all groups' histories that reports no progress.
-func (s *Source) newHistoryReader(ctx context.Context) maprepair.HistoryReader {
-	source := Source{Manifest: s.Manifest, directory: s.directory}
-	return func(visit func([]byte) error) (err error) {
-		for group := 0; group < len(s.Groups) && err == nil; group++ {
-			err = source.readHistory(ctx, group, visit)
-		}
-		return err
-	}
-}
-
 func (s *Source) restoreExecutables(ctx context.Context, group int, dataDirectory string) error {
 	// A node makes the files executable when it verifies them.
 	return s.extractFiles(ctx, s.directory, s.ListExecutables(group), dataDirectory)
@@ -244,10 +217,7 @@ func (s *Source) loadState(ctx context.Context, group int, stateDirectory, worki
 	}
 	if cut := newCut(loaded.DescribeCheckpoint()); !reflect.DeepEqual(cut, part.Cut) {
 		err = fmt.Errorf("the state of group %d is %+v, but the manifest has %+v", group, cut, part.Cut)
-	} else if repairError := loaded.CompleteRepair(s.newHistoryReader(ctx)); repairError != nil {
-		err = fmt.Errorf("group %d has lost map values, whose repair reads the history of every group: %w", group, repairError)
 	} else {
-		s.repairs[group].Store(loaded.GetRepairReport())
 		err = use(loaded)
 	}
 	return errors.Join(err, loaded.Close())

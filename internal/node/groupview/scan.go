@@ -85,7 +85,7 @@ func (s *Scan) IsBeginning() bool { return len(s.rest.GetCoordinates()) == 0 }
 func (s *Scan) IsDone() bool { return s.rest.GetComplete() || s.isFull() }
 
 func (s *Scan) isFull() bool {
-	return max(len(s.response.Transactions), len(s.response.LockedReads)) >= s.maxCount
+	return len(s.response.Transactions) >= s.maxCount
 }
 
 // Finish returns the response. At least one slice must have been added.
@@ -148,7 +148,7 @@ func (s *Scan) AddOpen(slice replica.OpenSlice) error {
 			return reprisev1.NewError(rpc.Internal, "open transaction %d does not decode: %v", scanned.Timer.Value, err)
 		}
 		summary := summarizeOpen(s.group, &t, deploymentIDs[t.Deployment], slice.Deployments[t.Deployment].TakesNoSteps)
-		if s.matchesSummary(summary) && (!s.filter.GetHasWrongRead() || s.addLockedReads(scanned.Timer.Value, &t)) {
+		if s.matchesSummary(summary) {
 			s.addMatch(summary, newPosition(scanned.Timer))
 		}
 	}

@@ -86,7 +86,6 @@ func (s *Store) scanDatabase() error {
 		}
 		address := key[keyPrefixBytes:]
 		s.hash += hashItem(xxh3.Hash(address), value)
-		s.hasHashOffset = s.hasHashOffset || string(address) == hashOffsetAddress
 		if !s.cache.isFull() || s.cache.isResident(address, value) {
 			s.cache.addItem(memory.HashKey(address), value, &added)
 		} else {

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 const modelAddressCount = 12
@@ -39,7 +41,7 @@ func (f *fixture) changeValueSizes(changeCount int) {
 	}
 	var expectedHash uint64
 	for number, value := range f.model {
-		expectedHash += HashItem(getAddress(number), []byte(value))
+		expectedHash += hashItem(xxh3.Hash(getAddress(number)), []byte(value))
 	}
 	f.checkContents(f.store, f.model, expectedHash)
 }
@@ -60,15 +62,5 @@ func TestStoreMatchesMapWhileValuesGrowAndShrink(t *testing.T) {
 			f.world.RunFor(time.Minute)
 			directory, f.model = started.directory, maps.Clone(started.model)
 		}
-	}
-}
-
-func TestSetHashSurvivesCheckpoints(t *testing.T) {
-	f := newFixture(t, 1, false)
-	for _, hash := range []uint64{12345, 0, 1 << 63} {
-		f.putValues(50)
-		f.machine.Call(func() { f.store.SetHash(hash) })
-		f.checkContents(f.store, f.model, hash)
-		f.verifyCheckpoint(f.startCheckpoint(fmt.Sprint("checkpoint-", hash)))
 	}
 }

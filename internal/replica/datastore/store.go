@@ -60,8 +60,6 @@ type Store struct {
 	err       error
 	cache     cache
 	writeback writeback
-	// hasHashOffset is set while hashOffsetAddress has a value.
-	hasHashOffset bool
 	// loadJobCount is the number of unfinished jobs of Pins. onLoadsFinished is set if Close waits for them.
 	loadJobCount    int
 	onLoadsFinished func()
@@ -156,9 +154,6 @@ func appendKeyPrefix(key []byte, shard int) []byte {
 func hashItem(addressHash uint64, value []byte) uint64 {
 	if len(value) == 0 {
 		return 0
-	}
-	if addressHash == hashOffsetAddressHash && len(value) == 8 {
-		return binary.LittleEndian.Uint64(value)
 	}
 	return xxh3.HashSeed(value, addressHash)
 }

@@ -32,10 +32,6 @@ const (
 // The retained and prepared accounts are replicated state: they are in the state hash and in snapshots.
 type accountTable struct {
 	data cachedData
-	// lostValues is nil without State.TrackLostValues.
-	lostValues *lostValueTracker
-	// isConverted is set if the group began at format version 2.
-	isConverted bool
 	// byHash maps the hash of an address to a list of accounts, linked by nextWithHash.
 	byHash memory.PointerMap[account]
 	// accounts lists all accounts. Its order must not affect a result.
@@ -56,10 +52,6 @@ type account struct {
 	preparedCredit int64
 	retainCount    int64
 	isTouched      bool
-	// mayBeInvalid is set for one entry if format version 2 may have broken that invariant; see import_counters.go.
-	mayBeInvalid bool
-	// isMisread is set if stored is not the value of the data store; see adoptMisreadValues.
-	isMisread bool
 	// checksum covers the account between entries. It is zero in the entry that has read it from the data store.
 	checksum     uint64
 	addressHash  uint64
@@ -185,7 +177,6 @@ func (t *accountTable) getAccount(address []byte) *account {
 	if !a.isTouched {
 		// The checksum is replicated and cannot cover addressHash, which is therefore renewed.
 		a.isTouched, a.addressHash = true, key.Hash
-		a.mayBeInvalid = t.isConverted && !a.hasValidAmounts()
 		t.touched = append(t.touched, a)
 	}
 	return a
@@ -255,7 +246,6 @@ func (t *accountTable) removeAccount(a *account) {
 	t.accounts[lastIndex], t.accounts = nil, t.accounts[:lastIndex]
 	if len(t.freeList) < maxFreeAccounts {
 		a.value, a.stored.value, a.preparedCredit, a.retainCount, a.checksum = nil, nil, 0, 0, 0
-		a.isMisread = false
 		t.freeList = append(t.freeList, a)
 	}
 }
@@ -287,13 +277,7 @@ func (t *accountTable) endEntry() {
 
 func (t *accountTable) writeAccount(a *account) {
 	t.assertValid(a)
-	if a.isMisread {
-		t.lostValues.prepareMisreadWrite(a)
-	}
 	if a.isModified() {
-		if t.lostValues != nil {
-			t.lostValues.observeWrite(a)
-		}
 		t.data.Replace(a.getKey(), a.stored.encodeValue(t.previousBuffer[:0]), a.encodeValue(t.currentBuffer[:0]))
 		a.stored = a.accountValue
 	}
@@ -310,7 +294,7 @@ func (t *accountTable) writeAccount(a *account) {
 // assertValid panics if the account violates its invariants. After a failed read of the data store that is no defect:
 // the values are arbitrary, and the replica discards its state.
 func (t *accountTable) assertValid(a *account) {
-	isValid := (a.hasValidAmounts() || a.mayBeInvalid) && a.retainCount >= 0 && (a.preparedCredit == 0 || a.isInUse())
+	isValid := a.hasValidAmounts() && a.retainCount >= 0 && (a.preparedCredit == 0 || a.isInUse())
 	if !isValid && t.data.Err() == nil {
 		panic(fmt.Sprintf("engine: %s has amount=%d, reserved=%d, prepared_credit=%d and retain_count=%d",
 			describeAddress(a.address), a.amount, a.reserved, a.preparedCredit, a.retainCount))

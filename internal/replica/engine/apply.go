@@ -69,27 +69,20 @@ type Fetch struct {
 // The order of the phases is part of the format, because it determines sequence numbers and the order of the outbox.
 // The comments name the dependencies. Any other order of two phases is a convention.
 func (s *State) Apply(entry *enginepb.Entry) *Result {
-	s.resetHashesAtVersion4(entry)
 	// A checkpoint has the state before the entry.
 	if s.BeginsBackupEpoch(entry) {
 		s.addCutToOutputHash()
 	}
 
-	// The version comes next, because every later phase depends on it. An entry under another shard map must change
-	// nothing else.
+	// An entry under another shard map must change nothing else.
 	s.beginEntry()
 	s.prefetchDirectories(entry)
-	hadEarlierVersion := s.root.FormatVersion != 0 && !s.HasVersion4()
-	s.raiseFormatVersion(entry.FormatVersion)
 	s.resetScans()
 	isApplicable := s.applyShardMap(entry)
 	if !isApplicable {
 		return &s.result
 	}
 
-	// All commands of the entry see the same pause, configuration and time. A resumption records the sequence and the
-	// clock before this entry advances them. The margin of new timers is relative to the new Root.time.
-	wasPaused := s.root.Restoration.GetIsPaused()
 	s.applyBackupCommands(entry)
 	s.applyConfiguration(entry)
 	s.randomSeed = entry.RandomSeed
@@ -97,20 +90,12 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.advanceMonotonicTime(entry)
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
 
-	s.checkAbortedTransactions(entry)
-	// MarkRestored raises the format version outside the log, so the resumption announces that raise.
-	isResumed := wasPaused && !s.root.Restoration.GetIsPaused()
-	if (hadEarlierVersion || isResumed) && s.HasVersion4() {
-		s.announceVersion4()
-	}
-
 	// Deployment changes precede starts and steps, so that a pause applies to those of its own entry.
 	applyEach(s, entry.DeploymentChanges, s.changeDeployment)
 	if entry.Exclusion != nil {
 		s.setExclusion(entry.Exclusion)
 	}
 	applyEach(s, entry.Acknowledgments, s.trimOutbox)
-	s.repairMessages(entry.MessageRepair)
 
 	// A scheduled start releases its reserved ID and deployment only after its transaction is open. Starts precede
 	// messages and cancellations, so that those find a transaction that starts in the same entry.
@@ -192,7 +177,6 @@ func (s *State) beginEntry() {
 		table.ReclaimRecords()
 	}
 	s.scratch.releaseElements()
-	s.accounts.isConverted = s.root.LastVersion2Sequence != 0
 	s.answers.usedBytes, s.answers.valueKeys = 0, nil
 	s.usedWork, s.acceptedStepCount, s.requestsHash = 0, 0, 0
 	r := &s.result
@@ -215,7 +199,6 @@ func (s *State) endEntry() {
 	for group := range s.outgoing {
 		s.sealChunk(group)
 	}
-	s.updateChunkOffsets()
 	if block := &s.result.Block; len(block.Outcomes)+len(block.Messages) > 0 {
 		s.root.HistorySequence++
 		block.Sequence, block.Time, block.PreviousHash = s.root.HistorySequence, s.root.Time, s.root.HistoryHash

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
@@ -38,7 +37,7 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 		now := max(s.root.Time, entry.Time)
 		restoration.InheritanceEndTime = now + max(now-restoration.BackupTime, minInheritancePeriod.Microseconds())
 		restoration.LastClock = s.root.Clock
-		if !restoration.HoldsTimers && s.HasVersion4() {
+		if !restoration.HoldsTimers {
 			restoration.ResumptionTime = now
 			s.announceResumption()
 		}
@@ -46,17 +45,12 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 }
 
 // MarkRestored turns a state that was loaded from a backup into the initial state of a new cluster's group.
-// Every replica of that group calls it once, before its first entry. It raises the format version to 4, because
-// version 3 lacks the rules that make a restore safe.
+// Every replica of that group calls it once, before its first entry.
 func (s *State) MarkRestored(backupID string) {
-	predecessors, hadVersion4 := s.ListRestorations(), s.HasVersion4()
-	if !hadVersion4 {
-		s.markVersion3Chunks()
-	}
-	s.raiseFormatVersion(formatversion.Version4)
+	predecessors := s.ListRestorations()
 	s.beginRestoration(backupID)
 	s.root.Restoration.Predecessors = predecessors
-	s.beginKeyChecks(hadVersion4)
+	s.beginKeyChecks(true)
 	s.suspendRestoredWaits()
 	s.rescheduleProbes()
 }

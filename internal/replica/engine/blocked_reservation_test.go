@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 func newCreditBody(amount int64, keys ...string) func(*reprise.Tx) error {
@@ -113,35 +112,19 @@ func TestCancelledGrantCoversABlockedReservation(t *testing.T) {
 
 func TestCoveredReservationsAreGrantedWithinTheBudgetAfterAReload(t *testing.T) {
 	const waiterCount = 30
-	for _, version := range []uint32{formatversion.Version4 - 1, formatversion.Version4} {
-		for _, budget := range []int{1, 4} {
-			c := newPlacementCluster(t, 3)
-			c.setFormatVersion(version)
-			key := c.findKey("account", 1)
-			c.blockLargeReservation(key)
-			for range waiterCount {
-				c.runBody(1, newDebitBody(1, key))
-			}
-			c.states[1] = reloadState(t, c.states[1])
-			c.setFormatVersion(formatversion.Version4)
-			c.setWorkBudget(budget)
-			c.requireBoundedEntries(2*budget, func(s *State) int { return s.blockedWaiters.GetCount() })
-			c.runBody(1, newCreditBody(waiterCount, key))
-			c.requireCommitCount(waiterCount + 2)
-			clear(c.isCutOff)
-			c.requireNoLeak()
+	for _, budget := range []int{1, 4} {
+		c := newPlacementCluster(t, 3)
+		key := c.findKey("account", 1)
+		c.blockLargeReservation(key)
+		for range waiterCount {
+			c.runBody(1, newDebitBody(1, key))
 		}
+		c.states[1] = reloadState(t, c.states[1])
+		c.setWorkBudget(budget)
+		c.requireBoundedEntries(2*budget, func(s *State) int { return s.blockedWaiters.GetCount() })
+		c.runBody(1, newCreditBody(waiterCount, key))
+		c.requireCommitCount(waiterCount + 2)
+		clear(c.isCutOff)
+		c.requireNoLeak()
 	}
-}
-
-func TestVersion3KeepsBlockedReservationsInOrder(t *testing.T) {
-	c := newPlacementCluster(t, 3)
-	c.setFormatVersion(formatversion.Version4 - 1)
-	key := c.findKey("account", 1)
-	c.blockLargeReservation(key)
-	covered := c.runBody(1, newDebitBody(10, key))
-	c.requireOutcome(c.runBody(1, newCreditBody(10, key)), "committed")
-	c.requireOutcome(covered, "")
-	c.endOutageAfter(time.Second)
-	c.requireOutcome(covered, "committed")
 }

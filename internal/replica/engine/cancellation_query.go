@@ -13,7 +13,7 @@ import (
 
 // requestBarrier applies an element of Entry.barrier_groups.
 func (s *State) requestBarrier(group uint32) {
-	if !s.HasVersion4() || int(group) == s.group || int(group) >= s.groupCount {
+	if int(group) == s.group || int(group) >= s.groupCount {
 		return
 	}
 	if s.root.Streams[group].PendingBarrierTime == 0 {

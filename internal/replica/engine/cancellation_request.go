@@ -32,7 +32,7 @@ const (
 
 // requestCancellation applies an element of Entry.cancellation_requests. It does not decode the transaction.
 func (s *State) requestCancellation(id string) {
-	if number, isOpen := s.FindTransactionNumber(id); isOpen && s.HasVersion4() && !hasKey(&s.cancellationRequests, number) {
+	if number, isOpen := s.FindTransactionNumber(id); isOpen && !hasKey(&s.cancellationRequests, number) {
 		s.cancellationRequests.Insert(memory.Item{Key: number, Rank: uint64(s.root.Time)})
 	}
 }

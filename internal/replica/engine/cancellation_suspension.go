@@ -57,7 +57,6 @@ func (s *State) abortCancelled(t *Transaction) {
 // observeGrantedMessage is called when m answers a wait of p. It returns the accept time that the answer must carry, or zero.
 func (s *State) observeGrantedMessage(p *participation, m *storedMessage) (acceptTime int64) {
 	switch {
-	case !s.HasVersion4():
 	case p.transaction == nil:
 		return m.AcceptTime
 	case s.awaitsCancellation(p.transaction):

@@ -29,7 +29,9 @@ func TestCellsKeepEveryField(t *testing.T) {
 			if stored.Position == 0 {
 				stored.Operation.Cases, stored.TimeoutTime, stored.BlockingTimestamp, h.selectors = nil, 0, 0, ""
 			}
-			h.importFields(wire.Encode(stored))
+			h.request, h.position = decodeRequest(wire.Encode(stored.Operation)), stored.Position
+			h.blockingTimestamp, h.message = stored.BlockingTimestamp, stored.Message
+			h.timeoutTime, h.isRejected = stored.TimeoutTime, stored.IsRejected
 			if random.IntN(2) == 0 {
 				content := newRandomMessage(random, &enginepb.MessageContent{})
 				h.owned = ownedMessage{content, random.Int64(), random.Int64(), random.IntN(2) == 0}
@@ -56,4 +58,15 @@ func TestCellsKeepEveryField(t *testing.T) {
 			}
 		}
 	}
+}
+
+func exportParticipation(p *participation) *enginepb.Participation {
+	exported := &enginepb.Participation{PrepareTimestamp: p.prepareTimestamp}
+	for _, h := range p.holds {
+		exported.Holds = append(exported.Holds, h.copyFields())
+	}
+	for _, e := range p.effects {
+		exported.Effects = append(exported.Effects, e.decodeDetails())
+	}
+	return exported
 }

@@ -58,7 +58,6 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 	s.retainAccounts(&t.local)
 	s.markUndecided(t)
 	s.recordMessageOwners(t, step.effects, owners)
-	s.adoptMisreadValues(t)
 	awaitsStartChecks := s.prepareStarts(&t.local)
 	if !awaitsStartChecks {
 		t.removeAwaited(s.group)
@@ -80,9 +79,7 @@ func (s *State) applyDecision(decision *enginepb.Decision) {
 		s.applyFetchMismatch(decision)
 		return
 	}
-	s.checkDecision(decision.Transaction)
 	t := s.expireOrModifyTransaction(decision.Transaction)
-	s.checkProgramEnded(t)
 	if t == nil || t.Phase != phaseFinished {
 		return
 	}
@@ -104,7 +101,6 @@ func (s *State) applyDecision(decision *enginepb.Decision) {
 
 func (s *State) handlePrepared(source int, message *groupMessage) {
 	t := s.expireOrModifyTransaction(message.transaction)
-	s.checkProgramEnded(t)
 	if t == nil {
 		return
 	}
@@ -160,7 +156,6 @@ func (s *State) commitIfReady(t *Transaction) {
 // abortTransaction decides the outcome at once. It is reported when the participants have released their holds, so
 // that a client that sees it can reserve the same funds.
 func (s *State) abortTransaction(t *Transaction, code, message string) {
-	s.observeAbort(t, code)
 	for len(t.Pending) > 0 {
 		s.removePending(t, t.Pending[0])
 	}
@@ -208,7 +203,7 @@ func (s *State) handleAborted(source int, number uint64) {
 	if t := s.transactions.modifyRecord(number); t != nil {
 		t.removeAwaited(source)
 		// releaseAborted has paid for the report if source is this group.
-		if len(t.Ending.Awaited) == 0 && (source == s.group || !s.HasVersion4() || s.takeOutcomeWork(t)) {
+		if len(t.Ending.Awaited) == 0 && (source == s.group || s.takeOutcomeWork(t)) {
 			s.reportAbort(t)
 		}
 	}
@@ -231,14 +226,11 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount--
 		audit.Deployment = deployment.Digest
-		if s.HasVersion4() {
-			deployment.LastOutcomeTime = s.root.Time
-		}
+		deployment.LastOutcomeTime = s.root.Time
 	}
 	s.result.Block.Outcomes = append(s.result.Block.Outcomes, outcome)
 	s.result.Block.Audits = append(s.result.Block.Audits, s.blockBuilder.addOutcome(outcome, audit))
 	s.result.Ended = append(s.result.Ended, t.Number)
-	s.deleteStepHistory(t.Number)
 	s.deleteCancellationRequest(t.Number)
 	s.indexes.startDays.updateCount(t, -1)
 	s.transactions.deleteRecord(t)

@@ -30,9 +30,6 @@ func (s *State) takeWork(count int) bool {
 
 // getByteWork returns the charge for copying byteCount bytes.
 func (s *State) getByteWork(byteCount int) int {
-	if !s.HasVersion4() {
-		return 0
-	}
 	return byteCount / bytesPerWork
 }
 
@@ -68,7 +65,7 @@ func (p *participation) sumEffectBytes() (byteCount int) {
 // handleOutcome applies a COMMIT or an ABORT from the group source, or defers it for lack of budget.
 func (s *State) handleOutcome(source int, message *groupMessage) {
 	transaction := newReference(source, message.transaction)
-	if p := s.participations.findRecord(transaction); p != nil && s.HasVersion4() {
+	if p := s.participations.findRecord(transaction); p != nil {
 		if !s.takeWork(max(0, len(p.holds)+len(p.effects)-freeOutcomeWork) + s.getByteWork(p.sumEffectBytes())) {
 			c := s.newContinuation(timerRemoteOutcome, message.encodeStored())
 			c.group = uint32(source)

@@ -41,11 +41,6 @@ const (
 // scheduleDeadlockProbe makes sure that a probe starts within interval, if t holds a lock and waits for one. Every
 // new edge of the wait-for graph comes from a request or a grant, so a step of a transaction on that edge follows.
 func (s *State) scheduleDeadlockProbe(t *Transaction, interval time.Duration) {
-	// Format version 2 did not note whether a transaction holds a lock.
-	if t.DeadlockCheck == nil && t.Number <= s.root.LastVersion2Sequence && s.HasVersion4() &&
-		slices.ContainsFunc(t.Pending, isLockWait) {
-		t.DeadlockCheck = &enginepb.DeadlockCheck{}
-	}
 	check := t.DeadlockCheck
 	if check == nil {
 		return
@@ -92,11 +87,9 @@ func (t *Transaction) findLockWait(index int) *enginepb.PendingOperation {
 
 func (s *State) startDeadlockProbe(t *Transaction) {
 	probe := &enginepb.DeadlockProbe{}
-	if s.HasVersion4() {
-		hash := hashNumbers(uint64(s.root.Time), t.Number)
-		probe.Interval, probe.FollowsDepth = t.DeadlockCheck.Interval, hash%randomHolderPeriod != 0
-		s.queryWaitDepths(t, hash/randomHolderPeriod)
-	}
+	hash := hashNumbers(uint64(s.root.Time), t.Number)
+	probe.Interval, probe.FollowsDepth = t.DeadlockCheck.Interval, hash%randomHolderPeriod != 0
+	s.queryWaitDepths(t, hash/randomHolderPeriod)
 	t.DeadlockCheck.DueTime = 0
 	s.scheduleDeadlockProbe(t, 2*time.Duration(t.DeadlockCheck.Interval)*time.Microsecond)
 	s.handleHolderProbe(t.Number, 0, probe)
@@ -115,15 +108,12 @@ func (s *State) handleHolderProbe(number uint64, nextWait uint32, probe *enginep
 	if start >= 0 {
 		if t.FindPending(probe.Waits[start].Operation) != nil {
 			victim := slices.MinFunc(probe.Waits[start:], compareLockWaits)
-			if cycle := probe.Waits[start:]; s.HasVersion4() {
-				cycle[slices.Index(cycle, victim)], cycle[0] = cycle[0], victim
-				victim.TimeoutTime = getMaxVictimRank(victim, cycle[1:])
-				// t may be on further cycles.
-				s.scheduleDeadlockProbe(s.transactions.modifyRecord(number), firstProbeInterval)
-				s.checkCycle(&enginepb.DeadlockProbe{Waits: cycle})
-			} else {
-				s.sendOperationMessage(int(victim.Home), kindDeadlock, victim.Transaction, victim.Operation)
-			}
+			cycle := probe.Waits[start:]
+			cycle[slices.Index(cycle, victim)], cycle[0] = cycle[0], victim
+			victim.TimeoutTime = getMaxVictimRank(victim, cycle[1:])
+			// t may be on further cycles.
+			s.scheduleDeadlockProbe(s.transactions.modifyRecord(number), firstProbeInterval)
+			s.checkCycle(&enginepb.DeadlockProbe{Waits: cycle})
 		}
 		return
 	}
@@ -171,7 +161,7 @@ func (s *State) sendLockProbe(t *Transaction, pending *enginepb.PendingOperation
 func (s *State) getVictimRank(t *Transaction, wait *enginepb.PendingOperation) (timeoutTime int64) {
 	timeoutTime = wait.TimeoutTime
 	for _, pending := range t.Pending {
-		if s.HasVersion4() && isLockWait(pending) {
+		if isLockWait(pending) {
 			timeoutTime = min(timeoutTime, pending.TimeoutTime)
 		}
 	}
@@ -232,7 +222,7 @@ func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *eng
 	if lock.HasContinuation {
 		return // h may be waiting only for the work budget.
 	}
-	if s.HasVersion4() && h.position >= nonHolderPosition && s.isLockHolder(waiter, h.address) {
+	if h.position >= nonHolderPosition && s.isLockHolder(waiter, h.address) {
 		// A grant under format version 3 has left h behind the waiters that its own transaction blocks.
 		s.promoteLockWaiters(s.modifyParticipation(waiter), h.address)
 		s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), nil)
@@ -244,11 +234,11 @@ func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *eng
 		return
 	}
 	hash := s.hashProbe(probe)
-	if probe.Walk != nil && s.HasVersion4() {
+	if probe.Walk != nil {
 		hash = hashNumbers(waiter, probe.Walk.Seed)
 	}
 	holder, exists := s.findListedHolder(h.address, waiter, probe)
-	if !exists && s.HasVersion4() && hash%randomHolderPeriod != 0 {
+	if !exists && hash%randomHolderPeriod != 0 {
 		if p, upgrade := s.findOtherUpgrade(waiter, h); upgrade != nil {
 			s.sendMessage(p.home,
 				&groupMessage{kind: kindProbeHolder, transaction: p.number, operationID: upgrade.id + 1, probe: probe})
@@ -266,9 +256,6 @@ func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *eng
 
 // findListedHolder returns the holder among the last waits of probe that closes the shortest cycle.
 func (s *State) findListedHolder(address []byte, waiter reference, probe *enginepb.DeadlockProbe) (holder reference, exists bool) {
-	if !s.HasVersion4() {
-		return 0, false
-	}
 	for _, wait := range slices.Backward(probe.Waits[max(0, len(probe.Waits)-maxListedWaits):]) {
 		holder = newReference(int(wait.Home), wait.Transaction)
 		if holder != waiter && s.isLockHolder(holder, address) {
@@ -302,7 +289,7 @@ func (s *State) isLockHolder(transaction reference, address []byte) bool {
 
 // findBlockingWaiter returns the first waiter of the lock if both h and the holders are shared, and otherwise nil.
 func (s *State) findBlockingWaiter(lock *enginepb.LockState, h *hold) (*participation, *hold) {
-	if !s.HasVersion4() || h.exclusive || lock.ExclusiveHoldCount > 0 {
+	if h.exclusive || lock.ExclusiveHoldCount > 0 {
 		return nil, nil
 	}
 	item, exists := s.lockWaiters.SeekKey(s.hashAddress(h.address), 0)
@@ -343,10 +330,8 @@ func (s *State) findOtherHolder(holders *memory.Set, address []byte, minimumRank
 func (s *State) handleDeadlock(number uint64, operationID uint32) {
 	t, pending := s.expireOrModifyPending(number, operationID)
 	if pending != nil {
-		if s.HasVersion4() {
-			t.DeadlockCheck = cmp.Or(t.DeadlockCheck, &enginepb.DeadlockCheck{})
-			t.DeadlockCheck.IsVictim = true
-		}
+		t.DeadlockCheck = cmp.Or(t.DeadlockCheck, &enginepb.DeadlockCheck{})
+		t.DeadlockCheck.IsVictim = true
 		s.recordTimeout(t, pending, deadlockDetail)
 	}
 }

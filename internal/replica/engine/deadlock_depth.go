@@ -125,7 +125,6 @@ func (s *State) setDepth(t *Transaction, depth int64, operationID uint32) {
 // handleHolderDepth defers the report for lack of budget, or behind an earlier one that may have been deferred.
 func (s *State) handleHolderDepth(source int, message *groupMessage) {
 	switch {
-	case !s.HasVersion4():
 	case s.root.DeferredWalkCount > 0 || s.usedWork >= s.workBudget:
 		s.deferDeadlockMessage(source, message)
 	default:

@@ -94,19 +94,6 @@ func TestLongCycleEndsOnlyItsEarliestTimeout(t *testing.T) {
 	}
 }
 
-func TestLongCycleThroughAGroupWithVersion3IsDetected(t *testing.T) {
-	const count = 60
-	c := newLargeDeadlockCluster(t, 3)
-	c.formatVersions[1] = 3
-	for index := range count {
-		c.queueLockPair(index, fmt.Sprint(index), fmt.Sprint((index+1)%count), time.Minute)
-	}
-	c.runWithLatency(3 * time.Second)
-	if commitCount := c.countOutcomes("committed"); commitCount != count-1 || c.states[1].HasVersion4() {
-		t.Fatalf("%d commits, expected %d while group 1 has format version 3", commitCount, count-1)
-	}
-}
-
 func TestProbesOfALongChainHaveBoundedCost(t *testing.T) {
 	const count, maxBytesPerSecond = 500, 5000
 	c := newLargeDeadlockCluster(t, 3)

@@ -22,7 +22,7 @@ func getWalkPriority(transaction reference) uint64 { return hashNumbers(transact
 // convertToWalk reports whether probe continues as a walk at t. A group with format version 3 can only list waits, so a
 // probe that it has started or extended remains a list.
 func (s *State) convertToWalk(t *Transaction, probe *enginepb.DeadlockProbe) bool {
-	if !s.HasVersion4() || probe.Interval == 0 {
+	if probe.Interval == 0 {
 		return false
 	}
 	if probe.Walk != nil && len(probe.Waits) > 0 {

@@ -1,38 +1,11 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
-
-func checkConvertedDeliveryWithMargin(t *testing.T, margin time.Duration) error {
-	c := newOrderingCluster(t, 1)
-	input := waitInput{Keys: []string{"contract"}, Sleep: 2 * limits.DefaultMessageTTL}
-	c.startTransaction("contract", "receive", input, (4 * limits.DefaultMessageTTL).Microseconds())
-	c.sendOrder(keyspace.Channel, "contract", "sender")
-	c.advanceHours(0, margin)
-	c.convertMessage(0, true)
-	c.advanceTime(3 * limits.DefaultMessageTTL)
-	if code := c.outcomes["contract"]; code != "sender" {
-		return fmt.Errorf("the wait ends with %q, expected the message", code)
-	}
-	return nil
-}
-
-func TestConvertedMessageWithMarginWaitsForItsRecipient(t *testing.T) {
-	for _, margin := range []time.Duration{0, 3 * time.Second, time.Hour} {
-		testkit.RequireNoError(t, checkConvertedDeliveryWithMargin(t, margin))
-	}
-}
-
-func TestKnownIssueConvertedMessageWithLargeMarginExpires(t *testing.T) {
-	testkit.ExpectFailure(t, checkConvertedDeliveryWithMargin(t, 2*time.Hour))
-}
 
 // checkRestartedLockWait delays a lock request by 4 h. Its restarted timeout ends 2 h after the default deadline.
 func checkRestartedLockWait(t *testing.T, holdTime time.Duration) error {

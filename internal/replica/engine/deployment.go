@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -72,7 +71,7 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 		existing.StagingTime = s.root.Time
 	case change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_ACTIVATE:
 		activation := s.takeSequence()
-		if existing.Activation == 0 && s.HasVersion4() {
+		if existing.Activation == 0 {
 			existing.FirstActivation, existing.FirstActivationTime = activation, s.root.Time
 		} else if existing.Activation == 0 {
 			s.observeFirstActivation(existing.Number, activation)
@@ -196,22 +195,7 @@ func (s *State) ListExpiredDeployments() (expired []*enginepb.Deployment) {
 
 // mayHaveRetainedOutcome reports whether an audit that can still be exported may need the executable of deployment.
 func (s *State) mayHaveRetainedOutcome(deployment *enginepb.Deployment) bool {
-	if !s.HasVersion4() {
-		return deployment.Activation != 0
-	}
 	configuration := s.GetConfiguration()
 	return deployment.LastOutcomeTime != 0 &&
 		(configuration == nil || s.root.Time-deployment.LastOutcomeTime <= configuration.Retention)
-}
-
-// estimateLastOutcomeTimes acts at the raise to format version 4, because earlier versions do not record those times.
-func (s *State) estimateLastOutcomeTimes(entryVersion uint32) {
-	if s.HasVersion4() || entryVersion < formatversion.Version4 {
-		return
-	}
-	for _, deployment := range s.root.Deployments {
-		if deployment.Activation != 0 {
-			deployment.LastOutcomeTime = s.root.Time
-		}
-	}
 }

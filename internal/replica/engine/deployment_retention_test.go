@@ -40,17 +40,3 @@ func TestExecutableExpiresWithItsLastOutcome(t *testing.T) {
 		t.Error("deployment 1 does not expire one retention period after its outcome")
 	}
 }
-
-func TestExecutableOfVersion3ExpiresOneRetentionPeriodAfterTheRaise(t *testing.T) {
-	c := newCluster(t, 1)
-	c.setFormatVersion(3)
-	c.runUntilIdle()
-	c.supersedeFirstDeployment()
-	if c.hasFirstDeploymentExpiredAfter(2 * time.Hour) {
-		t.Error("deployment 1 expires under format version 3")
-	}
-	c.setFormatVersion(4)
-	if c.hasFirstDeploymentExpiredAfter(59*time.Minute) || !c.hasFirstDeploymentExpiredAfter(2*time.Minute) {
-		t.Error("deployment 1 does not expire one retention period after the raise")
-	}
-}

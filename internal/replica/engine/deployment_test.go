@@ -39,21 +39,3 @@ func TestPausedDeploymentDoesNotExpire(t *testing.T) {
 		t.Errorf("the paused deployments %v have expired", expired)
 	}
 }
-
-func TestFirstActivationIsStoredFromVersion4(t *testing.T) {
-	for _, version := range []uint32{3, 4} {
-		c := newCluster(t, 1)
-		c.setFormatVersion(version)
-		c.runUntilIdle()
-		var expected uint64
-		if version == 4 {
-			expected = c.states[0].GetDeployment(1).Activation
-		}
-		c.setFormatVersion(4)
-		c.next[0].DeploymentChanges = []*enginepb.DeploymentChange{{Digest: []byte("digest")}}
-		c.runUntilIdle()
-		if actual := c.states[0].GetDeployment(1).FirstActivation; actual != expected {
-			t.Errorf("FirstActivation from format version %d is %d, expected %d", version, actual, expected)
-		}
-	}
-}

@@ -86,7 +86,6 @@ func (p *participation) getPreparedCredit(e *effect) int64 {
 // applyEffects commits the effects of p, which checkEffects has accepted.
 func (s *State) applyEffects(p *participation, commit *groupMessage, mayHaveRunInSource bool) {
 	s.root.Clock = max(s.root.Clock, commit.timestamp)
-	s.exemptRepeatedChanges(p)
 	hasPreparedMessages := s.endPreparedMessages(p, commit)
 	hasCheckedStarts := s.endPreparedStarts(p.getReference(), true, mayHaveRunInSource)
 	for i := range p.effects {

@@ -13,7 +13,7 @@ const retainedOverheadBytes = 64
 
 // evictRetained frees about byteCount bytes, or as many as the work budget allows.
 func (s *State) evictRetained(byteCount int) {
-	if !s.HasVersion4() || s.root.Restoration.GetHoldsTimers() {
+	if s.root.Restoration.GetHoldsTimers() {
 		return
 	}
 	// The eviction has a budget of its own, because the commands of a busy group can use all of the entry's.

@@ -70,7 +70,7 @@ func (e *effect) decodeFilterFields() *enginepb.MessageContent {
 func (s *State) prepareMessages(p *participation) {
 	var encoded []byte
 	for i := range p.effects {
-		if e := &p.effects[i]; e.kind == effectMessage && s.HasVersion4() {
+		if e := &p.effects[i]; e.kind == effectMessage {
 			position := s.takeMessagePosition(e.address, 0)
 			m := s.createMessage(position)
 			m.Content, m.IsPrepared = e.decodeFilterFields(), true
@@ -147,7 +147,7 @@ func newTentativeItem(p *participation, h *hold) memory.Item {
 
 // addTentativeGrant is called for each grant of a channel message.
 func (s *State) addTentativeGrant(p *participation, h *hold, m *storedMessage) {
-	if h.needsConfirmation() && s.HasVersion4() {
+	if h.needsConfirmation() {
 		s.tentativeGrants.Insert(newTentativeItem(p, h))
 		s.fences.Insert(s.newFence(m))
 	}

@@ -1,12 +1,10 @@
 package engine
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -53,37 +51,5 @@ func TestKnownIssueUnreachableHomeOfASenderDelaysMatchingReceivers(t *testing.T)
 		receiver := c.runBody(1, newReceiverBody(kind, key, time.Second, "program"))
 		c.advanceTime(10 * time.Second)
 		testkit.ExpectFailure(t, c.checkCommit(receiver))
-	}
-}
-
-func TestSubscriberOfVersion3ReceivesAPublicationBehindAFence(t *testing.T) {
-	for _, test := range []struct{ subscribesFirst, isRaised bool }{{false, false}, {true, false}, {true, true}} {
-		c := newPlacementCluster(t, 3)
-		c.formatVersions[0] = formatversion.Version4 - 1
-		key := c.findKey("key", 1)
-		if test.subscribesFirst {
-			c.runBody(0, newFilteredReceiverBody(keyspace.Topic, key, "absent", 1))
-		}
-		c.commitUnnoticed(newSenderBody(keyspace.Topic, key, "program"))
-		c.sendOrder(keyspace.Topic, key, "client")
-		receiver := c.runBody(0, newFilteredReceiverBody(keyspace.Topic, key, "client", 0))
-		c.advanceTime(2 * time.Second)
-		c.requireOutcome(receiver, "committed")
-
-		// All groups must still see one order.
-		receiveBoth := func(tx *reprise.Tx) error {
-			return errors.Join(newReceiverBody(keyspace.Topic, key, time.Hour, "client")(tx),
-				newReceiverBody(keyspace.Topic, key, time.Hour, "program")(tx))
-		}
-		remote, local := c.runBody(0, receiveBoth), c.runBody(1, receiveBoth)
-		if test.isRaised {
-			c.formatVersions[0] = formatversion.Version4
-			c.runBody(0, newFilteredReceiverBody(keyspace.Topic, key, "absent", 1))
-			c.advanceTime(2 * time.Second)
-		}
-		c.isCutOff[2] = false
-		c.advanceTime(time.Second)
-		c.requireOutcome(remote, "committed")
-		c.requireOutcome(local, "committed")
 	}
 }

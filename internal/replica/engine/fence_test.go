@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -85,27 +84,6 @@ func TestPreparedMessageDelaysNoReceiverWithAnotherFilter(t *testing.T) {
 		c.isCutOff[2] = false
 		c.advanceTime(time.Second)
 		c.requireCommitCount(4)
-	})
-}
-
-func TestSubscriptionOfVersion3GetsAPublicationThatExpiresBehindAFence(t *testing.T) {
-	runForEachGroup(t, func(c placementCluster, home int) {
-		key := c.findKey("key", 1)
-		c.setFormatVersion(formatversion.Version4 - 1)
-		receiver := c.runBody(home, func(tx *reprise.Tx) error {
-			tx.Select(orderTopic.Key(key).From("client"))
-			return nil
-		})
-		if c.states[1].HasVersion4() {
-			c.Fatal("the subscription began under format version 4, expected 3")
-		}
-		c.setFormatVersion(formatversion.Version4)
-		c.commitUnnoticed(newSenderBody(keyspace.Topic, key, "program"))
-		c.sendMessage(keyspace.NewAddress(keyspace.Topic, "orders", key), "client", second)
-		c.advanceTime(4 * time.Second)
-		c.isCutOff[2] = false
-		c.advanceTime(time.Second)
-		c.requireOutcome(receiver, "committed")
 	})
 }
 

@@ -19,18 +19,14 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 	if t.UsesFetchIds {
 		pending.FetchId = issued.fetchID
 	}
-	if s.HasVersion4() {
-		pending.FetchTimeout = max(0, issued.timeout)
-	}
+	pending.FetchTimeout = max(0, issued.timeout)
 	if s.GetConfiguration() != nil {
 		pending.Fetch = s.fetchStates.New()
 	}
 	s.markUncertainKey(t, pending, issued)
 	if pending.Fetch != nil {
-		if s.HasVersion4() {
-			pending.Fetch.DecodesReply = issued.decodesReply
-			pending.Fetch.IsExemptFromSuspension = s.followsEarlierMessage(t, pending)
-		}
+		pending.Fetch.DecodesReply = issued.decodesReply
+		pending.Fetch.IsExemptFromSuspension = s.followsEarlierMessage(t, pending)
 		if s.isIdempotent(pending.Endpoint) && !s.IsRequestHeld(t, pending) {
 			pending.Fetch.FirstSendTime = s.getSendTime() // The first attempt then needs no claim.
 		}
@@ -79,7 +75,6 @@ func (s *State) internEndpoint(name []byte) string {
 
 func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
 	if t := s.expireOrModifyTransaction(reply.Transaction); t != nil {
-		s.checkFetchIssued(t, reply.Choice.GetOperation())
 		s.setBodyRule(t, reply.Choice)
 		s.observeCompetingChoice(t)
 		s.recordAnswer(noGroup, t, reply.Choice)
@@ -103,7 +98,6 @@ func (s *State) applyFetchMismatch(decision *enginepb.Decision) {
 // claimFetch permits attempts. The claim is exclusive to its proposer unless the endpoint is idempotent.
 func (s *State) claimFetch(claim *enginepb.FetchClaim) {
 	t, pending := s.expireOrModifyPending(claim.Transaction, claim.Operation)
-	s.checkFetchIssued(t, claim.Operation)
 	if pending == nil || pending.Claimed {
 		return
 	}
@@ -198,7 +192,6 @@ func (s *State) GetSourceSendTime(number uint64) int64 {
 
 func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
 	t, pending := s.expireOrModifyPending(update.Transaction, update.Operation)
-	s.checkFetchIssued(t, update.Operation)
 	if pending == nil {
 		return
 	}

@@ -21,3 +21,11 @@ func (t *Transaction) CountPossibleFetches() int {
 	}
 	return count
 }
+
+func decodeChoice(reader *wire.Reader) *programpb.Choice {
+	choice := &programpb.Choice{}
+	if reader.Tag != recordChoicesField*wire.TagStride+wire.BytesTag || choice.UnmarshalVTUnsafe(reader.Bytes) != nil {
+		choice.Reset()
+	}
+	return choice
+}

@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
@@ -45,8 +44,6 @@ type cluster struct {
 	// isCutOff holds groups whose chunks are not delivered. withholdDecisions stops certification.
 	isCutOff          map[int]bool
 	withholdDecisions bool
-	// formatVersions holds the version of each group's next entries.
-	formatVersions []uint32
 	// checksInvariants calls CheckInvariants after each entry.
 	checksInvariants bool
 	// executeStep returns the next encoded step of a transaction.
@@ -62,7 +59,6 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 	}
 	c.executeStep = func(t *Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
 	c.applyEntry = applyEncoded
-	c.setFormatVersion(formatversion.Latest)
 	for group := range groupCount {
 		c.states = append(c.states, New(group, groupCount))
 		c.states[group].AttachData(mapData{})
@@ -71,10 +67,6 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 		}})
 	}
 	return c
-}
-
-func (c *cluster) setFormatVersion(version uint32) {
-	c.formatVersions = slices.Repeat([]uint32{version}, len(c.logs))
 }
 
 func (c *cluster) startTransaction(id, program string, input any, duration int64) {
@@ -159,7 +151,6 @@ func applyEncoded(state *State, encoded []byte) *Result {
 func (c *cluster) applyNext(group int) {
 	entry, next := c.next[group], &enginepb.Entry{}
 	entry.Time, entry.TimerBudget, entry.WakeBudget = c.time, 100, 100
-	entry.FormatVersion = c.formatVersions[group]
 	c.next[group], c.logs[group] = next, append(c.logs[group], wire.Encode(entry))
 	result := c.applyEntry(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {

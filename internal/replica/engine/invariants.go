@@ -204,12 +204,9 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 			if m == nil || (m.Number < h.position && s.hasExpired(m)) {
 				continue // A monotonic timer may have ended the TTL before the wait began.
 			}
-			isDelayed := s.findPrecedingWakeUp(m) != nil
-			if s.HasVersion4() {
-				m, _ = s.findEarliestOnAddress(p, h, h.appendCases(nil), selected.address)
-				isDelayed = m.isFenceFor(p) || hasKey(&s.keyFlags, s.getCaseKey(&selected)) ||
-					(!m.isCopy() && s.findCompetitor(h, m) != 0)
-			}
+			m, _ = s.findEarliestOnAddress(p, h, h.appendCases(nil), selected.address)
+			isDelayed := m.isFenceFor(p) || hasKey(&s.keyFlags, s.getCaseKey(&selected)) ||
+				(!m.isCopy() && s.findCompetitor(h, m) != 0)
 			c.requireCondition(s.wakeUps.GetCount() > 0 || h.isScanning() || isDelayed,
 				"reference %#x waits although %s has a message for it", p.getReference(),
 				describeAddress(selected.address))
@@ -236,10 +233,6 @@ func (c *invariantChecker) checkMessages() {
 		}
 		if m.Waking && !m.isCopy() {
 			queuedCount++
-			first, _ := s.findFirstWaking(s.hashAddress(m.Content.Address))
-			if first.Rank == m.Number && !s.HasVersion4() {
-				runnableCount++
-			}
 		}
 		for _, holder := range c.withdrawableHolders[m.Number] {
 			c.expected.updateWithdrawableGrant(holder, m, (*memory.Set).Insert)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -130,19 +129,6 @@ func TestUnreachableParticipantDelaysNoReadInAThirdGroup(t *testing.T) {
 	})
 	c.advanceTime(10 * time.Second)
 	testkit.RequireNoError(t, c.checkCommit(reader))
-}
-
-func TestUndecidedSenderOfVersion3DelaysNoReceiver(t *testing.T) {
-	c := newPlacementCluster(t, 3)
-	c.formatVersions[0], c.isCutOff[2] = formatversion.Version4-1, true
-	key, account := c.findKey("key", 1), c.findKey("account", 2)
-	c.runBody(0, func(tx *reprise.Tx) error {
-		return errors.Join(orderFunds.Add(tx, account, 1), newSenderBody(keyspace.Topic, key, "program")(tx))
-	})
-	c.sendOrder(keyspace.Topic, key, "client")
-	receiver := c.runBody(1, newFilteredReceiverBody(keyspace.Topic, key, "client", 0))
-	c.advanceTime(10 * time.Second)
-	testkit.RequireNoError(t, c.checkCommit(receiver))
 }
 
 func newReaderBody(key string, expectedAmount int64) func(*reprise.Tx) error {

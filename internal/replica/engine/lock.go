@@ -12,11 +12,9 @@ import (
 const nonHolderPosition = 1 << 62
 
 func (s *State) requestLock(p *participation, h *hold) {
-	if s.HasVersion4() {
-		h.startTime = s.getAcceptTime()
-		if h.isTooLate(s.findBlockingRelease(p, h)) {
-			return
-		}
+	h.startTime = s.getAcceptTime()
+	if h.isTooLate(s.findBlockingRelease(p, h)) {
+		return
 	}
 	isHolder := p.sumGrants(h.address).lockCount > 0
 	_, hasWaiters := s.lockWaiters.SeekKey(s.hashAddress(h.address), 0)
@@ -41,8 +39,6 @@ func conflictsWithHolders(lock *enginepb.LockState, p *participation, h *hold) b
 // getFreeTime returns the time from which a lock without conflicting holders has been free for h.
 func (s *State) getFreeTime(lock *enginepb.LockState, p *participation, h *hold) int64 {
 	switch {
-	case !s.HasVersion4():
-		return s.getAcceptTime()
 	case h.position == 0:
 		return s.findBlockingRelease(p, h)
 	case lock.LastHolder == p.getReference():
@@ -64,7 +60,7 @@ func (s *State) isLockTooLate(lock *enginepb.LockState, p *participation, h *hol
 func (s *State) tryLock(p *participation, h *hold) bool {
 	var lock enginepb.LockState
 	loadRecord(&s.locks, h.address, &lock)
-	if conflictsWithHolders(&lock, p, h) || (s.HasVersion4() && s.isLockTooLate(&lock, p, h)) {
+	if conflictsWithHolders(&lock, p, h) || (s.isLockTooLate(&lock, p, h)) {
 		return false
 	}
 	choice := s.scratch.choices.allocateElement()
@@ -72,7 +68,7 @@ func (s *State) tryLock(p *participation, h *hold) bool {
 	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getFreeTime(&lock, p, h)), 0)
 	s.removeWaiter(p, h)
 	p.grantHold(h, 0)
-	if s.HasVersion4() && (lock.HoldCount == 0 || (h.exclusive && lock.ExclusiveHoldCount == 0)) {
+	if lock.HoldCount == 0 || (h.exclusive && lock.ExclusiveHoldCount == 0) {
 		if lock.HoldCount == 0 {
 			lock.BusyTime = h.startTime
 		}
@@ -114,11 +110,11 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 		if !bytes.Equal(h.address, c.address) {
 			continue
 		}
-		isTooLate := (h != newHold || s.HasVersion4()) && s.isLockTooLate(&lock, p, h)
+		isTooLate := s.isLockTooLate(&lock, p, h)
 		if !isTooLate && conflictsWithHolders(&lock, p, h) {
 			break
 		}
-		hasBudget = !s.HasVersion4() || servedCount == 0 || s.takeWork(1+s.getByteWork(p.getRecordBytes()))
+		hasBudget = servedCount == 0 || s.takeWork(1+s.getByteWork(p.getRecordBytes()))
 		if !hasBudget {
 			s.deferContinuation(c)
 			break
@@ -128,7 +124,7 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 			p.removeHold(h)
 		} else {
 			s.tryLock(p, h)
-			if s.HasVersion4() && p.sumGrants(c.address).lockCount == 1 && s.promoteLockWaiters(p, c.address) {
+			if p.sumGrants(c.address).lockCount == 1 && s.promoteLockWaiters(p, c.address) {
 				item.Rank = 0
 			}
 		}
@@ -137,9 +133,6 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 		loadRecord(&s.locks, c.address, &lock)
 	}
 	s.answers.defersAll = false
-	if !s.HasVersion4() {
-		return
-	}
 	if lock.HoldCount == 0 && hasBudget {
 		s.locks.Delete(c.address)
 	} else if lock.HasContinuation == hasBudget {
@@ -162,7 +155,7 @@ func (s *State) promoteLockWaiters(p *participation, address []byte) (hasPromote
 // updateLockWaitTimer inserts or deletes the timer that ends the wait of another group's transaction. Without it, an
 // unreachable group would block the waiters behind h.
 func (s *State) updateLockWaitTimer(p *participation, h *hold, update func(*memory.Set, memory.Item)) {
-	if h.kind == operationLock && h.timeoutTime != 0 && p.transaction == nil && s.HasVersion4() {
+	if h.kind == operationLock && h.timeoutTime != 0 && p.transaction == nil {
 		update(&s.timers, newTimer(h.timeoutTime, timerLockWait, h.id, p.getReference()))
 	}
 }
@@ -187,12 +180,10 @@ func (s *State) releaseLock(p *participation, h *hold, isGranted bool) {
 		if h.exclusive {
 			lock.ExclusiveHoldCount--
 		}
-		if s.HasVersion4() {
-			s.retainLockInterval(p, h)
-			lock.ReleaseTime, lock.LastHolder = s.getAcceptTime(), p.getReference()
-			if h.exclusive {
-				lock.ExclusiveReleaseTime = lock.ReleaseTime
-			}
+		s.retainLockInterval(p, h)
+		lock.ReleaseTime, lock.LastHolder = s.getAcceptTime(), p.getReference()
+		if h.exclusive {
+			lock.ExclusiveReleaseTime = lock.ReleaseTime
 		}
 		s.storeRecord(&s.locks, h.address, &lock)
 	}

@@ -83,7 +83,7 @@ func (s *State) resumeKey(addressHash uint64) (visitCount int) {
 			break
 		}
 		hasAdvanced = false
-		if first, exists := s.findFirstWaking(addressHash); exists {
+		if first, exists := s.wakingMessages.SeekKey(addressHash, 0); exists {
 			waiterCount, status := s.advanceWakeUp(first, wakeUpQuantum-visitCount)
 			visitCount, hasAdvanced = visitCount+waiterCount+1, status != wakeUpStalled
 		}
@@ -171,7 +171,6 @@ func (s *State) advanceWakeUp(queued memory.Item, visitLimit int) (visitCount in
 func (s *State) continueChannelWakeUp(m *storedMessage, position uint64, visitLimit int) (int, wakeUpStatus) {
 	position, visitCount, status := s.visitWaiters(m, position, visitLimit)
 	if status == wakeUpComplete {
-		s.passDeferredWaiters(m, s.hashAddress(m.Content.Address)) // Format version 3 may have deferred some.
 		s.endWakeUp(m)
 	} else {
 		s.queueMessage(m, position)
@@ -227,9 +226,6 @@ func (s *State) findCompetitor(h *hold, m *storedMessage) (position uint64) {
 		position = queued.Value
 	} else {
 		position = min(getFirstRank(&s.blockedReceivers, addressHash), getFirstRank(&s.scannedAddresses, addressHash))
-		if waking := s.findPrecedingWakeUp(m); waking != nil && waking.FirstDeferredPosition != 0 {
-			position = min(position, waking.FirstDeferredPosition)
-		}
 	}
 	for visitCount := 0; position < endPosition; visitCount++ {
 		item, exists := s.indexes.waiters.seekCandidate(addressHash, m.Content, position)
@@ -325,4 +321,16 @@ func (s *State) resumeStalledWakeUps(h *hold, cases []selectCase) {
 	for i := 0; i < len(cases) && h.blockingTimestamp&waiterStallsWakeUp != 0; i++ {
 		s.scheduleKeyTurn(s.getCaseKey(&cases[i]))
 	}
+}
+
+// queueMessage makes sure that m is offered to the waiters from position on.
+func (s *State) queueMessage(m *storedMessage, position uint64) {
+	addressHash := s.hashAddress(m.Content.Address)
+	if queued, exists := s.wakingMessages.SeekKey(addressHash, m.Number); exists && queued.Rank == m.Number {
+		s.wakingMessages.Delete(queued)
+		position = min(position, queued.Value)
+	}
+	s.wakingMessages.Insert(memory.Item{Key: addressHash, Rank: m.Number, Value: position})
+	m.Waking, m.modified = true, true
+	s.setListed(m, true)
 }

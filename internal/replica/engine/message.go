@@ -73,7 +73,7 @@ func (s *State) acceptMessage(content *enginepb.MessageContent, ttl, age int64, 
 	}
 	m.ExpiryTime = s.root.Time + remainingTTL
 	m.Content, m.HasDefaultTtl = content, ttl <= 0
-	if consumers > 1 && m.HasDefaultTtl && s.HasVersion4() {
+	if consumers > 1 && m.HasDefaultTtl {
 		m.ConsumerCount = consumers
 	}
 	if isTopic(content.Address) {
@@ -170,33 +170,9 @@ const (
 
 // tryReceive grants a hold the earliest message on the address of its first case that has one.
 func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (result receiveResult) {
-	if s.HasVersion4() {
-		result, s.scratch.blockedKeys = s.tryMatch(p, h, cases)
-		if result != receiveGranted && h.position != 0 {
-			s.setBlockedKeys(p, h, cases, s.scratch.blockedKeys)
-		}
-		return result
-	}
-	for i := range cases {
-		m, caseIndex, isComplete := s.findEarliestMessage(p, h, cases, i)
-		if !isComplete {
-			return receiveIncomplete
-		}
-		if m == nil {
-			continue
-		}
-		if waking := s.findPrecedingWakeUp(m); waking != nil {
-			waking.deferWaiter(cmp.Or(h.position, s.root.Sequence+1))
-			if h.isScanning() && waking.Number == m.Number {
-				// The wake-up of m may have passed over h, and deferWaiter affects only the later messages.
-				s.queueMessage(m, h.position)
-			}
-			result = receiveDeferred
-			continue
-		}
-		s.grantMessage(p, h, cases, caseIndex, m)
-		s.updateMessageIndex(m)
-		return receiveGranted
+	result, s.scratch.blockedKeys = s.tryMatch(p, h, cases)
+	if result != receiveGranted && h.position != 0 {
+		s.setBlockedKeys(p, h, cases, s.scratch.blockedKeys)
 	}
 	return result
 }
@@ -215,9 +191,7 @@ func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
 	if result == receiveGranted {
 		return
 	}
-	if s.HasVersion4() {
-		h.startTime = cmp.Or(h.startTime, s.getExpiryTime())
-	}
+	h.startTime = cmp.Or(h.startTime, s.getExpiryTime())
 	h.position = s.takeSequence()
 	p.insertHold(h)
 	s.indexes.waiters.addWaiter(p.getReference(), h, cases)
@@ -272,7 +246,7 @@ func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, case
 		p.grantHold(h, m.Number)
 		s.addTentativeGrant(p, h, m)
 		s.addWithdrawableGrant(p, h, m)
-		if m.HasDefaultTtl && s.HasVersion4() {
+		if m.HasDefaultTtl {
 			s.setRenewalTime(p, h, m.ExpiryTime)
 		}
 		s.holdMessage(h, m)
@@ -315,7 +289,7 @@ func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
 	}
 	m.HeldCount--
 	// An expired message may stay listed for delayed waits, but was not available to them while it was held.
-	if !consumed && (!s.HasVersion4() || !s.hasExpired(m) || isUnconfirmed) {
+	if !consumed && (!s.hasExpired(m) || isUnconfirmed) {
 		m.RemainingCount++
 		s.scans.invalidateRanges(m.Number)
 		if !m.Waking && (!s.hasExpired(m) || isUnconfirmed) {

@@ -44,9 +44,7 @@ type scanState struct {
 
 func (s *State) resetScans() {
 	s.scans = scanState{remainingSeekCount: math.MaxInt}
-	if s.HasVersion4() {
-		s.scans.remainingSeekCount = s.scanBudget
-	}
+	s.scans.remainingSeekCount = s.scanBudget
 }
 
 // takeSeeks charges count to the scan budget, and reports whether that much was left.
@@ -196,7 +194,7 @@ func (s *State) findEarliestMessage(
 		if m != nil && (earliest == nil || m.getSequence() < earliest.getSequence()) {
 			earliest, caseIndex = m, i
 		}
-		if earliest == nil || !s.HasVersion4() {
+		if earliest == nil {
 			break
 		}
 	}

@@ -185,3 +185,10 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 		s.reportRunnable(t)
 	}
 }
+
+func (s *State) applyMigration(migration *enginepb.Migration) {
+	t := s.expireOrModifyTransaction(migration.Transaction)
+	if t != nil && t.CanMigrate() && t.Deployment == migration.Source && migration.RecordHash == t.HashRecord(t.Record) {
+		s.migrateTransaction(migration)
+	}
+}

@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -123,26 +122,20 @@ func runForEachKey(t *testing.T, test func(c *cluster, id string, input waitInpu
 }
 
 func TestMessageAfterTimeoutLosesDespiteTimerBacklog(t *testing.T) {
-	for _, initialVersion := range []uint32{2, formatversion.Latest} {
-		runForEachKey(t, func(c *cluster, id string, input waitInput) {
-			for number := range 500 {
-				c.startTransaction(c.findKey(number, 0), "receive", waitInput{Sleep: time.Second}, 0)
-			}
-			c.startTransaction(id, "receive", input, 0)
-			c.runUntilIdle()
-			if initialVersion == 2 {
-				c.importAsVersion2(0)
-				c.importAsVersion2(1)
-			}
-			c.time += (input.Timeout + time.Second).Microseconds()
-			c.sendOrder(input.Kind, input.Keys[0], "late")
-			c.advanceTime(time.Minute)
-			c.requireOutcome(id, "timeout")
-			c.startTransaction("next", "receive", input, 0)
-			c.advanceTime(time.Minute)
-			c.requireOutcome("next", "late")
-		})
-	}
+	runForEachKey(t, func(c *cluster, id string, input waitInput) {
+		for number := range 500 {
+			c.startTransaction(c.findKey(number, 0), "receive", waitInput{Sleep: time.Second}, 0)
+		}
+		c.startTransaction(id, "receive", input, 0)
+		c.runUntilIdle()
+		c.time += (input.Timeout + time.Second).Microseconds()
+		c.sendOrder(input.Kind, input.Keys[0], "late")
+		c.advanceTime(time.Minute)
+		c.requireOutcome(id, "timeout")
+		c.startTransaction("next", "receive", input, 0)
+		c.advanceTime(time.Minute)
+		c.requireOutcome("next", "late")
+	})
 }
 
 func TestBufferedMessageWinsAgainstZeroTimeout(t *testing.T) {

@@ -25,9 +25,7 @@ func (s *State) sendMessage(group int, message *groupMessage) {
 		s.localQueue.messages = append(s.localQueue.messages, message)
 		return
 	}
-	offset := len(s.outgoing[group])
 	s.outgoing[group] = message.appendField(s.outgoing[group], chunkMessagesTag)
-	s.observeSentMessage(group, message, len(s.outgoing[group])-offset)
 	if len(s.outgoing[group]) >= chunkTargetBytes {
 		s.sealChunk(group)
 	}
@@ -61,7 +59,6 @@ func (s *State) sealChunk(group int) {
 	var key chunkKey
 	s.outbox.Put(key.encodeKey(group, stream.LastSent), content)
 	s.outgoing[group] = content[:0]
-	s.observeSealedChunk(group)
 }
 
 // GetStream returns the position of the streams to and from group. The caller must not modify it.
@@ -75,7 +72,6 @@ func (s *State) GetChunk(group int, sequence uint64) []byte {
 }
 
 func (s *State) trimOutbox(acknowledgment *enginepb.Acknowledgment) {
-	s.checkAcknowledgment(acknowledgment)
 	group := int(acknowledgment.Group)
 	stream := s.root.Streams[group]
 	var key chunkKey
@@ -100,9 +96,8 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 	}
 	requireWellFormed(!reader.IsMalformed)
 	s.root.Clock = max(s.root.Clock, clock)
-	s.reconcileOutbox(int(chunk.Group), chunk.Content)
 	s.decodeMessageBatches(chunk.Content, nil, func(batch []*groupMessage) {
-		s.handleGroupMessages(int(chunk.Group), batch, chunk.MayRepeat)
+		s.handleGroupMessages(int(chunk.Group), batch)
 	})
 }
 
@@ -123,11 +118,10 @@ func (s *State) decodeMessageBatches(content []byte, accepts func([]byte) bool, 
 	}
 }
 
-func (s *State) handleGroupMessages(source int, messages []*groupMessage, mayRepeat bool) {
+func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
 	s.prefetchGroupMessages(source, messages)
 	for _, message := range messages {
-		isForeign := s.recordViolation(s.checkGroupMessage(source, message))
-		if isForeign || mayRepeat && s.isRepeatedMessage(source, message) {
+		if s.recordViolation(s.checkGroupMessage(source, message)) {
 			continue
 		}
 		s.handleGroupMessage(source, message)
@@ -138,7 +132,6 @@ func (s *State) handleGroupMessages(source int, messages []*groupMessage, mayRep
 
 // handleGroupMessage never blocks the stream: a request that has to wait becomes a waiting Hold.
 func (s *State) handleGroupMessage(source int, message *groupMessage) {
-	s.recordSourceVersion(source, message)
 	if s.handlePositionsMessage(source, message) {
 		return
 	}

@@ -15,7 +15,7 @@ import (
 func (s *State) addParentDeployment(t *Transaction, effects []effect) {
 	for i := range effects {
 		e := &effects[i]
-		if e.kind != effectStart || !s.HasVersion4() {
+		if e.kind != effectStart {
 			continue
 		}
 		deployment := s.GetDeployment(t.Deployment)

@@ -61,12 +61,12 @@ func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 // acceptTime is from observeGrantedMessage, or zero.
 func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime, acceptTime int64) {
 	p.record.modified, choice.Operation = true, h.id
-	isDeferred := s.HasVersion4() && !s.takeAnswerBytes(p, choice)
+	isDeferred := !s.takeAnswerBytes(p, choice)
 	var flags uint32
-	if s.HasVersion4() && h.message != 0 {
+	if h.message != 0 {
 		flags = uint32(encodeFlag(tentativeAnswer, h.needsConfirmation()) | encodeFlag(withdrawableAnswer, h.isWithdrawable()))
 	}
-	if s.HasVersion4() && h.kind == operationLock && h.position == 0 {
+	if h.kind == operationLock && h.position == 0 {
 		flags |= uncontendedAnswer
 	}
 	if p.transaction != nil && !isDeferred {
@@ -93,12 +93,12 @@ func (s *State) handleRequest(
 	}
 	h := p.allocateHold()
 	h.request, h.timeoutTime = *requested, timeoutTime
-	if isBackdated && s.HasVersion4() {
+	if isBackdated {
 		h.startTime = s.root.Restoration.GetBackupTime()
-	} else if s.HasVersion4() {
+	} else {
 		h.requestTime, h.startTime = startTime, min(startTime, s.getExpiryTime())
 	}
-	if timeoutTime != 0 && timeoutTime < startTime+maxClockSkew.Microseconds() && s.HasVersion4() {
+	if timeoutTime != 0 && timeoutTime < startTime+maxClockSkew.Microseconds() {
 		h.skewedStartTime = startTime + maxClockSkew.Microseconds()
 	}
 	switch h.kind {

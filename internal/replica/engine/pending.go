@@ -115,7 +115,7 @@ func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOper
 		if slices.Contains(pending.Groups, uint32(group)) {
 			continue
 		}
-		share := &request{id: pending.Id, kind: operationSelect, exclusive: s.HasVersion4()} // See needsConfirmation.
+		share := &request{id: pending.Id, kind: operationSelect, exclusive: true} // See needsConfirmation.
 		share.amount = whole.amount
 		for i, cases := 0, wire.NewReader(whole.cases); cases.Next(); i++ {
 			if owners[i] == group {
@@ -129,9 +129,6 @@ func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOper
 // cancelKnownOperations cancels the operations of earlier steps among ids, so that their grants do not affect the new
 // requests of the step. It returns the IDs to cancel after those requests, which before format version 4 are all.
 func (s *State) cancelKnownOperations(t *Transaction, ids []uint32) (remainingIDs []uint32) {
-	if !s.HasVersion4() {
-		return ids
-	}
 	for _, id := range ids {
 		if id >= t.OperationCount {
 			remainingIDs = append(remainingIDs, id)
@@ -146,7 +143,7 @@ func (s *State) cancelKnownOperations(t *Transaction, ids []uint32) (remainingID
 // isWithdrawnRequest reports whether issued asks for a grant, but is among the cancelledIDs of its own step.
 func (s *State) isWithdrawnRequest(issued *operation, cancelledIDs []uint32) bool {
 	_, isCancelled := slices.BinarySearch(cancelledIDs, issued.id)
-	return s.HasVersion4() && isCancelled &&
+	return isCancelled &&
 		(issued.kind == operationReserve || issued.kind == operationLock || issued.kind == operationSelect)
 }
 
@@ -158,7 +155,6 @@ func (s *State) cancelOperation(t *Transaction, id uint32) {
 		if pending.FetchId != 0 {
 			t.CancelledFetches = append(t.CancelledFetches, &enginepb.PendingOperation{Id: id, FetchId: pending.FetchId})
 		}
-		s.observeCancellation(t)
 		s.removePending(t, pending)
 	}
 	s.sendReleases(t, id, groups, noGroup)
@@ -230,7 +226,6 @@ func (s *State) appendToRecord(t *Transaction, encoded []byte) {
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
 	s.observeRestoredChoice(t)
-	s.updateVerifiedRecords(t, pending.Kind, choice.Value)
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
 	if s.mayDeferRecordLimit(t, choice, len(s.encodeBuffer)) {
 		s.appendToRecord(t, s.encodeBuffer)

@@ -22,9 +22,7 @@ func (s *State) handlePrepare(transaction reference, effects []effect) {
 	s.markPrepared(p)
 	s.addPrepare(p)
 	// A home group with format version 3 could not withdraw the positions.
-	if s.root.Streams[p.home].HasVersion4 {
-		s.prepareMessages(p)
-	}
+	s.prepareMessages(p)
 	awaitsStartChecks := s.prepareStarts(p)
 	if !awaitsStartChecks {
 		s.confirmPrepare(p)

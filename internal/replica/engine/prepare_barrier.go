@@ -32,9 +32,6 @@ func (s *State) findFirstPrepare(queue int) (item memory.Item, exists bool) {
 
 // addPrepare is called when p has prepared.
 func (s *State) addPrepare(p *participation) {
-	if !s.HasVersion4() {
-		return
-	}
 	if s.prepares.GetCount() == 0 {
 		s.startPrepareTimer()
 	}

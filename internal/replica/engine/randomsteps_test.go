@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -24,8 +23,6 @@ type stepGenerator struct {
 	// breaksRules adds output that decodes, but that the SDK never produces: repeated operation IDs, addresses of the
 	// wrong kind, and numbers out of range.
 	breaksRules bool
-	// initialVersion is the format version of the first round.
-	initialVersion uint32
 }
 
 func (g stepGenerator) drawViolation() bool { return g.breaksRules && g.IntN(8) == 0 }
@@ -155,7 +152,6 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 	const roundCount = 40
 	c := newCluster(t, 1+generator.IntN(5))
 	c.checksInvariants = !generator.breaksRules
-	c.setFormatVersion(cmp.Or(generator.initialVersion, formatversion.Latest))
 	var marginRounds []int
 	hashBitCount := []int{2, 64}[generator.IntN(2)]
 	for _, state := range c.states {
@@ -250,19 +246,7 @@ func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
 	}
 }
 
-// The groups raise their versions at different times, and some never do.
-func TestRandomStepsContinueAcrossTheRaiseToVersion4(t *testing.T) {
-	for seed := range uint64(40) {
-		generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 2)), initialVersion: formatversion.MinActive}
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			c := runRandomSteps(t, generator, []int{defaultWorkBudget, 1}[seed%2], func(c *cluster) {
-				if generator.IntN(6) == 0 {
-					c.formatVersions[generator.IntN(len(c.states))] = formatversion.Version4
-				}
-			})
-			c.requireCacheIndependence(t, generator.Rand)
-			c.requireNoLeak()
-		})
-	}
+func copyParameters(destination, source *State) {
+	destination.SetAddressHashBits(64 - int(source.addressHasher.shift))
+	destination.workBudget, destination.scanBudget = source.workBudget, source.scanBudget
 }

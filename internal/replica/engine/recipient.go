@@ -35,7 +35,7 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 	if m.HasDefaultTtl {
 		_, keyParts = keyspace.SplitAddress(m.Content.Address)
 	}
-	if offset := int(keyPartIndex) - len(keyParts); m.HasDefaultTtl && s.HasVersion4() && offset >= 0 && offset < s.groupCount {
+	if offset := int(keyPartIndex) - len(keyParts); m.HasDefaultTtl && offset >= 0 && offset < s.groupCount {
 		s.retained.Insert(newSurplusItem(m))
 		group := (s.group + offset) % s.groupCount
 		if int(s.root.Streams[group].UnacknowledgedBytes) >= s.workBudget*queryOutboxBytesPerWork {
@@ -62,7 +62,7 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 
 func (s *State) handleRecipientQuery(source int, query *enginepb.RecipientQuery) {
 	_, isOpen := s.FindTransactionNumber(query.KeyPart)
-	isOpen = isOpen || (len(query.Address) > 0 && s.HasVersion4() && s.hasPossibleRecipient(query))
+	isOpen = isOpen || (len(query.Address) > 0 && s.hasPossibleRecipient(query))
 	report := &enginepb.RecipientQuery{Message: query.Message, KeyPartIndex: query.KeyPartIndex, IsOpen: isOpen}
 	s.sendMessage(source, &groupMessage{kind: kindReportRecipient, recipient: report})
 }
@@ -95,7 +95,7 @@ func (s *State) handleRecipientReport(report *enginepb.RecipientQuery) {
 
 func (s *State) extendDefaultTTL(m *storedMessage) {
 	s.setExpiryTime(m, s.root.Time+recipientQueryInterval.Microseconds())
-	if s.HasVersion4() && !m.isCopy() {
+	if !m.isCopy() {
 		s.renewReceipt(m)
 	}
 }

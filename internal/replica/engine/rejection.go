@@ -19,7 +19,7 @@ const maxUncheckedRecordBytes = 2 * limits.MaxRecordBytes
 // the next step. That step may reject it, or a message that was recorded since the last one.
 func (s *State) mayDeferRecordLimit(t *Transaction, choice *programpb.Choice, byteCount int) bool {
 	isMessage := choice.Kind == operationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK
-	return s.HasVersion4() && (isMessage || t.Runnable) && len(t.Record)+byteCount <= maxUncheckedRecordBytes
+	return (isMessage || t.Runnable) && len(t.Record)+byteCount <= maxUncheckedRecordBytes
 }
 
 // rejectMessages records the rejections of a step, and reports them to the participants. It aborts t if the record
@@ -45,12 +45,8 @@ func (s *State) rejectMessages(t *Transaction, encodedRejections [][]byte) {
 			}
 		}
 		markers = wire.AppendField(markers, recordChoicesField, &programpb.Choice{Rejection: rejection})
-		if !s.HasVersion4() {
-			s.extendRecord(t, markers)
-			markers = nil
-		}
 	}
-	if s.HasVersion4() && (len(markers) > 0 || len(t.Record) > limits.MaxRecordBytes) {
+	if len(markers) > 0 || len(t.Record) > limits.MaxRecordBytes {
 		s.extendRecord(t, markers)
 	}
 }
@@ -75,9 +71,6 @@ func (s *State) releaseRejections(t *Transaction) {
 // rejected messages. No execution reads those once they have a marker. It reports whether the result is within the
 // limit, and otherwise changes nothing.
 func (s *State) compactRecord(t *Transaction, encoded []byte) bool {
-	if !s.HasVersion4() {
-		return false
-	}
 	var record programpb.Record
 	decodeMessage(slices.Concat(t.Record, encoded), &record)
 	isRejected := map[uint32]bool{}

@@ -17,7 +17,7 @@ func (s *State) announceResumption() {
 	if !s.root.Restoration.ChecksKeys {
 		return
 	}
-	message := s.newGroupMessage(kindResumed, announcementTransaction)
+	message := s.newGroupMessage(kindResumed, 0)
 	message.timestamp, message.restoreNumber = s.hashDecisions(), s.getRestoreNumber()
 	for group := range s.root.Streams {
 		if group != s.group {

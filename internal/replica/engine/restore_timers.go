@@ -12,7 +12,7 @@ import (
 const heldProbeKeyBase = monotonicKeyBase / 2
 
 func (s *State) usesHeldProbeKeys() bool {
-	return s.root.Restoration.GetHoldsTimers() && s.HasVersion4()
+	return s.root.Restoration.GetHoldsTimers()
 }
 
 // getProbeKey returns DeadlockCheck.DueTime for a probe that is due at dueTime.

@@ -36,7 +36,7 @@ const (
 func (s *State) getPassedBarrierTime() int64 {
 	passedTime := int64(math.MaxInt64)
 	for group, stream := range s.root.Streams {
-		if group != s.group && s.HasVersion4() {
+		if group != s.group {
 			passedTime = min(passedTime, stream.PassedBarrierTime)
 		}
 	}
@@ -65,7 +65,7 @@ func (s *State) retainMessage(m *storedMessage) bool {
 // awaitsSubscriber reports whether m is a publication that a subscriber has still to catch up with.
 func (s *State) awaitsSubscriber(m *storedMessage) bool {
 	var list enginepb.Subscribers
-	return s.HasVersion4() && !m.isCopy() && loadRecord(&s.subscribers, m.Content.Address, &list) &&
+	return !m.isCopy() && loadRecord(&s.subscribers, m.Content.Address, &list) &&
 		slices.ContainsFunc(list.Subscribers, func(subscriber *enginepb.Subscriber) bool {
 			return !hasReachedPublication(subscriber, m)
 		})

@@ -38,15 +38,12 @@ func (s *State) listContainers() (containers []memory.Container) {
 	for _, set := range s.listSets() {
 		containers = append(containers, set)
 	}
-	if s.HasVersion4() {
-		containers = append(containers, &s.marks)
-	}
+	containers = append(containers, &s.marks)
 	return append(containers, &s.leaderWork, &s.accounts)
 }
 
 // Snapshot is the frozen memory of a State.
 type Snapshot struct {
-	version   uint32
 	stateHash uint64
 	root      []byte
 	views     []memory.View
@@ -55,7 +52,7 @@ type Snapshot struct {
 // Freeze returns the present state without the data store, which the caller checkpoints at the same
 // entry. Apply may continue while the snapshot is written.
 func (s *State) Freeze() *Snapshot {
-	snapshot := &Snapshot{version: s.GetFormatVersion(), stateHash: s.GetHash(), root: wire.Encode(s.root)}
+	snapshot := &Snapshot{stateHash: s.GetHash(), root: wire.Encode(s.root)}
 	for _, container := range s.listContainers() {
 		snapshot.views = append(snapshot.views, container.FreezeContent())
 	}
@@ -70,7 +67,7 @@ func (s *Snapshot) Dump(destination io.Writer) error {
 	compressor := disk.NewCompressingWriter(destination)
 	writer := bufio.NewWriterSize(compressor, dumpBufferBytes)
 	err := binary.Write(destination, binary.LittleEndian,
-		dumpHeader{s.version, ^s.version, uint32(len(s.root)), s.stateHash})
+		dumpHeader{formatversion.Latest, ^uint32(formatversion.Latest), uint32(len(s.root)), s.stateHash})
 	if err == nil {
 		_, err = writer.Write(s.root)
 	}
@@ -130,12 +127,8 @@ func (s *State) loadDump(source io.Reader) error {
 	}
 	s.localParticipationCount = s.buildIndexes(&s.indexes)
 	if stateHash := s.GetHash(); stateHash != header.StateHash {
-		if isRepaired, err := s.repairData(header.StateHash); err != nil {
-			return err
-		} else if !isRepaired {
-			return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
-				platform.ErrCorrupt, stateHash, header.StateHash)
-		}
+		return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
+			platform.ErrCorrupt, stateHash, header.StateHash)
 	}
 	if len(s.root.Streams) != s.groupCount {
 		return fmt.Errorf("%w: the snapshot is from a cluster of %d groups, but the topology has %d",
@@ -145,5 +138,5 @@ func (s *State) loadDump(source io.Reader) error {
 		return fmt.Errorf("%w: %w", platform.ErrUnsupportedFormat, err)
 	}
 	s.buildRoutes()
-	return s.accounts.markMisreadAccounts()
+	return nil
 }

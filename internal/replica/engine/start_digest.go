@@ -7,7 +7,7 @@ const hashedBytesPerWork = 256
 
 // getStartDigest returns Outcome.start_digest. A transaction that began under format version 3 has none from the leader.
 func (s *State) getStartDigest(t *Transaction) uint64 {
-	if t.StartDigest != 0 || !s.HasVersion4() {
+	if t.StartDigest != 0 {
 		return t.StartDigest
 	}
 	s.usedWork += len(t.Input) / hashedBytesPerWork

@@ -55,14 +55,6 @@ func TestFailedStartCheckAbortsParent(t *testing.T) {
 	c.requireNoLeak()
 }
 
-func TestStartPreparedUnderVersion2IsScheduledAfterRaise(t *testing.T) {
-	c, parentID := prepareParent(t)
-	c.importAsVersion2(childGroup)
-	c.certifyTransaction(parentID)
-	c.requireOutcome(parentID, "committed")
-	c.resolveChild(0)
-}
-
 func TestCheckedStartKeepsItsDeployment(t *testing.T) {
 	c, parentID := prepareParent(t)
 	state := c.states[childGroup]

@@ -69,7 +69,6 @@ type State struct {
 	// lockHolders holds (address hash, hash of the reference and the operation ID, reference) for each granted lock.
 	lockHolders memory.Set
 
-	// The following containers exist from format version 4 on.
 	answers answerQueue
 	// scanningWaiters holds (0, position, reference) for each scanning waiter, and scannedAddresses
 	// (address hash, position, 0) for each of its cases.
@@ -157,32 +156,22 @@ func (s *State) listCellTables() [3]*memory.CellTable {
 }
 
 func (s *State) listTables() []*memory.Table {
-	const version3Count = 8
-	tables := []*memory.Table{
+	return []*memory.Table{
 		&s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox, &s.scheduledStarts,
 		&s.startReservations, &s.continuations,
 		&s.answers.messages, &s.answers.values, &s.retainedLocks, &s.preparedMessages,
 	}
-	if !s.HasVersion4() {
-		return tables[:version3Count]
-	}
-	return tables
 }
 
 // listSets omits leaderWork, which is exact only after flushRecords.
 func (s *State) listSets() []*memory.Set {
-	const version3Count = 6
-	sets := []*memory.Set{
+	return []*memory.Set{
 		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
 		&s.retained, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.keyFlags,
 		&s.undecidedWaiters, &s.lockIntervals, &s.undecidedAmounts, &s.prepares, &s.cancellationRequests,
 		&s.withdrawableGrants, &s.waitingHolders,
 	}
-	if !s.HasVersion4() {
-		return sets[:version3Count]
-	}
-	return sets
 }
 
 // flushRecords makes every container exact.
@@ -217,9 +206,7 @@ func (s *State) hashState(includesRecords bool) uint64 {
 	for _, set := range s.listSets() {
 		buffer = appendWord(buffer, set.GetHash())
 	}
-	if s.HasVersion4() {
-		buffer = appendWord(buffer, s.marks.GetHash())
-	}
+	buffer = appendWord(buffer, s.marks.GetHash())
 	for _, index := range s.indexes.listHashed() {
 		buffer = appendWord(buffer, index.GetHash())
 	}

@@ -36,17 +36,15 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 	t := s.createTransaction(s.takeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
 	t.MayHaveRunInSource = start.MayHaveRunInSource
-	if s.HasVersion4() {
-		t.StartDigest = start.StartDigest
-	}
-	t.StartTime, t.HasDefaultDeadline = s.root.Time, start.Duration <= 0 && s.HasVersion4()
+	t.StartDigest = start.StartDigest
+	t.StartTime, t.HasDefaultDeadline = s.root.Time, start.Duration <= 0
 	t.Duration = s.addMargin(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, 0, t.Number)
 	s.indexes.addTransaction(t)
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++
 		// A failure of paused code must not end the transaction. InvalidArgument is the leader's refusal of the start.
 		failure := start.Step.Failure
-		if s.isPaused(deployment) && (failure == nil || s.HasVersion4() && failure.Code != abortcode.InvalidArgument) {
+		if s.isPaused(deployment) && (failure == nil || failure.Code != abortcode.InvalidArgument) {
 			// Another transaction requested the start, or it was admitted before the pause. The step is
 			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
 			t.Runnable, t.CancellationDisabled = true, step.cancellationDisabled && !step.isMalformed
@@ -95,13 +93,12 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
 	t := s.expireOrModifyTransaction(step.Transaction)
 	if t != nil && t.IsRunnable() && !s.IsPaused(t.Deployment) {
-		if step.Deployment == t.Deployment && t.matchesInputHash(step) && s.reconcileRecord(t, step) {
+		if step.Deployment == t.Deployment && t.matchesInputHash(step) && step.RecordHash == t.HashRecord(t.Record) {
 			s.advanceTransaction(t, step.Failure, decoded)
 			return
 		}
 		s.reportRunnable(t)
 	}
-	s.checkRepeatedStep(t, step.RecordHash)
 }
 
 // advanceTransaction applies a step that ran on the transaction's present record.
@@ -137,7 +134,7 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.result.LastHeld = t
 		return
 	}
-	if t.OperationCount == 0 && s.HasVersion4() {
+	if t.OperationCount == 0 {
 		s.chooseKeyDerivation(t, step)
 	}
 	// An owner must learn of a rejection before the request that continues the wait.

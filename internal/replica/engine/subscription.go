@@ -14,10 +14,6 @@ import (
 // subscriptionIdleTimeout keeps a subscription, and its copies, for the next waiter of the same key.
 const subscriptionIdleTimeout = 10 * time.Second
 
-// stoppedSubscriberTime is the StartTime of a subscriber that had caught up before a fence stopped it. It has preceded
-// every publication that it lacks, so it gets them regardless of their expiry.
-const stoppedSubscriberTime = 1
-
 // addSubscriptionWaiter subscribes this group to a topic key when it gets its first waiter.
 func (s *State) addSubscriptionWaiter(address []byte) {
 	var subscription enginepb.Subscription
@@ -104,7 +100,7 @@ func (s *State) findCopy(address []byte, sequence uint64) *storedMessage {
 
 func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address []byte, generation uint64) {
 	topic := &enginepb.TopicMessage{Generation: generation, Content: &enginepb.MessageContent{Address: address}}
-	if kind == kindSubscribe && s.HasVersion4() {
+	if kind == kindSubscribe {
 		topic.AcceptTime = s.getExpiryTime() + s.timerMargin
 	}
 	s.sendMessage(s.getOwner(address), &groupMessage{kind: kind, topic: topic, startTime: s.getStartTime()})
@@ -116,9 +112,7 @@ func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, c.address, &list)
 	added := &enginepb.Subscriber{Group: c.group, Generation: request.Generation, NextSequence: 1}
-	if s.HasVersion4() {
-		added.StartTime = min(cmp.Or(request.AcceptTime, math.MaxInt64), s.getExpiryTime())
-	}
+	added.StartTime = min(cmp.Or(request.AcceptTime, math.MaxInt64), s.getExpiryTime())
 	list.Subscribers = append(list.Subscribers, added)
 	s.storeRecord(&s.subscribers, c.address, &list)
 	s.sendRetainedPublications(c)
@@ -152,39 +146,21 @@ func (s *State) resumeSubscribers(address []byte) {
 func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscriber) (nextSequence uint64) {
 	originals := &s.indexes.messages.originals
 	item, exists := originals.SeekKey(s.hashAddress(c.address), subscriber.NextSequence)
-	var skippedFences []memory.Item
 	for ; exists; item, exists = originals.Seek(getSuccessor(item)) {
 		if !s.takeWork(1) {
-			s.markOvertaken(skippedFences)
 			s.deferContinuation(c)
 			return item.Rank
 		}
 		m := s.messages.findRecord(item.Value)
 		// The TTL counts as of the subscription. The publication's timer follows the continuation.
 		wasAvailable := !s.hasExpired(m) || (c.acceptTime != 0 && c.isResumed && m.ExpiryTime > c.acceptTime) ||
-			(subscriber.StartTime != 0 && s.precedesExpiry(subscriber.StartTime, m)) || s.isKeptForGracePeriod(m) ||
-			subscriber.StartTime == stoppedSubscriberTime
+			(subscriber.StartTime != 0 && s.precedesExpiry(subscriber.StartTime, m)) || s.isKeptForGracePeriod(m)
 		if wasAvailable && bytes.Equal(m.Content.Address, c.address) {
-			if s.stopsAtFence(subscriber, m) {
-				skippedFences = append(skippedFences, item)
-				continue
-			}
 			s.usedWork += s.getByteWork(m.Content.SizeVT())
 			s.sendPublication(subscriber, m)
-			s.markOvertaken(skippedFences)
-			skippedFences = nil
 		}
 	}
-	if len(skippedFences) > 0 {
-		return skippedFences[0].Rank
-	}
 	return 0
-}
-
-func (s *State) markOvertaken(fences []memory.Item) {
-	for _, fence := range fences {
-		s.messages.modifyRecord(fence.Value).IsOvertaken = true
-	}
 }
 
 func (s *State) handleUnsubscribe(source int, request *enginepb.TopicMessage) {
@@ -194,12 +170,6 @@ func (s *State) handleUnsubscribe(source int, request *enginepb.TopicMessage) {
 		return int(subscriber.Group) == source
 	})
 	s.storeRecord(&s.subscribers, request.Content.Address, &list)
-}
-
-// stopsAtFence reports whether m is prepared, and the group of subscriber may have format version 3, which has no
-// prepared copies. If the subscriber gets a later publication first, m takes a new position at its commit.
-func (s *State) stopsAtFence(subscriber *enginepb.Subscriber, m *storedMessage) bool {
-	return m.IsPrepared && int(subscriber.Group) != s.group && !s.root.Streams[subscriber.Group].HasVersion4
 }
 
 // hasReachedPublication reports whether subscriber will not get m by catching up.
@@ -216,9 +186,6 @@ func (s *State) forwardPublication(m *storedMessage) {
 		switch {
 		case !hasReachedPublication(subscriber, m):
 			mayOvertakeFence = !m.IsPrepared && s.isBehindFence(m)
-		case s.stopsAtFence(subscriber, m):
-			subscriber.NextSequence, subscriber.StartTime = m.getSequence(), stoppedSubscriberTime
-			s.storeRecord(&s.subscribers, m.Content.Address, &list)
 		default:
 			s.sendPublication(subscriber, m)
 		}
@@ -233,7 +200,7 @@ func (s *State) forwardDiscard(m *storedMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, m.Content.Address, &list)
 	for _, subscriber := range list.Subscribers {
-		if hasReachedPublication(subscriber, m) && !s.stopsAtFence(subscriber, m) {
+		if hasReachedPublication(subscriber, m) {
 			s.sendMessage(int(subscriber.Group), &groupMessage{kind: kindPublication, topic: &enginepb.TopicMessage{
 				Generation: subscriber.Generation, Content: &enginepb.MessageContent{Address: m.Content.Address},
 				Sequence: m.getSequence(), IsDiscarded: true,
@@ -244,9 +211,7 @@ func (s *State) forwardDiscard(m *storedMessage) {
 
 func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessage) {
 	var sendTime int64
-	if s.HasVersion4() {
-		sendTime = s.getExpiryTime()
-	}
+	sendTime = s.getExpiryTime()
 	s.sendMessage(int(subscriber.Group), &groupMessage{
 		kind: kindPublication,
 		topic: &enginepb.TopicMessage{
@@ -280,12 +245,10 @@ func (s *State) handlePublication(source int, publication *enginepb.TopicMessage
 	m := s.messages.createRecord(s.takeSequence())
 	m.Content, m.ExpiryTime, m.OriginSequence = publication.Content, publication.ExpiryTime, publication.Sequence
 	acceptTime, remainingTTL := publication.AcceptTime, publication.RemainingTtl
-	if s.HasVersion4() {
-		// The owner's clock may be ahead, and this group's log time may lag.
-		acceptTime = min(acceptTime, s.root.Time+s.timerMargin)
-		if remainingTTL == 0 && s.timerMargin > 0 && publication.SendTime != 0 && source != s.group {
-			remainingTTL = max(1, publication.ExpiryTime-publication.SendTime)
-		}
+	// The owner's clock may be ahead, and this group's log time may lag.
+	acceptTime = min(acceptTime, s.root.Time+s.timerMargin)
+	if remainingTTL == 0 && s.timerMargin > 0 && publication.SendTime != 0 && source != s.group {
+		remainingTTL = max(1, publication.ExpiryTime-publication.SendTime)
 	}
 	m.AcceptTime = min(latestAcceptTime, max(0, acceptTime-s.getClockSkewMargin(source)))
 	if publication.IsPrepared {

@@ -49,9 +49,6 @@ func (s *State) getAcceptTime() int64 {
 
 // getStartTime returns GroupMessage.start_time for a message that is sent now. Like a timeout time, it includes the margin.
 func (s *State) getStartTime() int64 {
-	if !s.HasVersion4() {
-		return 0
-	}
 	return s.root.Time + s.timerMargin
 }
 
@@ -87,7 +84,7 @@ func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 	if h.kind == operationLock && h.blockingTimestamp&waiterDependsOnSkew != 0 {
 		return max(acceptTime, h.startTime)
 	}
-	knowsTimeoutTime := h.timeoutTime != 0 && h.position&^nonHolderPosition > s.root.LastVersion2Sequence
+	knowsTimeoutTime := h.timeoutTime != 0
 	if h.position == 0 || knowsTimeoutTime {
 		return 0
 	}
@@ -99,7 +96,7 @@ func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.
 	if t != nil && answerTime != 0 {
 		timeoutTime := s.getTimeoutTime(t, t.FindPending(choice.Operation))
 		// The event has certainly preceded the arrival of its answer, whatever the owner's clock says.
-		isChecked := timeoutTime != 0 && s.HasVersion4()
+		isChecked := timeoutTime != 0
 		if isChecked {
 			answerTime = min(answerTime, s.root.Time+s.timerMargin)
 		}
@@ -194,7 +191,7 @@ func (s *State) expireOperation(number uint64, operationID uint32) {
 		pending.UnconfirmedGroups = s.listKeyOwners(t, pending)
 		expiry := s.newGroupMessage(kindExpire, t.Number)
 		expiry.operationID = pending.Id
-		if h := t.local.findHold(pending.Id); h != nil && h.cases != nil && s.HasVersion4() {
+		if h := t.local.findHold(pending.Id); h != nil && h.cases != nil {
 			// The owner of a topic has no hold that names the key.
 			expiry.request, expiry.startTime = &h.request, s.getStartTime()
 		}
@@ -230,7 +227,7 @@ func (s *State) handleExpire(transaction reference, expiry *groupMessage) {
 		// No later message may prolong the attempts to confirm.
 		h.timeoutTime = min(cmp.Or(h.timeoutTime, math.MaxInt64), s.root.Time+1)
 	}
-	if expiry.request != nil && s.HasVersion4() {
+	if expiry.request != nil {
 		// A fence may have stopped the subscription while its group had format version 3.
 		for c := range expiry.request.visitCases {
 			if hasKey(&s.fences, s.getCaseKey(&c)) {
@@ -248,7 +245,7 @@ func (s *State) handleExpire(transaction reference, expiry *groupMessage) {
 
 func (s *State) confirmExpiry(transaction reference, operationID uint32) {
 	p := s.modifyParticipation(transaction)
-	if h := p.findHold(operationID); h != nil && h.kind == operationLock && s.HasVersion4() {
+	if h := p.findHold(operationID); h != nil && h.kind == operationLock {
 		// The timer of an expired waiter before h may not have fired yet.
 		s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), nil)
 	}

@@ -112,9 +112,7 @@ func (s *State) fireTimers(budget int) {
 	for ; budget > 0 && s.usedWork < s.workBudget && s.GetMonotonicTimerDelay() <= 0; budget-- {
 		s.fireMonotonicTimer()
 	}
-	if s.HasVersion4() {
-		budget -= s.fireRecentDeadlines(budget / recentDeadlineDivisor)
-	}
+	budget -= s.fireRecentDeadlines(budget / recentDeadlineDivisor)
 	for ; budget > 0 && s.usedWork < s.workBudget; budget-- {
 		timer, exists := s.seekTimer(memory.Item{})
 		if !exists || int64(timer.Key) > s.getExpiryTime() {
@@ -201,8 +199,6 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.withdrawPositions(s.transactions.modifyRecord(subject))
 	case timerPositions:
 		s.updatePositions(subject, uint32(timer.Rank))
-	case timerConvertedLocks:
-		s.probeConvertedLocks(subject)
 	case timerRetention:
 		s.visitRetained()
 	case timerCopies:

@@ -27,10 +27,8 @@ const (
 
 // markUndecided is called when the program of t has ended with effects.
 func (s *State) markUndecided(t *Transaction) {
-	if s.HasVersion4() {
-		t.Ending.Sequence = s.takeSequence()
-		s.insertMarks(&t.local, t.Ending.Sequence)
-	}
+	t.Ending.Sequence = s.takeSequence()
+	s.insertMarks(&t.local, t.Ending.Sequence)
 }
 
 // insertMarks gives each mark an upper bound of the amount that the outcome of p can make available.

@@ -68,7 +68,6 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 	s.accounts.assertValid(a)
 	if h.kind == operationReserve && h.amount >= 0 && h.amount <= a.amount-a.reserved {
 		a.reserved += h.amount
-		s.observeReservation(p, h)
 		s.removeWaiter(p, h)
 		p.grantHold(h, 0)
 		s.answerHold(p, h, s.scratch.choices.allocateElement(), 0, 0)
@@ -131,7 +130,7 @@ func (s *State) resumeWaiterQueue(c continuation, queue *memory.Set) (hasBudget 
 			continue
 		}
 		if _, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp); isBlocked {
-			return !s.HasVersion4() || s.grantCoveredReservations(c)
+			return s.grantCoveredReservations(c)
 		}
 		s.moveToUndecidedWaiters(p, h)
 	}
@@ -162,5 +161,5 @@ func (s *State) grantCoveredReservations(c continuation) (hasBudget bool) {
 // mayCoverWaiters reports whether the release of an unfinished transaction's reservation has to resume its counter's
 // waiters.
 func (s *State) mayCoverWaiters() bool {
-	return s.HasVersion4() && s.undecidedWaiters.GetCount()+s.indexes.blockedAmounts.GetCount() > 0
+	return s.undecidedWaiters.GetCount()+s.indexes.blockedAmounts.GetCount() > 0
 }

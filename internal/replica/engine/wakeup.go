@@ -18,10 +18,8 @@ func (s *State) startWakeUp(m *storedMessage) {
 	case m.isCopy():
 		m.Waking = true
 		s.runWakeUpTurn(m, 0)
-	case s.HasVersion4():
-		s.startMatching(m)
 	default:
-		s.startChannelWakeUp(m)
+		s.startMatching(m)
 	}
 }
 
@@ -84,7 +82,7 @@ func (s *State) endWakeUp(m *storedMessage) {
 func (s *State) offerMessage(m *storedMessage, waiter memory.Item) (isStalled bool) {
 	p, h := s.findWaiter(waiter)
 	cases := s.scratch.decodeCases(&h.request)
-	if !m.isCopy() && s.HasVersion4() {
+	if !m.isCopy() {
 		return s.offerChannelMessage(m, p, h, cases)
 	}
 	s.offerWithoutStall(m, p, h, cases)
@@ -97,7 +95,7 @@ func (s *State) offerWithoutStall(m *storedMessage, p *participation, h *hold, c
 		return
 	}
 	isMatch := func(c selectCase) bool { return matchesCase(m.Content, &c) }
-	if m.isCopy() && s.HasVersion4() && !slices.ContainsFunc(cases, isMatch) {
+	if m.isCopy() && !slices.ContainsFunc(cases, isMatch) {
 		return
 	}
 	for i := range cases {
@@ -140,10 +138,8 @@ func (s *State) continueWakeUps(budget int) {
 		// A copy is deleted with its subscription.
 		switch m := s.messages.findRecord(turn.Rank); {
 		case m == nil:
-		case !m.isCopy() && s.HasVersion4():
-			budget -= s.resumeKey(s.hashAddress(m.Content.Address))
 		case !m.isCopy():
-			budget -= s.runChannelTurn(s.hashAddress(m.Content.Address))
+			budget -= s.resumeKey(s.hashAddress(m.Content.Address))
 		default:
 			budget -= s.runWakeUpTurn(m, turn.Value)
 		}

@@ -31,7 +31,7 @@ const (
 // markWithdrawableWaits precedes the operations of a step. No step can cancel the sole operation of a transaction.
 func (s *State) markWithdrawableWaits(t *Transaction, operations []operation) {
 	for i := range operations {
-		if operations[i].kind == operationSelect && len(t.Pending)+len(operations) > 1 && s.HasVersion4() {
+		if operations[i].kind == operationSelect && len(t.Pending)+len(operations) > 1 {
 			operations[i].amount = withdrawableAmount
 		}
 	}
@@ -54,7 +54,7 @@ func (s *State) updateWithdrawableGrant(holder reference, m *storedMessage, upda
 
 // addWithdrawableGrant is called for each grant of a channel message.
 func (s *State) addWithdrawableGrant(p *participation, h *hold, m *storedMessage) {
-	if h.isWithdrawable() && s.HasVersion4() {
+	if h.isWithdrawable() {
 		h.amount = s.root.Time + maxTimeoutDeferral.Microseconds()
 		s.timers.Insert(newTimer(h.amount, timerDeferral, h.id, p.getReference()))
 		s.updateWithdrawableGrant(p.getReference(), m, (*memory.Set).Insert)

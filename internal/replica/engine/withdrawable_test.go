@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -111,20 +110,6 @@ func TestCancelledSelectAcrossGroupsHidesNoMessage(t *testing.T) {
 	receiver := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Millisecond, "sender"))
 	c.endOutageAfter(999 * time.Millisecond)
 	c.requireOutcome(receiver, "committed")
-	c.requireNoLeak()
-}
-
-func TestOwnerWithVersion3MakesNoWithdrawableGrant(t *testing.T) {
-	c := newPlacementCluster(t, 2)
-	c.formatVersions[1] = formatversion.Version4 - 1
-	key := c.findKey("key", 1)
-	c.cutOffBranch(key, time.Hour)
-	c.sendOrder(keyspace.Channel, key, "sender")
-	c.runUntilIdle()
-	c.setFormatVersion(formatversion.Version4)
-	id := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "timeout"))
-	c.endOutageAfter(2 * time.Second)
-	c.requireOutcome(id, "committed")
 	c.requireNoLeak()
 }
 

@@ -28,7 +28,7 @@ const (
 // recordMessageOwners is called when the program of t has ended. owners has the group of each effect.
 func (s *State) recordMessageOwners(t *Transaction, effects []effect, owners []int) {
 	for i, owner := range owners {
-		if effects[i].kind == effectMessage && owner != s.group && s.HasVersion4() &&
+		if effects[i].kind == effectMessage && owner != s.group &&
 			!slices.Contains(t.Ending.MessageOwners, uint32(owner)) {
 			t.Ending.MessageOwners = append(t.Ending.MessageOwners, uint32(owner))
 		}
@@ -97,7 +97,7 @@ func (s *State) updatePositions(transaction reference, action uint32) {
 
 // handlePositionsMessage reports whether message belongs to a withdrawal or a renewal, and then handles it.
 func (s *State) handlePositionsMessage(source int, message *groupMessage) bool {
-	if message.operationID != positionsOperation || !s.HasVersion4() {
+	if message.operationID != positionsOperation {
 		return false
 	}
 	if message.kind == kindExpired {

@@ -71,7 +71,7 @@ func submitProofs(copyCount int) *admissionFixture {
 	state.AttachData(emptyData{})
 	digest, manifest := []byte("digest"), &programpb.Manifest{Channels: []string{"proofs"}}
 	state.Apply(&enginepb.Entry{
-		FormatVersion:     formatversion.Min,
+		FormatVersion:     formatversion.Latest,
 		DeploymentChanges: []*enginepb.DeploymentChange{{Digest: digest, Manifest: manifest}, {Digest: digest}},
 	})
 	writes := slices.Repeat([]request.Write{{Kind: request.Send, ID: "proof", Name: "proofs"}}, copyCount)
@@ -95,7 +95,7 @@ func submitWrites(state *engine.State, overload overloadStatus, writes []request
 		FindExecutable: func(uint32) (string, bool) { return "", true },
 	})
 	f.admission = newAdmission(admissionConfig{
-		term: newTerm(loop, formatversion.Latest), state: new(copier.GetSummary()), link: newDirectLink(copier),
+		term: newTerm(loop), state: new(copier.GetSummary()), link: newDirectLink(copier),
 		history: &f.history, tasks: tasks,
 		proposals: f.proposals, steps: &f.predictor,
 		getTime: func() int64 { return 0 }, predictWakeBudget: func() int { return 0 },

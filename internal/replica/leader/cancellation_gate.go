@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
@@ -250,7 +249,7 @@ func (g *cancellationGate) continueAttempt(c *gatedCancellation, t *cancellation
 		g.endWait(c.id, t)
 		return
 	}
-	if g.requests.byID[c.id] == nil && g.term.getFormatVersion() >= formatversion.Version4 {
+	if g.requests.byID[c.id] == nil {
 		g.proposeRequest(c.id, t.fetches)
 		c.maxDelay = c.onRequest()
 	}
@@ -313,9 +312,7 @@ func (g *cancellationGate) checkTarget(t *cancellationTarget) (isAdmitted bool) 
 	// The end of a fetch can add the owner of a lock without a new operation.
 	progress.awaitsBarrier = progress.awaitsBarrier || len(t.owners) > progress.ownerCount
 	progress.ownerCount = len(t.owners)
-	if hasChunk && g.term.getFormatVersion() < formatversion.Version4 {
-		hasRequest = true // Without barriers, only maxRequestWait can end this wait.
-	} else if hasChunk {
+	if hasChunk {
 		hasQueuedWork = g.awaitChunks(t, progress.barrierTime) || hasQueuedWork
 	}
 	if progress.awaitsBarrier && !hasQueuedWork {
@@ -451,7 +448,7 @@ func (g *cancellationGate) awaitChunks(t *cancellationTarget, barrierTime int64)
 func (g *cancellationGate) awaitBarriers(t *cancellationTarget, barrierTime int64) (isWaiting bool) {
 	for _, owner := range t.owners {
 		switch {
-		case owner.passedBarrierTime > barrierTime, g.term.getFormatVersion() < formatversion.Version4:
+		case owner.passedBarrierTime > barrierTime, false /*FOLD*/ :
 		case owner.pendingBarrierTime == 0:
 			g.queueBarrier(owner.group)
 			isWaiting = true

@@ -100,7 +100,7 @@ func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
 func TestCancellationWaitsOnlyForChunksBeforeItsBarrier(t *testing.T) {
 	loop := &manualLoop{}
 	gate := newTestGate(loop)
-	gate.term, gate.chunks = &term{formatVersion: formatversion.Version4}, newChunkPacer(chunkPacerConfig{}, 2)
+	gate.term, gate.chunks = &term{}, newChunkPacer(chunkPacerConfig{}, 2)
 	gate.chunks.addChunk(&enginepb.Chunk{Group: 1})
 	for _, passedTime := range []int64{0, 100, 101} {
 		loop.now += 2 * maxRequestWait
@@ -116,7 +116,7 @@ func TestCancellationWaitsOnlyForChunksBeforeItsBarrier(t *testing.T) {
 
 func TestAttemptBehindProposedCancellationEndsNoRequest(t *testing.T) {
 	gate := newTestGate(&manualLoop{})
-	gate.term, gate.proposals = &term{formatVersion: formatversion.Version4}, &proposalQueue{}
+	gate.term, gate.proposals = &term{}, &proposalQueue{}
 	gate.fetches = &fetchScheduler{suspendedClaims: map[string]time.Duration{}}
 	admittedCount, endedRequestCount := 0, 0
 	for attemptIndex := range 2 {

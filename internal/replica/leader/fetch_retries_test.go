@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -38,7 +37,7 @@ func newSchedulerWithJob() (*fetchScheduler, *fetchJob, *singleTimerLoop) {
 	loop := &singleTimerLoop{}
 	f := &fetchScheduler{
 		fetchConfig: fetchConfig{
-			loop: loop, term: newTerm(loop, formatversion.Version4), fetcher: idempotentFetcher{},
+			loop: loop, term: newTerm(loop), fetcher: idempotentFetcher{},
 			state: &stateview.Summary{}, logger: slog.New(slog.DiscardHandler),
 		},
 		configuration: &enginepb.Configuration{}, suspendedClaims: map[string]time.Duration{},

@@ -4,9 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -26,9 +24,6 @@ type jobSuspension struct {
 
 // isExempt reports whether job may be sent to an idempotent endpoint while a cancellation waits.
 func (f *fetchScheduler) isExempt(job *fetchJob) bool {
-	if f.term.getFormatVersion() < formatversion.Version4 {
-		return job.getMessagePhase() == engine.BeforeFirstReply
-	}
 	return job.IsExemptFromSuspension || job.suspension.isExemptionProposed
 }
 
@@ -39,16 +34,7 @@ func (f *fetchScheduler) isSuspended(job *fetchJob, endpoint *platform.Endpoint)
 		endpoint.Idempotent && f.isExempt(job) {
 		return false
 	}
-	if f.term.getFormatVersion() >= formatversion.Version4 {
-		return true
-	}
-	// Nothing completes a refused cancellation, so the request keeps half of its timeout.
-	if s := &job.suspension; job.TimeoutTime == 0 {
-		s.maxEndTime = math.MaxInt64
-	} else if s.maxEndTime == 0 {
-		s.maxEndTime = now + time.Duration(job.TimeoutTime-f.clock.GetTime())/2*time.Microsecond
-	}
-	return now < job.suspension.maxEndTime
+	return true
 }
 
 // isSuspendedIndefinitely reports whether a logged cancellation request suspends job, whose endpoint is idempotent.
@@ -92,8 +78,7 @@ func (g *cancellationGate) checkSuspendedJobs() {
 func (f *fetchScheduler) needsRetryCheck(job *fetchJob) bool {
 	hasUncheckedFailure := job.isSent && job.retry != nil && job.retry.failure.AttemptCount != job.suspension.checkedAttemptCount
 	return (hasUncheckedFailure || job.suspension.hasUncheckedInheritedFailure) &&
-		!job.ownsClaim && f.loop.Now() < f.suspendedClaims[job.Transaction.ID] &&
-		f.term.getFormatVersion() >= formatversion.Version4
+		!job.ownsClaim && f.loop.Now() < f.suspendedClaims[job.Transaction.ID]
 }
 
 func (g *cancellationGate) queueRetryChecks() {

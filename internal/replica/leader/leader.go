@@ -80,12 +80,10 @@ type SchedulerConfig struct {
 	Settings topology.Settings
 	// MemoryBytes is the argument of NewMemoryLimits.
 	MemoryBytes int
-	// FormatVersion is written into each entry. It is at least the State's.
-	FormatVersion uint32
-	Logger        *slog.Logger
-	Log           Log
-	Executor      platform.Executor
-	Fetcher       platform.Fetcher
+	Logger      *slog.Logger
+	Log         Log
+	Executor    platform.Executor
+	Fetcher     platform.Fetcher
 }
 
 // GroupStatus is what the scheduler needs to know besides the state.
@@ -157,7 +155,6 @@ func (l *Leader) startScheduler() {
 		link: l.link, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
 		work: copyInheritedWork(l.copier), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
 		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
-		hasUncertainChunkNumbers: c.State.HasUncertainChunkNumbers(),
 	}
 	if !c.State.IsShardMapReplicated() {
 		initial.unloggedShardMap = c.State.EncodeShardMap()

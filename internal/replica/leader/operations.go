@@ -30,7 +30,7 @@ func (l *Leader) raiseClock(timestamp int64) {
 	})
 }
 
-// SendBarrier proposes a chunk for group that changes no data. It requires format version 4.
+// SendBarrier proposes a chunk for group that changes no data.
 func (l *Leader) SendBarrier(group int) {
 	l.postToScheduler(func(s *scheduler) { s.cancellations.proposeBarrier(uint32(group)) })
 }
@@ -56,15 +56,6 @@ func (l *Leader) RequestFullAudit() {
 // modify it.
 func (l *Leader) SetConfiguration(agreed *enginepb.Configuration) {
 	l.postToScheduler(func(s *scheduler) { s.configuration.setConfiguration(agreed) })
-}
-
-// RaiseFormatVersion writes version into every further entry. done gets true once the first of them is applied,
-// or false if the term ends first.
-func (l *Leader) RaiseFormatVersion(version uint32, done func(isApplied bool)) {
-	callScheduler(l, func(s *scheduler, answer func(bool)) {
-		s.term.raiseFormatVersion(version)
-		s.proposals.reserveEntryWithCallback(0, answer)
-	}, done)
 }
 
 // BeginBackup cuts for epoch, unless the group has reached it. done gets true once the cut is applied, or false

@@ -97,16 +97,13 @@ func (p *proposer) proposeEntries() { p.proposals.flushEntries(p.tryProposeEntry
 
 // tryProposeEntry fails while leadership is being handed over.
 func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now time.Duration) bool {
-	entry.FormatVersion, entry.Time = p.term.getFormatVersion(), p.clock.GetTime()
+	entry.FormatVersion, entry.Time = formatversion.Latest, p.clock.GetTime()
 	entry.LatestTime, entry.ElapsedTime = p.clock.GetLatestTime(entry.Time), p.getElapsedTime(now)
 	entry.TimerBudget = uint32(p.background.getTimerBudget(commandCount))
 	wakeBudget := p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer())
 	entry.WakeBudget = max(entry.WakeBudget, uint32(wakeBudget))
-	entry.PausesAnswers = entry.FormatVersion >= formatversion.Version4 &&
-		p.getBusyTransactionCount() >= maxBusyCountForAnswers && now-p.lastAnswerTime < minAnswerInterval
-	if entry.FormatVersion >= formatversion.Version4 {
-		entry.EvictionBytes = uint64(p.memory.getEvictionBytes(p.state.Usage))
-	}
+	entry.PausesAnswers = p.getBusyTransactionCount() >= maxBusyCountForAnswers && now-p.lastAnswerTime < minAnswerInterval
+	entry.EvictionBytes = uint64(p.memory.getEvictionBytes(p.state.Usage))
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.backups.addCut(entry) // A cut overrides Audit and FullAudit.

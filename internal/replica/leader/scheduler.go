@@ -37,9 +37,6 @@ type initialState struct {
 	status           GroupStatus
 	clock            *groupclock.Clock
 	peers            *peers.Directory
-
-	// hasUncertainChunkNumbers is the result of engine.State.HasUncertainChunkNumbers.
-	hasUncertainChunkNumbers bool
 }
 
 // scheduler passes the events of a term to its components. It is confined to the scheduling stage.
@@ -78,7 +75,6 @@ type scheduler struct {
 	load          *loadMeter
 	admission     *admission
 	resumer       *resumer
-	repairer      *messageRepairer
 	proposer      *proposer
 	monitors      []*progressMonitor
 }
@@ -87,7 +83,7 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 	s := &scheduler{
 		self: c.Self, stage: stage, link: initial.link, confirmOutputs: initial.confirmOutputs, peers: initial.peers,
 		log: c.Log, state: new(initial.summary), clock: initial.clock, status: initial.status,
-		term: newTerm(stage, c.FormatVersion), background: newBackgroundBudget(stage.Now()),
+		term: newTerm(stage), background: newBackgroundBudget(stage.Now()),
 		proposals: newProposalQueue(stage, time.Duration(c.Settings.BatchInterval)),
 	}
 	s.tasks = taskqueue.New(taskqueue.Config{
@@ -100,10 +96,6 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 	})
 	// No output of this stage is derived from the data store.
 	s.outputs = attestation.NewOutputGate(maxUnappliedEntries, func() uint64 { return 0 })
-	if initial.hasUncertainChunkNumbers {
-		// Two replicas can have the same wrong numbers. Their chunks would advance the receiver beyond the majority's outbox.
-		s.outputs.RequireInitialMajority()
-	}
 	s.configuration = newConfigurationWriter(s.state, s.proposals, initial.unloggedShardMap)
 	s.backups = newBackupManager(s.proposals, s.state.BackupEpoch, func() int { return s.status.BackupSlot })
 	s.congestion = newCongestionControl(s.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
@@ -174,7 +166,6 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		measureLoad: s.measureLoad, checkCongestion: s.congestion.checkStart,
 		gateCancellation: s.cancellations.addCancellation,
 	})
-	s.repairer = &messageRepairer{state: s.state, link: s.link, history: history, proposals: s.proposals}
 	s.resumer = newResumer(resumerConfig{
 		link: s.link, startSlice: s.startSlice, admitChildStarts: s.admission.admitChildStarts,
 		getChildCapacity: func() int {
@@ -279,9 +270,7 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	s.clock.ObserveEntry(s.state.Time)
 	// The fetches are revoked before any answer can tell that they have ended.
 	s.fetches.endOperations(applied.EndedFetches)
-	if s.state.HasVersion4 {
-		s.outputs.RequireLoggedConfirmations()
-	}
+	s.outputs.RequireLoggedConfirmations()
 	// The gate is next, so that the outputs of the other components wait for the confirmation of this entry.
 	s.outputs.HandleApplied(index, stateHash)
 	s.outputs.RunIfConfirmed(func() {
@@ -301,11 +290,6 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	s.fetches.handleApplied(entry, applied)
 	s.collector.HandleApplied(entry, applied)
 	s.streams.handleApplied(applied)
-}
-
-// RequireMajorityConfirmation precedes HandleApplied. The next confirmation entry then has the hash of a majority.
-func (l *Leader) RequireMajorityConfirmation() {
-	l.postToScheduler(func(s *scheduler) { s.outputs.RequireMajorityConfirmation() })
 }
 
 // HandleConfirmationEntry releases the outputs of the entries up to confirmedIndex.
@@ -352,7 +336,6 @@ func (s *scheduler) handleTick() {
 	s.cancellations.handleTick()
 	s.admission.handleTick()
 	s.resumer.handleTick(now)
-	s.repairer.handleTick()
 	for _, monitor := range s.monitors {
 		monitor.handleTick()
 	}

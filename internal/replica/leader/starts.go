@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -193,9 +192,6 @@ func (a *admission) proposeStart(w *write) {
 }
 
 func (a *admission) queueStart(w *write) {
-	if a.term.getFormatVersion() < formatversion.Version4 {
-		w.start.StartDigest = 0
-	}
 	byteCount := w.byteCount + len(w.start.Step.Progress)
 	for _, step := range w.predictedSteps {
 		byteCount += len(step.Progress) + commandOverheadBytes

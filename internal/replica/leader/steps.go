@@ -255,11 +255,7 @@ func (s *stepScheduler) executeStep(t *stateview.Transaction, class taskqueue.Cl
 			s.queueSlowStep(run, program)
 			return
 		}
-		if failure := s.state.InheritedFailures[run.transaction]; failure != nil {
-			run.step.Failure = failure
-		} else {
-			fillStep(&run.step, result)
-		}
+		fillStep(&run.step, result)
 		run.hasEnded = true
 		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
 		s.proposeIfReady(run)

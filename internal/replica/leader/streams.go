@@ -174,11 +174,8 @@ func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	s, lastReceived := &m.streams[group], m.streams[group].confirmed.LastReceived
 	s.lastReported, s.reportTime = lastReceived, m.loop.Now()
 	frame := &peerpb.Frame{
-		Chunks: chunks, ChunksMayRepeat: m.state.Streams[group].MayRepeat, AcknowledgedSequence: lastReceived,
+		Chunks: chunks, AcknowledgedSequence: lastReceived,
 		BackupEpoch: m.state.BackupEpoch, Transmission: s.transmission,
-	}
-	if frame.ChunksMayRepeat && m.state.HasLostMapValues {
-		frame.Chunks, frame.RepairedChunks = nil, chunks
 	}
 	return m.peers.SendToLeader(group, frame)
 }
@@ -266,12 +263,12 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 	} else if isFromLeader {
 		m.rewindIfDue(s)
 	}
-	for _, chunk := range append(frame.Chunks, frame.RepairedChunks...) {
+	for _, chunk := range frame.Chunks {
 		if chunk.Sequence <= position.LastReceived {
 			s.lastReported = 0
 		} else if chunk.Sequence == s.lastProposed+1 {
 			s.lastProposed++
-			chunk.Group, chunk.MayRepeat = uint32(from.Group), frame.ChunksMayRepeat
+			chunk.Group = uint32(from.Group)
 			m.chunks.addChunk(chunk)
 		}
 	}

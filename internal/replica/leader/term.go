@@ -6,19 +6,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// term is the lifetime of a Leader, and the format version of the entries that it proposes.
+// term is the lifetime of a Leader.
 type term struct {
-	loop          platform.Loop
-	formatVersion uint32
-	isEnded       bool
+	loop    platform.Loop
+	isEnded bool
 }
 
-func newTerm(loop platform.Loop, formatVersion uint32) *term {
-	return &term{loop: loop, formatVersion: formatVersion}
+func newTerm(loop platform.Loop) *term {
+	return &term{loop: loop}
 }
-
-func (t *term) getFormatVersion() uint32          { return t.formatVersion }
-func (t *term) raiseFormatVersion(version uint32) { t.formatVersion = max(t.formatVersion, version) }
 
 func (t *term) hasEnded() bool { return t.isEnded }
 func (t *term) markEnded()     { t.isEnded = true }

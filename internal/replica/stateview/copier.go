@@ -1,6 +1,8 @@
 package stateview
 
 import (
+	"slices"
+
 	"strings"
 	"unsafe"
 
@@ -62,7 +64,6 @@ type Copier struct {
 // NewCopier returns a Copier, whose CopyEntry must be called for each later entry.
 func NewCopier(state *engine.State, groupCount int) *Copier {
 	c := &Copier{state: state, reader: NewReader(state)}
-	c.summary.InheritedFailures = state.GetUnverifiedFailures()
 	c.summary.copyDeployments(state)
 	c.updateSummary(groupCount)
 	return c
@@ -79,9 +80,7 @@ func (c *Copier) GetSummary() Summary { return c.summary }
 
 func (c *Copier) updateSummary(groupCount int) {
 	s, state := &c.summary, c.state
-	s.HasVersion4, s.HasLostMapValues = state.HasVersion4(), state.HasLostMapValues()
 	s.Time, s.Usage, s.HasWakeUps = state.GetTime(), state.GetUsage(), state.HasWakeUps()
-	s.NeedsMessageRepair = state.NeedsMessageRepair()
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
 	// Apply replaces the configuration instead of modifying it.
 	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()
@@ -91,7 +90,6 @@ func (c *Copier) updateSummary(groupCount int) {
 		stream := state.GetStream(group)
 		s.Streams[group] = StreamPosition{
 			stream.LastSent, stream.LastAcknowledged, stream.LastReceived, int(stream.UnacknowledgedBytes),
-			state.MayRepeatMessages(group),
 		}
 	}
 }
@@ -218,7 +216,7 @@ func (c *Copier) CopyChunks(group int, firstSequence uint64, maxBytes int) (chun
 }
 
 func (c *Copier) copyChunk(group int, sequence uint64) *enginepb.Chunk {
-	content := c.state.CopyChunkContent(group, sequence)
+	content := slices.Clone(c.state.GetChunk(group, sequence))
 	return &enginepb.Chunk{Group: uint32(group), Sequence: sequence, Content: content}
 }
 

@@ -85,7 +85,7 @@ func (r Reader) visitPendingFetches(number uint64, visit func(Fetch)) {
 func (r Reader) ListLoggedFetches(number uint64) (fetches []*programpb.LoggedFetch) {
 	for _, operation := range r.state.FindTransaction(number).Pending {
 		// An SDK that sets FetchId never logs a legacy body.
-		if r.state.HasVersion4() && engine.IsFetch(operation) && operation.FetchId == 0 {
+		if engine.IsFetch(operation) && operation.FetchId == 0 {
 			fetches = append(fetches, &programpb.LoggedFetch{Operation: operation.Id, Digest: operation.Digest})
 		}
 	}

@@ -21,12 +21,6 @@ type Summary struct {
 	Exclusion     *enginepb.Exclusion
 	Restoration   *enginepb.Restoration
 	HasWakeUps    bool
-	// NeedsMessageRepair is the result of engine.State.NeedsMessageRepair.
-	NeedsMessageRepair bool
-	HasVersion4        bool
-	HasLostMapValues   bool
-	// InheritedFailures is the result of engine.State.GetUnverifiedFailures at the beginning of the term.
-	InheritedFailures map[uint64]*enginepb.Failure
 
 	nextTimerTime, monotonicTimerDelay int64
 	deployments                        []Deployment
@@ -37,8 +31,6 @@ type Summary struct {
 type StreamPosition struct {
 	LastSent, LastAcknowledged, LastReceived uint64
 	UnacknowledgedBytes                      int
-	// MayRepeat is the result of engine.State.MayRepeatMessages.
-	MayRepeat bool
 }
 
 // Deployment is what running a program needs to know about its deployment.

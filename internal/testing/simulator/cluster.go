@@ -37,9 +37,8 @@ type Options struct {
 	Settings   topology.Settings
 	// SegmentBytes is the size of a log segment.
 	SegmentBytes int64
-	// InitialFormatVersion and AddressHashBits are those of replica.Config.
-	InitialFormatVersion uint32
-	AddressHashBits      int
+	// AddressHashBits is that of replica.Config.
+	AddressHashBits int
 	// WorkBudget, unless zero, replaces the engine's bound on the work of one entry.
 	WorkBudget int
 	// HasProtocol1Programs makes the first deployments report the worker protocol of the first release.

@@ -82,7 +82,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		SegmentBytes:     c.options.SegmentBytes,
 		DataCacheBytes:   n.getDataCacheBytes(),
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
-		AddressHashBits: c.options.AddressHashBits, InitialFormatVersion: c.options.InitialFormatVersion,
+		AddressHashBits: c.options.AddressHashBits,
 	})
 	if err != nil {
 		c.logEvent("replica does not open", "node", n.ID, "error", err)

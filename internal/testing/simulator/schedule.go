@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -40,9 +39,6 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 		options.HasProtocol1Programs = true
 	case 6:
 		options.WorkBudget = 1 // No schedule is large enough for a continuation otherwise.
-	}
-	if isUpgradeSeed(seed) {
-		options.InitialFormatVersion = formatversion.MinActive
 	}
 	duration, actionCount := time.Duration(1000+random.IntN(3000))*time.Millisecond, 10+random.IntN(40)
 	kinds := faultKinds

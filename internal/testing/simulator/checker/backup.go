@@ -132,7 +132,6 @@ func (r *restoredCluster) deliverChunks() (hasDelivered bool) {
 }
 
 func (r *restoredCluster) applyEntry(state *engine.State, entry *enginepb.Entry) {
-	entry.FormatVersion = state.GetFormatVersion()
 	block := &state.Apply(entry).Block
 	for i, outcome := range block.Outcomes {
 		var audit historypb.Audit

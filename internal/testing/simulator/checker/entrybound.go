@@ -20,7 +20,7 @@ func (c *Checker) checkEntryBound(g *groupLog, entryBytes, previousOutboxBytes i
 		outputBytes += len(stored.Record) - len(c.transactions[stored.Id].record)
 	}
 	limit := c.config.GetWorkBudget(g.state)*outputBytesPerWork + outputAllowanceBytes + len(c.groups)*entryBytes
-	if g.state.HasVersion4() && outputBytes > limit {
+	if outputBytes > limit {
 		Fail(CheckEntryBound, "index %d of group %d has %d bytes of output, expected at most %d",
 			g.lastIndex, g.group, outputBytes, limit)
 	}

@@ -14,8 +14,6 @@ type lockWait struct {
 	hasArrived bool
 	// arrivalTime is the owner's time of that entry.
 	arrivalTime int64
-	// precedesVersion4 is set if the owner then had an earlier format version, in which every answer counts as contended.
-	precedesVersion4 bool
 	// followsEarlierRequest is set if a request from before its start was still queued after its arrival, or held the
 	// lock beyond its timeout.
 	followsEarlierRequest bool
@@ -49,7 +47,6 @@ func (c *Checker) noteLockArrival(home, owner *groupLog, request *enginepb.Group
 	for _, wait := range c.transactions[stored.Id].locks {
 		if wait.Id == request.Operation.Id {
 			wait.hasArrived, wait.arrivalTime, wait.requestEntry = true, owner.time.wall, c.entryCount
-			wait.precedesVersion4 = !owner.state.HasVersion4()
 		}
 	}
 }

@@ -360,7 +360,7 @@ func (c *Checker) mayCancelForSuspension(t *transaction) bool {
 func (c *Checker) mayCancelAtRemoteLock(t *transaction) bool {
 	for _, issued := range t.operations {
 		if issued.Kind == programpb.OperationKind_OPERATION_KIND_LOCK && issued.choice == nil && c.getOwner(issued.Address) != t.home &&
-			issued.hasArrived && (issued.precedesVersion4 || c.hasCompetingRequest(issued)) {
+			issued.hasArrived && c.hasCompetingRequest(issued) {
 			return t.hasCancellationRequest
 		}
 	}

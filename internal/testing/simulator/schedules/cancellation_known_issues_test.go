@@ -10,28 +10,11 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
-
-// Format version 3 has no command for a waiting cancellation.
-func TestKnownIssueNewLeaderOfVersion3SendsRequestsDuringCancellation(t *testing.T) {
-	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
-		id, requestCount := s.attemptCancellationDuringPayment(script.OneShotEndpoint)
-		stoppedNodes := s.failGroup(0, false)
-		s.World.RunFor(3 * time.Second)
-		var violation error
-		if *requestCount > 1 {
-			violation = fmt.Errorf("requestCount is %d within 5 s of the attempt, expected 1", *requestCount)
-		}
-		restartNodes(stoppedNodes...)
-		s.WaitForResult(s.Cancel(id))
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
 
 // The record does not name branches, so engine.GetMessagePhase takes the second fetch for the next of a series.
 func TestKnownIssueReplyToOtherBranchLetsCancellationOvertakeMessage(t *testing.T) {
@@ -55,34 +38,6 @@ func (s *scenario) cancelBesideOtherBranch(instruction script.Instruction) strin
 	s.requireProofAccepted("key")
 	s.Cancel(id)
 	return s.WaitForOutcome(id).ErrorCode
-}
-
-// Format version 3 cannot complete the cancellation instead.
-func TestKnownIssueRefusedCancellationOfVersion3DecidesRace(t *testing.T) {
-	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
-		id, requestCount := s.attemptCancellationDuringDebit(0, script.Instruction{
-			Kind: script.KindRace, Branches: [][]script.Instruction{{newPayment(script.OneShotEndpoint, 0)}, {newSelect(time.Second)}},
-		})
-		var violation error
-		if code := s.WaitForOutcome(id).ErrorCode; code == committed && *requestCount != 2 {
-			violation = fmt.Errorf("the transaction commits with requestCount %d, expected 2", *requestCount)
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
-
-func TestKnownIssueLaterMessageReleasesPaymentDuringCancellationOfVersion3(t *testing.T) {
-	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
-		id, requestCount := s.attemptCancellationDuringDebit(0, newReceive("later"), newPayment(script.IdempotentEndpoint, 0), newReceive("last"))
-		s.World.RunFor(time.Second)
-		s.sendTo(script.Source{Key: "later"})
-		s.Cancel(id)
-		var violation error
-		if code := s.WaitForOutcome(id).ErrorCode; *requestCount > 1 {
-			violation = fmt.Errorf("the transaction ends with %q and requestCount %d, expected 1", code, *requestCount)
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
 }
 
 // The wait exceeds maxFinalResultDelay. After outcome_unknown, a client with NeedsFinalResult reports every refusal with

@@ -8,7 +8,6 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -215,17 +214,6 @@ func TestOtherBranchDoesNotLetCancellationOvertakeMessage(t *testing.T) {
 		}})
 		s.requireProofAccepted("key")
 		s.Cancel(id)
-		s.requireOutcome(id, committed)
-	})
-}
-
-// From format version 4 on, such an attempt is logged; see TestGroupCompletesCancellationWithoutRetry.
-func TestRefusedCancellationWithoutRetryOnlyDelaysRequest(t *testing.T) {
-	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
-		s.FetchFaults.ReplyDelay = time.Second
-		id, _ := s.startPaymentSeries(script.OneShotEndpoint)
-		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OVERLOADED)
-		s.FetchFaults.ReplyDelay = 0
 		s.requireOutcome(id, committed)
 	})
 }

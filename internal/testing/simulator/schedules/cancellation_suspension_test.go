@@ -9,7 +9,6 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -41,9 +40,9 @@ func (s *scenario) attemptCancellationDuringDebit(deadline time.Duration, instru
 
 func TestDisableCancellationEndsSuspension(t *testing.T) {
 	disable := script.Instruction{Kind: script.KindDisableCancellation}
-	for _, options := range []simulator.Options{{}, {InitialFormatVersion: formatversion.MinActive}} {
+	for _, options := range []simulator.Options{{}} {
 		for _, isParallel := range []bool{false, true} {
-			runSchedule(t, fmt.Sprint(options.InitialFormatVersion, " parallel ", isParallel), options, func(s *scenario) {
+			runSchedule(t, fmt.Sprint("parallel ", isParallel), options, func(s *scenario) {
 				instructions := []script.Instruction{disable, newPayment(script.OneShotEndpoint, 3*time.Second)}
 				if isParallel {
 					instructions = []script.Instruction{{Kind: script.KindParallel, Branches: [][]script.Instruction{
@@ -53,7 +52,7 @@ func TestDisableCancellationEndsSuspension(t *testing.T) {
 				id, requestCount := s.attemptCancellationDuringDebit(0, instructions...)
 				s.World.RunFor(time.Second)
 				expectedCode, expectedCount := committed, 2
-				if isParallel && options.InitialFormatVersion == 0 {
+				if isParallel {
 					expectedCode, expectedCount = abortcode.Cancelled, 1 // The request is already suspended.
 				}
 				s.require(*requestCount == expectedCount, "requestCount is %d after DisableCancellation, expected %d", *requestCount, expectedCount)
@@ -93,14 +92,6 @@ func TestSuspensionCausesNoOutcomeButCancelled(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestRefusedCancellationOfVersion3LetsRequestPrecedeItsTimeout(t *testing.T) {
-	runSchedule(t, "", simulator.Options{InitialFormatVersion: formatversion.MinActive}, func(s *scenario) {
-		id, requestCount := s.attemptCancellationDuringDebit(0, newPayment(script.OneShotEndpoint, time.Second))
-		s.requireOutcome(id, committed)
-		s.require(*requestCount == 2, "requestCount is %d, expected 2", *requestCount)
-	})
 }
 
 func TestOnlyMessageBeforeCancellationReleasesPayment(t *testing.T) {

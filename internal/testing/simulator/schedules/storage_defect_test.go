@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
@@ -129,16 +128,9 @@ func TestReplicasKeepSnapshotsThatNoneCanLoad(t *testing.T) {
 }
 
 func TestReplicaStopsIfItsLogReplaysDifferently(t *testing.T) {
-	version3 := rareSnapshots
-	version3.InitialFormatVersion = formatversion.MinActive
-	t.Run("with confirmation entries", func(t *testing.T) { testDifferentReplay(t, rareSnapshots) })
-	t.Run("with only the stored hash", func(t *testing.T) { testDifferentReplay(t, version3) })
-}
-
-func testDifferentReplay(t *testing.T, options simulator.Options) {
 	for name, stopNode := range map[string]func(*simulator.Node){"crash": (*simulator.Node).Crash, "power loss": (*simulator.Node).LosePower} {
 		for order, isRolling := range map[string]bool{" of all nodes": false, " of one node at a time": true} {
-			runSchedule(t, name+order, options, func(s *scenario) {
+			runSchedule(t, name+order, rareSnapshots, func(s *scenario) {
 				accounts, nodes := s.commitAfterSnapshots(), s.ListNodes()
 				s.World.RunFor(500 * time.Millisecond)
 				s.plantDefect(simulator.StorageDefect{LostAccount: accounts[0]})

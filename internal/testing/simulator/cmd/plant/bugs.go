@@ -182,7 +182,7 @@ var bugs = []bug{
 	{"accept-late-message", "replica/engine/message.go", " && !h.isTooLate(m.AcceptTime)", ""},
 	{"grant-late-lock", "replica/engine/timeout.go", "if pending.TimeoutTime == 0 {",
 		"if pending.Kind == operationLock {\nreturn pending.TimeoutTime + 1<<40\n} else if pending.TimeoutTime == 0 {"},
-	{"unbounded-answers", "replica/engine/participant.go", "s.HasVersion4() && !s.takeAnswerBytes(p, choice)", "false"},
+	{"unbounded-answers", "replica/engine/participant.go", "!s.takeAnswerBytes(p, choice)", "false"},
 	{"unbounded-history-block", "replica/engine/continuation.go", " + s.getAuditWork(t))", ")"},
 	{"unfenced-prepared-message", "replica/engine/prepare.go", "s.prepareMessages(p)", ""},
 	{"unfenced-tentative-grant", "replica/engine/message.go", "s.addTentativeGrant(p, h, m)", ""},

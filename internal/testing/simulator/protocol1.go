@@ -5,11 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/node/replicaapi"
-	"github.com/gendry-freight/reprise/internal/replica"
 )
 
 // firstRebuiltVersion is the lowest version of the programs that reports the SDK's worker protocol in a cluster with
@@ -35,24 +31,6 @@ func (w *workload) scheduleRebuild(duration time.Duration) {
 	if w.options.HasProtocol1Programs && w.drawChance(0.5) {
 		w.Schedule(w.drawDuration(0, duration), func() {
 			w.deployVersion(firstRebuiltVersion, func(group int) { w.Migrate(group, firstRebuiltVersion, false) })
-		})
-	}
-}
-
-// isUpgradeSeed selects one seed in five above the fixed and the regression seeds.
-func isUpgradeSeed(seed uint64) bool { return seed > 800_000 && seed%5 == 1 }
-
-// scheduleUpgrade raises each group of a cluster with an Options.InitialFormatVersion at its own time within duration.
-func (w *workload) scheduleUpgrade(duration time.Duration) {
-	if w.options.InitialFormatVersion == 0 {
-		return
-	}
-	raiseVersion := func(r *replica.Replica, reply func(uint32, *reprisev1.Error)) {
-		r.Upgrades.RaiseFormatVersion(formatversion.Latest, replicaapi.ConvertError(reply))
-	}
-	for group := range w.groups {
-		w.Schedule(w.drawDuration(0, duration), func() {
-			callUntilSuccess(w.Cluster, func() *Node { return w.drawTarget(group) }, requestTimeout, raiseVersion, nil)
 		})
 	}
 }
