@@ -321,8 +321,6 @@ type UpgradeStatus struct {
 	// The group had format version 2 or 3, and serves only if no group has suspect keys.
 	IsHeld         bool `protobuf:"varint,5,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	HasSuspectKeys bool `protobuf:"varint,6,opt,name=has_suspect_keys,json=hasSuspectKeys,proto3" json:"has_suspect_keys,omitempty"`
-	// The time with which the group compares timeouts, in microseconds since the Unix epoch.
-	TimeMicros int64 `protobuf:"varint,7,opt,name=time_micros,json=timeMicros,proto3" json:"time_micros,omitempty"`
 	// Indexed by group.
 	SentChunks           []uint64 `protobuf:"varint,8,rep,packed,name=sent_chunks,json=sentChunks,proto3" json:"sent_chunks,omitempty"`
 	ReceivedChunks       []uint64 `protobuf:"varint,9,rep,packed,name=received_chunks,json=receivedChunks,proto3" json:"received_chunks,omitempty"`
@@ -414,13 +412,6 @@ func (x *UpgradeStatus) GetHasSuspectKeys() bool {
 		return x.HasSuspectKeys
 	}
 	return false
-}
-
-func (x *UpgradeStatus) GetTimeMicros() int64 {
-	if x != nil {
-		return x.TimeMicros
-	}
-	return 0
 }
 
 func (x *UpgradeStatus) GetSentChunks() []uint64 {
@@ -711,8 +702,8 @@ type AdvanceUpgradeRequest struct {
 	Attempt uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// DRAINING: the group serves again after this time, unless the request is repeated.
 	TimeoutMicros int64 `protobuf:"varint,3,opt,name=timeout_micros,json=timeoutMicros,proto3" json:"timeout_micros,omitempty"`
-	// DRAINING: the highest time_micros of any draining group, or 0.
-	ClusterTimeMicros int64 `protobuf:"varint,4,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
+	// DRAINING: every group drains in this attempt. Only then can a group be sealed.
+	IsClusterDraining bool `protobuf:"varint,4,opt,name=is_cluster_draining,json=isClusterDraining,proto3" json:"is_cluster_draining,omitempty"`
 	// SEALED: the damage of each group.
 	Damage []*Damage `protobuf:"bytes,5,rep,name=damage,proto3" json:"damage,omitempty"`
 	// COMMITTED.
@@ -772,11 +763,11 @@ func (x *AdvanceUpgradeRequest) GetTimeoutMicros() int64 {
 	return 0
 }
 
-func (x *AdvanceUpgradeRequest) GetClusterTimeMicros() int64 {
+func (x *AdvanceUpgradeRequest) GetIsClusterDraining() bool {
 	if x != nil {
-		return x.ClusterTimeMicros
+		return x.IsClusterDraining
 	}
-	return 0
+	return false
 }
 
 func (x *AdvanceUpgradeRequest) GetDamage() []*Damage {
@@ -809,7 +800,7 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"P\n" +
 	"\x1aRaiseFormatVersionResponse\x122\n" +
 	"\x15active_format_version\x18\x01 \x01(\rR\x13activeFormatVersion\"\x19\n" +
-	"\x17GetUpgradeStatusRequest\"\xd7\x05\n" +
+	"\x17GetUpgradeStatusRequest\"\xb6\x05\n" +
 	"\rUpgradeStatus\x12,\n" +
 	"\x12max_format_version\x18\x01 \x01(\rR\x10maxFormatVersion\x122\n" +
 	"\x15active_format_version\x18\x02 \x01(\rR\x13activeFormatVersion\x12.\n" +
@@ -817,8 +808,6 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12\x17\n" +
 	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12(\n" +
 	"\x10has_suspect_keys\x18\x06 \x01(\bR\x0ehasSuspectKeys\x12\x1f\n" +
-	"\vtime_micros\x18\a \x01(\x03R\n" +
-	"timeMicros\x12\x1f\n" +
 	"\vsent_chunks\x18\b \x03(\x04R\n" +
 	"sentChunks\x12'\n" +
 	"\x0freceived_chunks\x18\t \x03(\x04R\x0ereceivedChunks\x124\n" +
@@ -853,7 +842,7 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	"\x05phase\x18\x01 \x01(\x0e2\x18.reprise.v1.UpgradePhaseR\x05phase\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12%\n" +
 	"\x0etimeout_micros\x18\x03 \x01(\x03R\rtimeoutMicros\x12.\n" +
-	"\x13cluster_time_micros\x18\x04 \x01(\x03R\x11clusterTimeMicros\x12*\n" +
+	"\x13is_cluster_draining\x18\x04 \x01(\bR\x11isClusterDraining\x12*\n" +
 	"\x06damage\x18\x05 \x03(\v2\x12.reprise.v1.DamageR\x06damage\x12)\n" +
 	"\x10converted_hashes\x18\x06 \x03(\x06R\x0fconvertedHashes*|\n" +
 	"\fUpgradePhase\x12\x19\n" +

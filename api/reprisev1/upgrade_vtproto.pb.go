@@ -355,11 +355,6 @@ func (m *UpgradeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.TimeMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMicros))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.HasSuspectKeys {
 		i--
 		if m.HasSuspectKeys {
@@ -633,8 +628,13 @@ func (m *AdvanceUpgradeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 			dAtA[i] = 0x2a
 		}
 	}
-	if m.ClusterTimeMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMicros))
+	if m.IsClusterDraining {
+		i--
+		if m.IsClusterDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x20
 	}
@@ -748,9 +748,6 @@ func (m *UpgradeStatus) SizeVT() (n int) {
 	}
 	if m.HasSuspectKeys {
 		n += 2
-	}
-	if m.TimeMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMicros))
 	}
 	if len(m.SentChunks) > 0 {
 		l = 0
@@ -886,8 +883,8 @@ func (m *AdvanceUpgradeRequest) SizeVT() (n int) {
 	if m.TimeoutMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMicros))
 	}
-	if m.ClusterTimeMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMicros))
+	if m.IsClusterDraining {
+		n += 2
 	}
 	if len(m.Damage) > 0 {
 		for _, e := range m.Damage {
@@ -1429,25 +1426,6 @@ func (m *UpgradeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSuspectKeys = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeMicros", wireType)
-			}
-			m.TimeMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TimeMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType == 0 {
 				var v uint64
@@ -2353,9 +2331,9 @@ func (m *AdvanceUpgradeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterDraining", wireType)
 			}
-			m.ClusterTimeMicros = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2365,11 +2343,12 @@ func (m *AdvanceUpgradeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IsClusterDraining = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
@@ -3009,25 +2988,6 @@ func (m *UpgradeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSuspectKeys = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeMicros", wireType)
-			}
-			m.TimeMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TimeMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType == 0 {
 				var v uint64
@@ -3949,9 +3909,9 @@ func (m *AdvanceUpgradeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterDraining", wireType)
 			}
-			m.ClusterTimeMicros = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3961,11 +3921,12 @@ func (m *AdvanceUpgradeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IsClusterDraining = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)

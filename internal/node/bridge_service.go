@@ -23,7 +23,7 @@ func (s upgradeService) GetUpgradeStatus(ctx context.Context, _ *reprisev1.GetUp
 func (s upgradeService) AdvanceUpgrade(ctx context.Context, request *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error) {
 	change := &enginepb.PhaseChange{
 		Phase: enginepb.UpgradePhase(request.Phase), Attempt: request.Attempt, Timeout: request.TimeoutMicros,
-		ClusterTime: request.ClusterTimeMicros, ConvertedHashes: request.ConvertedHashes,
+		IsClusterDraining: request.IsClusterDraining, ConvertedHashes: request.ConvertedHashes,
 		ReadOnlyEndpoints: s.listEndpoints(func(readOnly *bool) bool { return readOnly != nil && *readOnly }),
 	}
 	groups := make([]engine.Damage, len(request.Damage))
@@ -51,7 +51,7 @@ func (n *node) describeUpgrade(own replica.UpgradeStatus) *reprisev1.UpgradeStat
 		MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: own.FormatVersion,
 		Phase: reprisev1.UpgradePhase(own.Change.GetPhase()), Attempt: own.Change.GetAttempt(), Commit: n.upgrade.commit.Load(),
 		IsHeld: own.IsHeld, HasSuspectKeys: own.HasSuspectKeys, IsHistoryConverted: own.IsHistoryConverted,
-		TimeMicros: own.Time, OpenTransactionCount: uint64(own.OpenTransactionCount), Failure: own.Failure, UnsettledWork: own.UnsettledWork,
+		OpenTransactionCount: uint64(own.OpenTransactionCount), Failure: own.Failure, UnsettledWork: own.UnsettledWork,
 		EndpointsWithoutReadOnly: n.listEndpoints(func(readOnly *bool) bool { return readOnly == nil }),
 		Damage: &reprisev1.Damage{
 			HasSuspectCounter: own.Damage.HasSuspectCounter, QuarantinedKeyCount: uint64(own.Damage.QuarantinedKeyCount),

@@ -19,9 +19,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
-// maxHoldEntryBytes bounds the suspect keys of one entry. One key can add about 1 MiB more.
-const maxHoldEntryBytes = 1 << 20
-
 // bridgeState is what a replica needs for the upgrade to format version 5. A group that is sealed, or has format version
 // 3, has no Leader, so its elected replica proposes single entries itself.
 type bridgeState struct {
@@ -48,7 +45,6 @@ type UpgradeStatus struct {
 	IsHeld, HasSuspectKeys, IsHistoryConverted bool
 	// IsElected is set if the replica accepts AdvanceUpgrade, and IsCaughtUp if it has applied what it knows as committed.
 	IsElected, HasLeader, IsCaughtUp bool
-	Time                             int64
 	Streams                          []StreamPosition
 	OpenTransactionCount             int
 	// Failure says why the replica cannot convert its data.
@@ -77,7 +73,7 @@ func (r *Replica) GetUpgradeStatus() UpgradeStatus {
 	}
 	upgrade := state.GetUpgrade()
 	status.Change, status.IsHeld, status.HasSuspectKeys = upgrade.GetChange(), upgrade.GetIsHeld(), len(upgrade.GetSuspectKeys()) > 0
-	status.Time, status.OpenTransactionCount = state.GetExpiryTime(), state.GetUsage().OpenTransactionCount
+	status.OpenTransactionCount = state.GetUsage().OpenTransactionCount
 	for group := range r.config.GroupCount {
 		stream := state.GetStream(group)
 		status.Streams = append(status.Streams, StreamPosition{stream.LastSent, stream.LastAcknowledged, stream.LastReceived})
@@ -190,7 +186,7 @@ func (r *Replica) prepareLeading(status consensus.Status) bool {
 	}
 	b := &r.bridge
 	if b.holdTerm != status.Term || len(b.holdEntries) == 0 {
-		b.holdTerm, b.holdEntries = status.Term, newHoldEntries(r.machine.state)
+		b.holdTerm, b.holdEntries = status.Term, r.machine.state.NewHoldEntries()
 	}
 	r.proposeDirectly(b.holdEntries[0], func(isApplied bool) {
 		b.holdEntries = b.holdEntries[1:]
@@ -199,21 +195,6 @@ func (r *Replica) prepareLeading(status consensus.Status) bool {
 		}
 	})
 	return false
-}
-
-// newHoldEntries returns the entries that log the suspect keys of state. The last one raises it to format version 4.
-func newHoldEntries(state *engine.State) (entries []*enginepb.Entry) {
-	byteCount := maxHoldEntryBytes
-	for _, key := range state.ListSuspectKeys() {
-		if byteCount >= maxHoldEntryBytes {
-			entry := &enginepb.Entry{FormatVersion: formatversion.MinActive, UpgradeHold: &enginepb.UpgradeHold{IsHeld: true}}
-			entries, byteCount = append(entries, entry), 0
-		}
-		hold := entries[len(entries)-1].UpgradeHold
-		hold.SuspectKeys, byteCount = append(hold.SuspectKeys, key), byteCount+key.SizeVT()
-	}
-	return append(entries,
-		&enginepb.Entry{FormatVersion: formatversion.Version4, UpgradeHold: &enginepb.UpgradeHold{IsHeld: true}, FullAudit: true})
 }
 
 // ignoresPeer reports whether from is a node of this group that may run the release of format version 3.

@@ -126,6 +126,7 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 		if isTooLate {
 			s.removeWaiter(p, h)
 			p.removeHold(h)
+			s.reportDroppedWait(p.getReference(), h.id)
 		} else {
 			s.tryLock(p, h)
 			if s.HasVersion4() && p.sumGrants(c.address).lockCount == 1 && s.promoteLockWaiters(p, c.address) {
@@ -170,6 +171,7 @@ func (s *State) updateLockWaitTimer(p *participation, h *hold, update func(*memo
 func (s *State) expireLockWait(p *participation, operationID uint32) {
 	if h := p.findHold(operationID); h != nil && h.position != 0 {
 		s.handleRelease(p, operationID)
+		s.reportDroppedWait(p.getReference(), operationID)
 	}
 }
 

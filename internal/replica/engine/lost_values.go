@@ -72,6 +72,8 @@ type lostValueTracker struct {
 	suspectCounters map[string]bool
 	// suspectKeys maps the address of each suspect key to whether it is quarantined; see upgrade_damage.go.
 	suspectKeys map[string]bool
+	// unprovenCause is for CheckLogProven.
+	unprovenCause string
 	// stepHistories is indexed by transaction number. term is the Raft term of the present entry.
 	stepHistories map[uint64]*stepHistory
 	term          uint64

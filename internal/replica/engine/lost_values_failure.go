@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -55,6 +56,7 @@ func (s *State) checkUnverifiedFailure(number uint64) {
 		s.failAssertion("the log may have aborted transaction number %d, but this replica cannot derive the values that it "+
 			"has read; restore a backup, and %s", number, LostMapValuesRemedy)
 	}
+	tracker.unprovenCause = fmt.Sprintf("the abort of transaction number %d", number)
 	delete(tracker.unverifiedFailures, number)
 }
 

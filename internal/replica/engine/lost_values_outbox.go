@@ -34,6 +34,8 @@ type outboxReplay struct {
 	// minChunkCount chunks, and minOpenBytes would follow them.
 	chunkCount, minChunkCount uint64
 	minOpenBytes              int
+	// entryBytes is the size of its messages, and excessBytes what longer misreads may have added.
+	entryBytes, excessBytes int
 
 	// termChunkCount is the number of chunks that entries of lastSealTerm have sealed since the last Load.
 	lastSealTerm, termChunkCount uint64
@@ -91,13 +93,15 @@ func (s *State) observeSentMessage(group int, message *groupMessage, byteCount i
 	if tracker == nil {
 		return
 	}
+	o := &tracker.outboxes[group]
+	o.entryBytes += byteCount
 	if choice := message.choice; choice != nil && tracker.isSuspectValue(choice.Value) {
+		o.excessBytes += tracker.getExcessBytes(choice.Value)
 		value := choice.Value
 		choice.Value = nil
 		byteCount = len(message.encodeStored())
 		choice.Value = value
 	}
-	o := &tracker.outboxes[group]
 	o.minOpenBytes += byteCount
 	if o.minOpenBytes >= chunkTargetBytes {
 		o.minChunkCount, o.minOpenBytes = o.minChunkCount+1, 0
@@ -131,7 +135,10 @@ func (s *State) updateChunkOffsets() {
 			o.maxOffset += o.chunkCount - o.minChunkCount - uint64(min(o.minOpenBytes, 1))
 			o.lastSplitSequence = stream.LastSent
 		}
-		o.chunkCount, o.minChunkCount, o.minOpenBytes = 0, 0, 0
+		if o.excessBytes > 0 && o.entryBytes+o.excessBytes >= chunkTargetBytes {
+			tracker.unprovenCause = fmt.Sprintf("the number of chunks for group %d", group)
+		}
+		o.chunkCount, o.minChunkCount, o.minOpenBytes, o.entryBytes, o.excessBytes = 0, 0, 0, 0, 0
 	}
 }
 

@@ -152,7 +152,9 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindUnprepare:
 		s.handleUnprepare(transaction)
 	case kindWaitTimeout:
-		s.setWaitTimeout(s.modifyParticipation(transaction), message)
+		s.setWaitTimeout(transaction, message)
+	case kindWaitDropped:
+		s.handleDroppedWait(message.transaction, message.operationID)
 	case kindResumed:
 		s.handleResumed(message)
 	case kindLockTimeout:

@@ -27,6 +27,7 @@ const (
 const (
 	kindUnprepare   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARE
 	kindWaitTimeout = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_TIMEOUT
+	kindWaitDropped = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_DROPPED
 )
 
 // GetUpgrade returns nil unless the log has an upgrade command. The caller must not modify it.
@@ -90,12 +91,15 @@ func (s *State) expireDrain(entry *enginepb.Entry) {
 
 // advanceUpgrade follows the other commands and the timers of entry.
 func (s *State) advanceUpgrade(entry *enginepb.Entry) {
-	previousAttempt := s.root.Upgrade.GetChange().GetAttempt()
-	if !s.ApplyPhaseChange(entry) || entry.PhaseChange.Phase != PhaseDraining {
+	previous, change := s.root.Upgrade.GetChange(), entry.PhaseChange
+	if !s.ApplyPhaseChange(entry) || change.Phase != PhaseDraining {
 		return
 	}
-	if entry.PhaseChange.Attempt != previousAttempt {
+	isNewAttempt := change.Attempt != previous.GetAttempt()
+	if isNewAttempt {
 		s.revertUndecided()
+	}
+	if change.IsClusterDraining && (isNewAttempt || !previous.IsClusterDraining) {
 		s.sendWaitTimeouts()
 	}
 	// A confirmation must follow every earlier grant.
@@ -110,9 +114,7 @@ func (s *State) advanceUpgrade(entry *enginepb.Entry) {
 
 // listSettlingTimers returns the timers that continue unfinished work, and that the stopped log time does not reach.
 func (s *State) listSettlingTimers() (timers []memory.Item) {
-	// The owner of a lock may have dropped a waiter whose timeout is at most droppedTime.
-	droppedTime := s.root.Upgrade.GetChange().GetClusterTime() - clockSkewMargin.Microseconds()
-	lastTime := max(s.root.Time+max(maxTimeoutDeferral, sweepInterval).Microseconds(), droppedTime)
+	lastTime := s.root.Time + max(maxTimeoutDeferral, sweepInterval).Microseconds()
 	var deferrals []memory.Item
 	timer, exists := s.timers.Seek(memory.Item{})
 	for ; exists && int64(timer.Key) <= lastTime; timer, exists = s.timers.Seek(getSuccessor(timer)) {
@@ -121,23 +123,12 @@ func (s *State) listSettlingTimers() (timers []memory.Item) {
 			timers = append(timers, timer)
 		case timerDeferral:
 			deferrals = append(deferrals, timer)
-		case timerOperation:
-			if int64(timer.Key) <= droppedTime && s.isLockWaitOver(timer, droppedTime) {
-				timers = append(timers, timer)
-			}
 		}
 	}
 	if len(timers) == 0 {
 		return nil
 	}
 	return append(deferrals, timers...)
-}
-
-func (s *State) isLockWaitOver(timer memory.Item, time int64) bool {
-	t := s.transactions.peekRecord(timer.Value, &Transaction{})
-	pending := t.FindPending(uint32(timer.Rank))
-	timeoutTime := s.getTimeoutTime(t, pending)
-	return pending.GetKind() == operationLock && timeoutTime != 0 && timeoutTime <= time && pending.ResumedTimeout == 0
 }
 
 // DescribeUnsettledWork returns "" if the state can be exported once no chunk is in flight.
@@ -179,24 +170,25 @@ func (s *State) modifyTransactions(matches func(*Transaction) bool, modify func(
 	}
 }
 
-// sendWaitTimeouts tells the owners the timeouts that format version 2 has not sent, or that a restore has cleared.
+// sendWaitTimeouts gives each remote wait a hold with its timeout, or ends it. Format version 2 has not sent timeouts, a
+// restore has cleared them, and the owner of a lock drops a waiter without an answer.
 func (s *State) sendWaitTimeouts() {
-	lastNumber := max(s.root.LastVersion2Sequence, s.root.Restoration.GetLastSequence())
-	if lastNumber == 0 {
-		return
+	var lastNumber uint64
+	if !s.root.Upgrade.HasSentTimeouts {
+		lastNumber = max(s.root.LastVersion2Sequence, s.root.Restoration.GetLastSequence())
 	}
+	s.root.Upgrade.HasSentTimeouts = !s.root.Restoration.GetHoldsTimers()
 	isRemote := func(group uint32) bool { return int(group) != s.group }
-	hasRemoteTimeout := func(pending *enginepb.PendingOperation) bool {
-		return pending.TimeoutTime != 0 && slices.ContainsFunc(pending.Groups, isRemote)
-	}
 	s.modifyTransactions(func(t *Transaction) bool {
-		return t.Number <= lastNumber && slices.ContainsFunc(t.Pending, hasRemoteTimeout)
+		return slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+			return pending.TimeoutTime != 0 && (pending.Kind == operationLock || t.Number <= lastNumber) && slices.ContainsFunc(pending.Groups, isRemote)
+		})
 	}, func(t *Transaction) {
 		for _, pending := range t.Pending {
 			message := s.newGroupMessage(kindWaitTimeout, t.Number)
 			message.operationID, message.timestamp = pending.Id, s.getTimeoutTime(t, pending)
 			for _, group := range pending.Groups {
-				if isRemote(group) && message.timestamp != 0 {
+				if isRemote(group) && pending.TimeoutTime != 0 {
 					s.sendMessage(int(group), message)
 				}
 			}
@@ -204,11 +196,27 @@ func (s *State) sendWaitTimeouts() {
 	})
 }
 
-// setWaitTimeout handles WAIT_TIMEOUT. p may be nil.
-func (s *State) setWaitTimeout(p *participation, message *groupMessage) {
-	if h := p.findHold(message.operationID); h != nil && h.position != 0 && h.timeoutTime == 0 {
+// setWaitTimeout handles WAIT_TIMEOUT.
+func (s *State) setWaitTimeout(transaction reference, message *groupMessage) {
+	p := s.modifyParticipation(transaction)
+	if h := p.findHold(message.operationID); h == nil {
+		s.reportDroppedWait(transaction, message.operationID)
+	} else if h.position != 0 && h.timeoutTime == 0 && message.timestamp != 0 {
 		h.timeoutTime = message.timestamp + clockSkewMargin.Microseconds()
 		s.updateLockWaitTimer(p, h, (*memory.Set).Insert)
+	}
+}
+
+func (s *State) reportDroppedWait(transaction reference, operationID uint32) {
+	if home, number := splitReference(transaction); s.getUpgradePhase() == PhaseDraining {
+		s.sendOperationMessage(home, kindWaitDropped, number, operationID)
+	}
+}
+
+// handleDroppedWait leaves a SELECT whose timeout is being confirmed to its other owners, which may have an earlier message.
+func (s *State) handleDroppedWait(number uint64, operationID uint32) {
+	if t, pending := s.expireOrModifyPending(number, operationID); pending != nil && (pending.Kind == operationLock || len(pending.UnconfirmedGroups) == 0) {
+		s.recordTimeout(t, pending, "")
 	}
 }
 
@@ -250,6 +258,3 @@ func (s *State) handleUnprepare(transaction reference) {
 		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
 	}
 }
-
-// GetExpiryTime returns the time with which deadlines, timeouts and TTLs are compared.
-func (s *State) GetExpiryTime() int64 { return s.getExpiryTime() }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -23,8 +22,8 @@ func (s *State) NoteSuspectKey(address []byte, isQuarantined bool) {
 	s.accounts.lostValues.suspectKeys[string(address)] = isQuarantined
 }
 
-// ListSuspectKeys returns what this replica knows, in ascending order of address. It may read the disk.
-func (s *State) ListSuspectKeys() (keys []*enginepb.SuspectKey) {
+// listSuspectKeys returns what this replica knows, in ascending order of address. It may read the disk.
+func (s *State) listSuspectKeys() (keys []*enginepb.SuspectKey) {
 	tracker := s.getLostValueTracker()
 	if tracker == nil {
 		return nil
@@ -151,22 +150,6 @@ func (s *State) ListReaders(groups []Damage) (numbers []uint64) {
 	})
 	slices.Sort(numbers)
 	return numbers
-}
-
-// CheckLogProven returns an error if the log of format version 3, which has been applied to its end, has a step or an
-// answer that may depend on a lost value which this replica cannot derive.
-func (s *State) CheckLogProven() error {
-	tracker := s.getLostValueTracker()
-	if tracker == nil || !tracker.isSuspect {
-		return nil
-	}
-	for _, number := range slices.Sorted(maps.Keys(tracker.stepHistories)) {
-		if t := s.FindTransaction(number); t != nil && (tracker.stepHistories[number].hasUnexplainedStep || tracker.unverifiedFailures[number] != nil) {
-			return fmt.Errorf("the log has a step of transaction %q, but this replica cannot derive the values that it has read; "+
-				"restore a backup, and %s", t.Id, LostMapValuesRemedy)
-		}
-	}
-	return nil
 }
 
 // OwnsAddress reports whether address belongs to this group.

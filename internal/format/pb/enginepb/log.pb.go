@@ -191,6 +191,8 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARE GroupMessageKind = 100
 	// To the owner of a wait, during an upgrade. timestamp is the timeout time of operation_id.
 	GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_TIMEOUT GroupMessageKind = 101
+	// During an upgrade, to the home of a wait that the owner has ended because of its timeout.
+	GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_DROPPED GroupMessageKind = 102
 )
 
 // Enum value maps for GroupMessageKind.
@@ -227,6 +229,7 @@ var (
 		71:  "GROUP_MESSAGE_KIND_RESUMED",
 		100: "GROUP_MESSAGE_KIND_UNPREPARE",
 		101: "GROUP_MESSAGE_KIND_WAIT_TIMEOUT",
+		102: "GROUP_MESSAGE_KIND_WAIT_DROPPED",
 	}
 	GroupMessageKind_value = map[string]int32{
 		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
@@ -260,6 +263,7 @@ var (
 		"GROUP_MESSAGE_KIND_RESUMED":          71,
 		"GROUP_MESSAGE_KIND_UNPREPARE":        100,
 		"GROUP_MESSAGE_KIND_WAIT_TIMEOUT":     101,
+		"GROUP_MESSAGE_KIND_WAIT_DROPPED":     102,
 	}
 )
 
@@ -2794,7 +2798,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xc9\b\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xee\b\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2827,7 +2831,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1fGROUP_MESSAGE_KIND_LOCK_TIMEOUT\x10F\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_RESUMED\x10G\x12 \n" +
 	"\x1cGROUP_MESSAGE_KIND_UNPREPARE\x10d\x12#\n" +
-	"\x1fGROUP_MESSAGE_KIND_WAIT_TIMEOUT\x10eB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x1fGROUP_MESSAGE_KIND_WAIT_TIMEOUT\x10e\x12#\n" +
+	"\x1fGROUP_MESSAGE_KIND_WAIT_DROPPED\x10fB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once

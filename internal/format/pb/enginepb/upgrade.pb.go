@@ -82,8 +82,8 @@ type PhaseChange struct {
 	Phase   UpgradePhase           `protobuf:"varint,1,opt,name=phase,proto3,enum=reprise.engine.v1.UpgradePhase" json:"phase,omitempty"`
 	Attempt uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// DRAINING.
-	Timeout     int64 `protobuf:"varint,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
-	ClusterTime int64 `protobuf:"varint,4,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	Timeout           int64 `protobuf:"varint,3,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	IsClusterDraining bool  `protobuf:"varint,4,opt,name=is_cluster_draining,json=isClusterDraining,proto3" json:"is_cluster_draining,omitempty"`
 	// SEALED. readers has the numbers of the transactions that may have read a wrong value, in ascending order.
 	Readers           []uint64 `protobuf:"varint,5,rep,packed,name=readers,proto3" json:"readers,omitempty"`
 	ReadOnlyEndpoints []string `protobuf:"bytes,6,rep,name=read_only_endpoints,json=readOnlyEndpoints,proto3" json:"read_only_endpoints,omitempty"`
@@ -144,11 +144,11 @@ func (x *PhaseChange) GetTimeout() int64 {
 	return 0
 }
 
-func (x *PhaseChange) GetClusterTime() int64 {
+func (x *PhaseChange) GetIsClusterDraining() bool {
 	if x != nil {
-		return x.ClusterTime
+		return x.IsClusterDraining
 	}
-	return 0
+	return false
 }
 
 func (x *PhaseChange) GetReaders() []uint64 {
@@ -296,9 +296,11 @@ type UpgradeState struct {
 	ExpiryTime int64 `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
 	IsHeld     bool  `protobuf:"varint,3,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	// In ascending order of address.
-	SuspectKeys   []*SuspectKey `protobuf:"bytes,4,rep,name=suspect_keys,json=suspectKeys,proto3" json:"suspect_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SuspectKeys []*SuspectKey `protobuf:"bytes,4,rep,name=suspect_keys,json=suspectKeys,proto3" json:"suspect_keys,omitempty"`
+	// The owners have been sent the timeouts that they lacked.
+	HasSentTimeouts bool `protobuf:"varint,5,opt,name=has_sent_timeouts,json=hasSentTimeouts,proto3" json:"has_sent_timeouts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpgradeState) Reset() {
@@ -359,16 +361,23 @@ func (x *UpgradeState) GetSuspectKeys() []*SuspectKey {
 	return nil
 }
 
+func (x *UpgradeState) GetHasSentTimeouts() bool {
+	if x != nil {
+		return x.HasSentTimeouts
+	}
+	return false
+}
+
 var File_reprise_engine_v1_upgrade_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_upgrade_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/engine/v1/upgrade.proto\x12\x11reprise.engine.v1\"\x90\x02\n" +
+	"\x1freprise/engine/v1/upgrade.proto\x12\x11reprise.engine.v1\"\x9d\x02\n" +
 	"\vPhaseChange\x125\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1f.reprise.engine.v1.UpgradePhaseR\x05phase\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x18\n" +
-	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12!\n" +
-	"\fcluster_time\x18\x04 \x01(\x03R\vclusterTime\x12\x18\n" +
+	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12.\n" +
+	"\x13is_cluster_draining\x18\x04 \x01(\bR\x11isClusterDraining\x12\x18\n" +
 	"\areaders\x18\x05 \x03(\x04R\areaders\x12.\n" +
 	"\x13read_only_endpoints\x18\x06 \x03(\tR\x11readOnlyEndpoints\x12)\n" +
 	"\x10converted_hashes\x18\a \x03(\x06R\x0fconvertedHashes\"h\n" +
@@ -379,13 +388,14 @@ const file_reprise_engine_v1_upgrade_proto_rawDesc = "" +
 	"SuspectKey\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12%\n" +
 	"\x0eis_quarantined\x18\x02 \x01(\bR\risQuarantined\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xc2\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xee\x01\n" +
 	"\fUpgradeState\x126\n" +
 	"\x06change\x18\x01 \x01(\v2\x1e.reprise.engine.v1.PhaseChangeR\x06change\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
 	"expiryTime\x12\x17\n" +
 	"\ais_held\x18\x03 \x01(\bR\x06isHeld\x12@\n" +
-	"\fsuspect_keys\x18\x04 \x03(\v2\x1d.reprise.engine.v1.SuspectKeyR\vsuspectKeys*|\n" +
+	"\fsuspect_keys\x18\x04 \x03(\v2\x1d.reprise.engine.v1.SuspectKeyR\vsuspectKeys\x12*\n" +
+	"\x11has_sent_timeouts\x18\x05 \x01(\bR\x0fhasSentTimeouts*|\n" +
 	"\fUpgradePhase\x12\x19\n" +
 	"\x15UPGRADE_PHASE_SERVING\x10\x00\x12\x1a\n" +
 	"\x16UPGRADE_PHASE_DRAINING\x10\x01\x12\x18\n" +

@@ -88,8 +88,13 @@ func (m *PhaseChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.ClusterTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTime))
+	if m.IsClusterDraining {
+		i--
+		if m.IsClusterDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x20
 	}
@@ -253,6 +258,16 @@ func (m *UpgradeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasSentTimeouts {
+		i--
+		if m.HasSentTimeouts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.SuspectKeys) > 0 {
 		for iNdEx := len(m.SuspectKeys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SuspectKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -308,8 +323,8 @@ func (m *PhaseChange) SizeVT() (n int) {
 	if m.Timeout != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timeout))
 	}
-	if m.ClusterTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTime))
+	if m.IsClusterDraining {
+		n += 2
 	}
 	if len(m.Readers) > 0 {
 		l = 0
@@ -392,6 +407,9 @@ func (m *UpgradeState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasSentTimeouts {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -485,9 +503,9 @@ func (m *PhaseChange) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterDraining", wireType)
 			}
-			m.ClusterTime = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -497,11 +515,12 @@ func (m *PhaseChange) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClusterTime |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IsClusterDraining = bool(v != 0)
 		case 5:
 			if wireType == 0 {
 				var v uint64
@@ -1066,6 +1085,26 @@ func (m *UpgradeState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSentTimeouts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSentTimeouts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1176,9 +1215,9 @@ func (m *PhaseChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterDraining", wireType)
 			}
-			m.ClusterTime = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1188,11 +1227,12 @@ func (m *PhaseChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClusterTime |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IsClusterDraining = bool(v != 0)
 		case 5:
 			if wireType == 0 {
 				var v uint64
@@ -1755,6 +1795,26 @@ func (m *UpgradeState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSentTimeouts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSentTimeouts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

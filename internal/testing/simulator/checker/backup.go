@@ -77,6 +77,7 @@ func (c *Checker) BeginBackup() func(epoch uint64) {
 		}
 		restored.checkCounters(c.ledger.keys)
 		c.checkOrderAfterRestore(&restored)
+		c.checkExport(epoch)
 	}
 }
 
