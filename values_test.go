@@ -149,10 +149,10 @@ func TestMigrationComparesWhatBothProgramsRead(t *testing.T) {
 		}
 		requireReason(migrateQuoteReader[partial, partial](t, source, false), "")
 		requireReason(migrateQuoteReader[partial, quote](t, source, false), "")
-		requireReason(migrateQuoteReader[partial, renamed](t, source, false), `field "surcharge" was read`)
-		requireReason(migrateQuoteReader[partial, renamed](t, source, true), `field "surcharge" was read`)
-		requireReason(migrateQuoteReader[partial, renamedInBoth](t, source, false), `field "surcharge" was read`)
-		requireReason(migrateQuoteReader[quote, withoutDiscount](t, source, false), `field "discount" was read`)
+		requireReason(migrateQuoteReader[partial, renamed](t, source, false), `field "Surcharge": it was "14700"`)
+		requireReason(migrateQuoteReader[partial, renamed](t, source, true), `field "Surcharge": it was "14700"`)
+		requireReason(migrateQuoteReader[partial, renamedInBoth](t, source, false), `field "Surcharge": it was read`)
+		requireReason(migrateQuoteReader[quote, withoutDiscount](t, source, false), `field "Discount": it was read`)
 		requireReason(migrateQuoteReader[renamed, partial](t, source, false), `field "Surcharge": it was null`)
 		requireReason(migrateQuoteReader[renamed, partial](t, source, true), "")
 		if source != "a message on quotes" {

@@ -17,6 +17,9 @@ const defaultMaxFailures = 100
 type MigrateOptions struct {
 	// DryRun replays the transactions, but moves none.
 	DryRun bool
+	// UnchangedTypes declares that the target has the same types, with the same decoding and Validate methods, as the
+	// deployments of worker protocol 1. Without it, no transaction moves from or to that protocol.
+	UnchangedTypes bool
 	// MaxFailures limits MigrationReport.Failures. Zero selects 100.
 	MaxFailures int
 	// OnProgress, unless nil, gets the report so far after each chunk. Its calls do not overlap.
@@ -76,7 +79,9 @@ func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions)
 	for group := range uint32(c.router.GetGroupCount()) {
 		groups.Go(func() error {
 			for cursor := ""; ; {
-				chunk, err := c.router.MigrateTransactions(ctx, &reprisev1.MigrateTransactionsRequest{Group: group, Id: target.Id, DryRun: options.DryRun, Cursor: cursor})
+				chunk, err := c.router.MigrateTransactions(ctx, &reprisev1.MigrateTransactionsRequest{
+					Group: group, Id: target.Id, DryRun: options.DryRun, UnchangedTypes: options.UnchangedTypes, Cursor: cursor,
+				})
 				if err != nil {
 					return convertError(ctx, err)
 				}

@@ -2485,9 +2485,12 @@ type MigrateTransactionsRequest struct {
 	Id     string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	DryRun bool   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// The cursor of the previous response, or empty for the first chunk.
-	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Declares that the target has the same types, with the same decoding and Validate methods, as the deployments of
+	// worker protocol 1. Without it, no transaction moves from or to that protocol.
+	UnchangedTypes bool `protobuf:"varint,5,opt,name=unchanged_types,json=unchangedTypes,proto3" json:"unchanged_types,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MigrateTransactionsRequest) Reset() {
@@ -2546,6 +2549,13 @@ func (x *MigrateTransactionsRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *MigrateTransactionsRequest) GetUnchangedTypes() bool {
+	if x != nil {
+		return x.UnchangedTypes
+	}
+	return false
 }
 
 // MigrateTransactionsResponse describes one chunk. Transactions that are already on the target, or have ended
@@ -3055,12 +3065,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\rH\x00R\x05group\x88\x01\x01\x12&\n" +
 	"\fsource_group\x18\x04 \x01(\rH\x01R\vsourceGroup\x88\x01\x01B\b\n" +
 	"\x06_groupB\x0f\n" +
-	"\r_source_group\"s\n" +
+	"\r_source_group\"\x9c\x01\n" +
 	"\x1aMigrateTransactionsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xc6\x01\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12'\n" +
+	"\x0funchanged_types\x18\x05 \x01(\bR\x0eunchangedTypes\"\xc6\x01\n" +
 	"\x1bMigrateTransactionsResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12%\n" +
 	"\x0emigrated_count\x18\x02 \x01(\x04R\rmigratedCount\x12.\n" +

@@ -15,8 +15,8 @@ import (
 const migrationTimeoutUsage = "the time limit; for a migration, the limit without progress"
 
 type migrationFlags struct {
-	isDryRun    bool
-	maxFailures int
+	isDryRun, hasUnchangedTypes bool
+	maxFailures                 int
 }
 
 type migrationOutput struct {
@@ -47,6 +47,7 @@ func newMigrateCommand(flags *clusterFlags) *cobra.Command {
 
 func (f *migrationFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "report which open transactions would not replay; activate nothing and move none")
+	flags.BoolVar(&f.hasUnchangedTypes, "unchanged-types", false, "declare a rebuild of unchanged source, so that transactions of worker protocol 1 can move")
 	flags.IntVar(&f.maxFailures, "max-failures", 20, "list at most `COUNT` transactions that do not replay")
 }
 
@@ -61,7 +62,7 @@ func (f *migrationFlags) validateFlags() error {
 func (f *migrationFlags) runMigration(command *cobra.Command, cluster *client.Client, id string, flags clusterFlags) error {
 	ctx, progress := startProgressWatchdog(command, flags.timeout)
 	defer progress.stopWatching()
-	report, err := cluster.Migrate(ctx, id, client.MigrateOptions{DryRun: f.isDryRun, MaxFailures: f.maxFailures, OnProgress: func(report client.MigrationReport) {
+	report, err := cluster.Migrate(ctx, id, client.MigrateOptions{DryRun: f.isDryRun, UnchangedTypes: f.hasUnchangedTypes, MaxFailures: f.maxFailures, OnProgress: func(report client.MigrationReport) {
 		progress.reportProgress("Replayed %d transactions, %d with a mismatch...", report.MigratedCount+report.FailedCount, report.FailedCount)
 	}})
 	if err != nil && report.Deployment != "" {

@@ -263,7 +263,6 @@ func (s *DeploymentService) MigrateTransactions(
 		done(nil, request.NewError(request.FailedPrecondition,
 			"id: deployment %.6x was never activated in group %d", target.Digest, s.self.Group))
 	default:
-		chunk.ReadExecutable = s.replicator.store.ReadExecutable
 		s.leadership.leader.MigrateTransactions(target, chunk, done)
 	}
 }

@@ -122,6 +122,7 @@ func (c *runningCluster) migrateTransactions(launcher []byte, store func(context
 	if err != nil {
 		return err
 	}
+	options.UnchangedTypes = true
 	report, err := c.client.Migrate(c.ctx, deployment.ID, options)
 	if err == nil && !options.DryRun && report.FailedCount > 0 {
 		return fmt.Errorf("%d transactions do not replay: %v", report.FailedCount, report.Failures)

@@ -204,7 +204,24 @@ func verifyWorkerSide(w *workspace, recorded *transcript, formatVersion uint32) 
 	if formatVersion < 4 {
 		removeNewerFields(w, actual.results)
 	}
+	for index := range min(len(actual.results), len(expected.results)) {
+		compareAndRemoveReadings(w, actual.results[index], expected.results[index])
+	}
 	requireEqualResults(w, actual.results, expected.results)
+}
+
+// compareAndRemoveReadings requires that a migration accepts the readings of two SDKs as equal, in both directions.
+func compareAndRemoveReadings(w *workspace, actual, expected *programpb.TaskResult) {
+	actualStep, expectedStep := decodeStep(w, actual), decodeStep(w, expected)
+	if !slices.EqualFunc(actualStep.Readings, expectedStep.Readings, func(a, b *programpb.Reading) bool {
+		var value payload.Recorded
+		return a.Subject == b.Subject && a.Digest == b.Digest && a.Failed == b.Failed &&
+			value.CompareReadings(a.GoFields, b.GoFields, false) == nil && value.CompareReadings(b.GoFields, a.GoFields, false) == nil
+	}) {
+		w.Errorf("the readings are %v, expected %v", actualStep.Readings, expectedStep.Readings)
+	}
+	actualStep.Readings, expectedStep.Readings = nil, nil
+	actual.Step, expected.Step = wire.Encode(actualStep), wire.Encode(expectedStep)
 }
 
 func decodeStep(w *workspace, result *programpb.TaskResult) *programpb.Step {
@@ -221,9 +238,6 @@ func removeNewerFields(w *workspace, results []*programpb.TaskResult) {
 		for _, operation := range step.Operations {
 			operation.FetchId, operation.FetchIdChoiceCount = 0, 0
 			operation.DecodesReply = nil
-		}
-		for _, reading := range step.Readings {
-			reading.ListsDiscardedPaths = false
 		}
 		result.Step = wire.Encode(step)
 	}

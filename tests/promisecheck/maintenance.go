@@ -123,7 +123,7 @@ func upgradeCluster(j *injector) {
 		deployment, err := j.workload.AddDeployment(j.programPath)
 		j.err = errors.Join(j.err, err)
 		j.runDeploymentCommand(record.Activate, deployment, "deploy", j.programPath)
-		j.runDeploymentCommand(record.Migrate, deployment, "deployment", "migrate", deployment)
+		j.runDeploymentCommand(record.Migrate, deployment, "deployment", "migrate", deployment, "--unchanged-types")
 		j.workload.MarkUpgraded()
 
 		node := j.cluster.Groups[j.group][j.getSlots()[1]]

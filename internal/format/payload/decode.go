@@ -163,5 +163,22 @@ func isProtocol1Form(root item, valueType reflect.Type, strict bool) bool {
 		return false
 	}
 	written, _ := parseItem(data)
-	return fieldComparison{allowsRemovals: true}.compareItems(root, written) == nil
+	return haveEqualMembers(root, written)
+}
+
+// haveEqualMembers compares two items without the members, at any depth, that only one of them has.
+func haveEqualMembers(a, b item) bool {
+	if a.major == majorArray && b.major == majorArray {
+		return slices.EqualFunc(a.children, b.children, haveEqualMembers)
+	}
+	if a.major != majorMap || b.major != majorMap {
+		return bytes.Equal(a.encoded, b.encoded)
+	}
+	counterparts := matchMembers(a, b)
+	for name, value := range a.visitMembers {
+		if counterpart, exists := counterparts[name]; exists && !haveEqualMembers(value, counterpart) {
+			return false
+		}
+	}
+	return true
 }

@@ -1,10 +1,14 @@
 package payload
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
@@ -13,9 +17,13 @@ import (
 // maxDescribedValues bounds the work of MarshalGoFields, also for a cyclic value.
 const maxDescribedValues = 1 << 18
 
+// annotationPrefix begins no Go name and no described key. A map has a member with that name. A struct has the JSON
+// name of each field under that prefix and the field's Go name.
+const annotationPrefix = "\x00"
+
 // MarshalGoFields returns a payload that shows value as a program sees it: by the names of its Go fields, including
-// unexported ones, without struct tags and methods. Zero scalars and nil are null, and other scalars are text. It
-// returns nil if value is too large.
+// unexported ones, without methods. Zero scalars and nil are null, and other scalars are text. It returns nil if
+// value is too large. A migration compares the results of different SDKs, so only annotations may be added.
 func MarshalGoFields(value any) []byte {
 	d := describer{remainingCount: maxDescribedValues}
 	tree := d.describeValue(reflect.ValueOf(value), limits.MaxPayloadDepth)
@@ -72,6 +80,7 @@ func (d *describer) describeElement(value reflect.Value, remainingDepth int) any
 
 func (d *describer) describeContainer(value reflect.Value, remainingDepth int) any {
 	if remainingDepth == 0 {
+		d.remainingCount = -1
 		return nil
 	}
 	members := map[string]any{}
@@ -79,10 +88,12 @@ func (d *describer) describeContainer(value reflect.Value, remainingDepth int) a
 	case reflect.Struct:
 		for field, fieldValue := range value.Fields() {
 			members[field.Name] = d.describeValue(fieldValue, remainingDepth-1)
+			members[annotationPrefix+field.Name] = getJSONName(field)
 		}
 	case reflect.Map:
+		members[annotationPrefix] = true
 		for key, element := range value.Seq2() {
-			members[fmt.Sprint(d.describeValue(key, remainingDepth-1))] = d.describeValue(element, remainingDepth-1)
+			members[fmt.Sprint(removeAnnotations(d.describeValue(key, remainingDepth-1)))] = d.describeValue(element, remainingDepth-1)
 		}
 	default:
 		elements := make([]any, value.Len())
@@ -92,4 +103,25 @@ func (d *describer) describeContainer(value reflect.Value, remainingDepth int) a
 		return elements
 	}
 	return members
+}
+
+// removeAnnotations modifies and returns the description of a map key.
+func removeAnnotations(description any) any {
+	members, _ := description.(map[string]any)
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		removeAnnotations(members[name])
+		if strings.HasPrefix(name, annotationPrefix) {
+			delete(members, name)
+		}
+	}
+	elements, _ := description.([]any)
+	for _, element := range elements {
+		removeAnnotations(element)
+	}
+	return description
+}
+
+func getJSONName(field reflect.StructField) string {
+	name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+	return cmp.Or(name, field.Name)
 }

@@ -53,34 +53,6 @@ func listCandidatePaths(root item, target any) []string {
 	return listPaths(known)
 }
 
-// HasUnprobedPaths reports whether ListIgnoredPaths relies on the output of a method MarshalJSON.
-func (r Recorded) HasUnprobedPaths(target any) bool {
-	root, _ := r.parseValue()
-	m := merger{fieldTypes: map[fieldKey]reflect.Type{}}
-	return m.findCustomContainer(location{valueType: reflect.TypeOf(target)}, root) && len(r.ListPaths()) > maxProbedPaths
-}
-
-// findCustomContainer reports whether value has fields below a type with its own encoding.
-func (m *merger) findCustomContainer(at location, value item) bool {
-	switch {
-	case at.getTargetType() == nil:
-		return false
-	case hasCustomEncoding(at.getTargetType()):
-		return hasFields(value)
-	case value.major == majorArray:
-		return slices.ContainsFunc(value.children, func(element item) bool {
-			return m.findCustomContainer(at.locateElement(), element)
-		})
-	case value.major == majorMap:
-		for name, member := range value.visitMembers {
-			if m.findCustomContainer(m.locateMember(at, name), member) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // appendMissingPaths appends the path of each field of stored, at any depth, that is not null and that known lacks.
 func appendMissingPaths(paths []string, path string, stored, known item) []string {
 	if known.major != stored.major {
@@ -178,4 +150,47 @@ func selectPaths(paths []string, areIgnored func([]string) bool) []string {
 	default:
 		return slices.Concat(selectPaths(paths[:middle], areIgnored), selectPaths(paths[middle:], areIgnored))
 	}
+}
+
+// undecodableItem is skipped as the value of an unknown field, but decodes into no type except json.RawMessage. In
+// CBOR it is a time whose content is not text.
+var undecodableItem = item{head: head{major: majorLiteral}, content: []byte("[1e999]"), encoded: []byte{0xc0, 0}}
+
+func newPathSelector(sortedPaths []string) func(path string) bool {
+	return func(path string) bool {
+		_, isListed := slices.BinarySearch(sortedPaths, path)
+		return isListed
+	}
+}
+
+// replacePaths returns value with undecodableItem in each field whose path is selected.
+func replacePaths(path string, value item, isSelected func(path string) bool) item {
+	return editPaths(path, value, isSelected, invalidateField)
+}
+
+// fieldEdit returns the replacement for the value of a field, or false to remove the field.
+type fieldEdit func(value item) (replacement item, isKept bool)
+
+func invalidateField(item) (item, bool) { return undecodableItem, true }
+
+// editPaths applies edit to each field whose path is selected, and does not visit the fields inside it.
+func editPaths(path string, value item, isSelected func(path string) bool, edit fieldEdit) item {
+	children := make([]item, 0, len(value.children))
+	switch value.major {
+	case majorArray:
+		for _, child := range value.children {
+			children = append(children, editPaths(path+"[]", child, isSelected, edit))
+		}
+		return newContainer(majorArray, len(children), children)
+	case majorMap:
+		for member := range slices.Chunk(value.children, 2) {
+			if fieldPath := path + "." + formatKey(member[0]); !isSelected(fieldPath) {
+				children = append(children, member[0], editPaths(fieldPath, member[1], isSelected, edit))
+			} else if replacement, isKept := edit(member[1]); isKept {
+				children = append(children, member[0], replacement)
+			}
+		}
+		return newContainer(majorMap, len(children)/2, children)
+	}
+	return value
 }

@@ -52,7 +52,7 @@ func MigrateTransactions(
 	r *replica.Replica, chunk *reprisev1.MigrateTransactionsRequest,
 	done Callback[*reprisev1.MigrateTransactionsResponse],
 ) {
-	migration := leader.MigrationRequest{Cursor: chunk.Cursor, IsDryRun: chunk.DryRun}
+	migration := leader.MigrationRequest{Cursor: chunk.Cursor, IsDryRun: chunk.DryRun, HasUnchangedTypes: chunk.UnchangedTypes}
 	r.Deployments.MigrateTransactions(chunk.Id, migration, convertAnswer(done, convertMigrationResult))
 }
 

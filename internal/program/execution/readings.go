@@ -15,18 +15,25 @@ const maxReadingBytes = 8 << 20
 type readingLog struct {
 	// isRecorded has the digests of the input and of the record's values. It leaves out the program's own writes.
 	isRecorded map[uint64]bool
-	isListed   map[readingKey]bool
+	decodings  map[readingKey]decodings
 	readings   []*programpb.Reading
 	byteCount  int
 }
 
 type readingKey struct {
-	subject, data string
-	valueType     reflect.Type
+	subject string
+	digest  uint64
+}
+
+// decodings counts the decodings of one value, and describes the last.
+type decodings struct {
+	count     uint32
+	data      string
+	valueType reflect.Type
 }
 
 func newReadingLog(task *programpb.Task) *readingLog {
-	log := &readingLog{isRecorded: map[uint64]bool{}, isListed: map[readingKey]bool{}}
+	log := &readingLog{isRecorded: map[uint64]bool{}, decodings: map[readingKey]decodings{}}
 	for _, recorded := range protocol.ListValues(task) {
 		log.isRecorded[recorded.GetDigest()] = true
 	}
@@ -54,20 +61,20 @@ func RecordReading[T any](e *Execution, kind ValueKind, name string, data []byte
 }
 
 func (l *readingLog) addReading(subject string, recorded payload.Recorded, pointer any, hasFailed bool) {
-	key := readingKey{subject, string(recorded.Data), reflect.TypeOf(pointer)}
-	if l.isListed[key] || !l.isRecorded[recorded.GetDigest()] {
+	key := readingKey{subject, recorded.GetDigest()}
+	if !l.isRecorded[key.digest] {
 		return
 	}
-	reading := &programpb.Reading{Subject: subject, Digest: recorded.GetDigest(), Failed: hasFailed}
-	l.isListed[key], l.readings = true, append(l.readings, reading)
-	if hasFailed || l.byteCount > maxReadingBytes {
+	previous := l.decodings[key]
+	current := decodings{previous.count + 1, string(recorded.Data), reflect.TypeOf(pointer)}
+	l.decodings[key] = current
+	if current.data == previous.data && current.valueType == previous.valueType {
 		return
 	}
-	// A panic of the type's methods must not change the replay. It leaves GoFields empty, which is therefore set last.
-	defer func() { _ = recover() }()
-	reading.Value, _ = payload.Marshal(pointer)
-	reading.IgnoredPaths, reading.ListsDiscardedPaths = recorded.ListIgnoredPaths(pointer), true
-	reading.HasUnprobedPaths = recorded.HasUnprobedPaths(pointer)
-	reading.GoFields = payload.MarshalGoFields(pointer)
+	reading := &programpb.Reading{Subject: subject, Digest: key.digest, Failed: hasFailed, DecodingIndex: previous.count}
+	if !hasFailed && l.byteCount <= maxReadingBytes {
+		reading.GoFields = payload.MarshalGoFields(pointer)
+	}
+	l.readings = append(l.readings, reading)
 	l.byteCount += reading.SizeVT()
 }

@@ -3,15 +3,19 @@ package readingcheck
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 	"github.com/gendry-freight/reprise/internal/program/execution/executiontest"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 type priceReply struct{ Price int }
@@ -71,21 +75,21 @@ func TestFieldsOfRepliesAreCompared(t *testing.T) {
 		DueAt time.Time
 	}
 	const flat, nested, latin1 = `{"price":450,"port":"x"}`, `{"fuel":{"price":450,"unit":"l"}}`, "{\"price\":450,\"port\":\"Z\xfcrich\"}"
-	price := newRuntime[priceReply](true)
+	price := newRuntime[priceReply]()
 	for name, test := range map[string]struct {
 		source, target        *execution.Runtime
 		reply, expectedReason string
 	}{
-		"omitzero":              {newRuntime[nestedPrice](true), newRuntime[omittedCents](true), nested, `"fuel.price" was read`},
-		"added time":            {newRuntime[nestedPrice](true), newRuntime[withTime](true), nested, ""},
-		"added time, no price":  {newRuntime[nestedPrice](true), newRuntime[withTime](true), `{"fuel":{"unit":"l"}}`, ""},
-		"invalid UTF-8":         {price, newRuntime[centsReply](true), latin1, `"Price": it had a value`},
+		"omitzero":              {newRuntime[nestedPrice](), newRuntime[omittedCents](), nested, `"Fuel.Price": it was read`},
+		"added time":            {newRuntime[nestedPrice](), newRuntime[withTime](), nested, ""},
+		"added time, no price":  {newRuntime[nestedPrice](), newRuntime[withTime](), `{"fuel":{"unit":"l"}}`, ""},
+		"invalid UTF-8":         {price, newRuntime[centsReply](), latin1, `"Price": it was read`},
 		"invalid UTF-8, equal":  {price, price, latin1, ""},
-		"duplicate key":         {price, newRuntime[centsReply](true), `{"price":450,"a":1,"a":2}`, `"Price": it had a value`},
-		"MarshalJSON":           {price, newRuntime[aliasingReply](true), flat, `"price" was read`},
-		"discarding target":     {price, newRuntime[discardingReply](true), flat, `"price" was read`},
-		"discarding, equal":     {newRuntime[discardingReply](true), newRuntime[discardingReply](true), flat, ""},
-		"source without errors": {newRuntime[lenientReply](true), newRuntime[centsReply](true), flat, `"price" was read`},
+		"duplicate key":         {price, newRuntime[centsReply](), `{"price":450,"a":1,"a":2}`, `"Price": it was read`},
+		"MarshalJSON":           {price, newRuntime[aliasingReply](), flat, `"Price": it was read`},
+		"discarding target":     {price, newRuntime[discardingReply](), flat, `"Price": it was read`},
+		"discarding, equal":     {newRuntime[discardingReply](), newRuntime[discardingReply](), flat, ""},
+		"source without errors": {newRuntime[lenientReply](), newRuntime[centsReply](), flat, `"reply": it was read`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			task := newReplayTask(t, test.source, test.reply)
@@ -95,7 +99,7 @@ func TestFieldsOfRepliesAreCompared(t *testing.T) {
 }
 
 func TestSourceMayCrashOnUnconsumedChoice(t *testing.T) {
-	price := newRuntime[priceReply](true)
+	price := newRuntime[priceReply]()
 	task := newReplayTask(t, price, `{"price":1}`, `{"price":2}`, `{"price":3}`)
 	newCrashingSource := func(reply string) Deployment {
 		return Deployment{2, func(task *programpb.Task, done func(*programpb.TaskResult)) {
@@ -108,20 +112,59 @@ func TestSourceMayCrashOnUnconsumedChoice(t *testing.T) {
 	}
 	runnable := Status{IsRunnable: true}
 	checkReason(t, task, newCrashingSource(`{"price":3}`), price, runnable, "")
-	checkReason(t, task, newCrashingSource(`{"price":3}`), newRuntime[centsReply](true), runnable, `"price" was read`)
+	checkReason(t, task, newCrashingSource(`{"price":3}`), newRuntime[centsReply](), runnable, `"Price": it was read`)
 	checkReason(t, task, newCrashingSource(`{"price":3}`), price, Status{}, abortcode.StackOverflow)
 	checkReason(t, task, newCrashingSource(`{"price":2}`), price, runnable, abortcode.StackOverflow)
 }
 
-// adaptEarlierSDK reports no ignored paths, as the earlier SDK does for the types that it is used with.
-func adaptEarlierSDK(runtime *execution.Runtime) Deployment {
+// adaptEarlierSDK reports readings without annotations, as the SDKs of earlier releases do.
+func adaptEarlierSDK(t *testing.T, runtime *execution.Runtime) Deployment {
 	return Deployment{2, func(task *programpb.Task, done func(*programpb.TaskResult)) {
 		step := decodeStep(runtime.Execute(task))
 		for _, reading := range step.Readings {
-			reading.IgnoredPaths, reading.ListsDiscardedPaths = nil, false
+			var description any
+			testkit.RequireNoError(t, payload.Unmarshal(reading.GoFields, &description))
+			removeAnnotations(description)
+			reading.GoFields = executiontest.Encode(t, description)
 		}
 		done(&programpb.TaskResult{Step: wire.Encode(step)})
 	}}
+}
+
+func removeAnnotations(description any) {
+	members, _ := description.(map[string]any)
+	maps.DeleteFunc(members, func(name string, value any) bool {
+		removeAnnotations(value)
+		return strings.HasPrefix(name, "\x00")
+	})
+}
+
+func TestKeysOfAGoMapAreCompared(t *testing.T) {
+	textKeys, integerKeys := newRuntime[map[string]int](), newRuntime[map[int]int]()
+	for reply, expected := range map[string]string{`{"0042":500}`: `"0042": it was read`, `{"0042":0}`: `"0042": it was read`, `{"42":500}`: ""} {
+		for _, source := range []Deployment{adaptRuntime(textKeys, 2), adaptEarlierSDK(t, textKeys)} {
+			checkReason(t, newReplayTask(t, textKeys, reply), source, integerKeys, Status{}, expected)
+		}
+	}
+}
+
+// newSequenceRuntime returns a program that decodes three replies with one type each.
+func newSequenceRuntime[First, Second, Third any]() *execution.Runtime {
+	return execution.NewRuntime(reprise.NewProgram("fetch", func(tx *reprise.Tx, _ int) (any, error) {
+		_, _ = reprise.NewEndpoint[int, First]("quotes").Fetch(tx, 0)
+		_, _ = reprise.NewEndpoint[int, Second]("quotes").Fetch(tx, 1)
+		_, _ = reprise.NewEndpoint[int, Third]("quotes").Fetch(tx, 2)
+		tx.Sleep(time.Hour)
+		return nil, nil
+	}))
+}
+
+func TestEachDecodingOfEqualValuesIsCompared(t *testing.T) {
+	const reply = `{"price":450,"cents":90}`
+	source := newSequenceRuntime[priceReply, priceReply, centsReply]()
+	task := newReplayTask(t, source, reply, reply, reply)
+	checkReason(t, task, adaptRuntime(source, 2), source, Status{}, "")
+	checkReason(t, task, adaptRuntime(source, 2), newSequenceRuntime[priceReply, centsReply, centsReply](), Status{}, `"Price": it was read`)
 }
 
 func TestSourceOfEarlierSDKMigratesToItsRebuild(t *testing.T) {
@@ -129,15 +172,15 @@ func TestSourceOfEarlierSDKMigratesToItsRebuild(t *testing.T) {
 		Fee centsReply `json:",omitzero"`
 	}
 	for reply, runtime := range map[string]*execution.Runtime{
-		`{"cents":1,"request_id":"r"}`: newRuntime[discardingReply](true),
-		`{"cents":1,"price":450}`:      newRuntime[aliasingReply](true),
-		`{"fee":{"currency":"EUR"}}`:   newRuntime[omittedFee](true),
+		`{"cents":1,"request_id":"r"}`: newRuntime[discardingReply](),
+		`{"cents":1,"price":450}`:      newRuntime[aliasingReply](),
+		`{"fee":{"currency":"EUR"}}`:   newRuntime[omittedFee](),
 	} {
-		checkReason(t, newReplayTask(t, runtime, reply), adaptEarlierSDK(runtime), runtime, Status{}, "")
+		checkReason(t, newReplayTask(t, runtime, reply), adaptEarlierSDK(t, runtime), runtime, Status{}, "")
 	}
-	price := newRuntime[priceReply](true)
+	price := newRuntime[priceReply]()
 	for _, reply := range []string{`{"price":450}`, `{"price":0,"cents":90}`} {
-		checkReason(t, newReplayTask(t, price, reply), adaptEarlierSDK(price), newRuntime[centsReply](true), Status{}, `"price" was read`)
+		checkReason(t, newReplayTask(t, price, reply), adaptEarlierSDK(t, price), newRuntime[centsReply](), Status{}, `"Price": it would not exist`)
 	}
 }
 
@@ -150,10 +193,10 @@ func TestMarshalJSONHidesNoFieldOfALargeValue(t *testing.T) {
 	for index := range 256 {
 		reply = fmt.Appendf(reply, `,"field%d":1`, index)
 	}
-	price, aliasing := newRuntime[priceReply](true), newRuntime[aliasingReply](true)
+	price, aliasing := newRuntime[priceReply](), newRuntime[aliasingReply]()
 	task := newReplayTask(t, price, string(reply)+"}")
-	checkReason(t, task, adaptRuntime(price, 2), aliasing, Status{}, `"Price": it had a value`)
+	checkReason(t, task, adaptRuntime(price, 2), aliasing, Status{}, `"Price": it was read`)
 	checkReason(t, task, adaptRuntime(aliasing, 2), aliasing, Status{}, "")
-	checkReason(t, task, adaptRuntime(aliasing, 1), aliasing, Status{}, "")
-	checkReason(t, task, adaptRuntime(price, 2), newRuntime[renamedPrice](true), Status{}, "")
+	checkReason(t, task, adaptRuntime(aliasing, 1), aliasing, Status{HasUnchangedTypes: true}, "")
+	checkReason(t, task, adaptRuntime(price, 2), newRuntime[renamedPrice](), Status{}, "")
 }

@@ -56,15 +56,7 @@ func (c *check) comparePrefix(prefix *replayedPrefix, failure string) {
 		completion.ErrorCode == abortcode.ReplayMismatch:
 		c.done(failure) // The source fails before it has issued the known operations, on a choice that it had consumed.
 	default:
-		c.task.Record, c.source.step = c.task.Record[:prefix.length], prefix.step
-		if c.target.reportsReadings() {
-			c.compareDeployments()
-			return
-		}
-		// The probes of the target need its step for the same record.
-		c.target.Execute(c.task, func(result *programpb.TaskResult) {
-			c.target.step = decodeStep(result)
-			c.compareDeployments()
-		})
+		c.task.Record = c.task.Record[:prefix.length]
+		c.target.Execute(c.task, func(result *programpb.TaskResult) { c.done(c.compareSteps(prefix.step, decodeStep(result))) })
 	}
 }

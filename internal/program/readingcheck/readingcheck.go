@@ -1,19 +1,24 @@
 // Package readingcheck decides whether the target of a migration reads a transaction's input, messages, map values
 // and replies as its source does. Equal requests do not prove that: a value may affect only the effects.
 //
-// A worker of protocol 2 reports its readings in the step of a replay. A worker of protocol 1 is probed instead: it
-// replays a copy of the task in which some fields cannot be decoded, and reads one of them if its step changes.
+// The rule is that the target's program gets everything that the source's program has got. It accepts each message
+// that the source accepts, and each decoding gives it the same Go value, or an error again. Workers report both in the
+// step of a replay.
 package readingcheck
 
 import (
+	"errors"
+	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
+
+const protocol1Reason = "a deployment of worker protocol 1 does not report the values that it reads; if both " +
+	"executables have the same types and methods, as in a rebuild of unchanged source, declare that with --unchanged-types"
 
 // Deployment is the source or the target of a migration.
 type Deployment struct {
@@ -22,49 +27,65 @@ type Deployment struct {
 	Execute func(task *programpb.Task, done func(*programpb.TaskResult))
 }
 
-// replay is a deployment with its step for the unchanged task.
-type replay struct {
-	Deployment
-	step *programpb.Step
-}
-
-// check runs one task at a time, so that it holds only one modified copy of the record.
-type check struct {
-	task           *programpb.Task
-	source, target replay
-	isHeld         bool
-	probeCount     int
-	done           func(reason string)
-}
-
-// Status is the state of the transaction that migrates.
+// Status is the state of the transaction that migrates, and what the operator has declared.
 type Status struct {
 	// IsHeld lets the target also read a value where the source has read none, which may be the cause of the panic
 	// that the migration repairs.
 	IsHeld bool
 	// IsRunnable means that the record may end with choices that no step has consumed.
 	IsRunnable bool
+	// HasUnchangedTypes lets each deployment report the readings of the other, if that has worker protocol 1.
+	HasUnchangedTypes bool
+}
+
+// check runs one task at a time, so that it holds only one modified copy of the record.
+type check struct {
+	task           *programpb.Task
+	source, target Deployment
+	status         Status
+	done           func(reason string)
 }
 
 // Run calls done with the reason to refuse the migration, or with "". task is a replay, and targetResult is the
 // target's step for it. Run retains neither.
 func Run(task *programpb.Task, targetResult *programpb.TaskResult, source, target Deployment, status Status,
 	done func(reason string)) {
-	c := &check{
-		task: copyTask(task), source: replay{Deployment: source}, target: replay{target, decodeStep(targetResult)},
-		isHeld: status.IsHeld, done: done,
+	c := &check{task: copyTask(task), source: source, target: target, status: status, done: done}
+	switch {
+	case source.reportsReadings() && target.reportsReadings():
+		c.replaySource(targetResult)
+	case !status.HasUnchangedTypes:
+		done(protocol1Reason)
+	case target.reportsReadings():
+		c.source = target.emulateProtocol1()
+		c.replaySource(targetResult)
+	default:
+		c.target = source.emulateProtocol1()
+		c.target.Execute(c.task, c.replaySource)
 	}
-	source.Execute(c.task, func(result *programpb.TaskResult) {
-		c.source.step = decodeStep(result)
+}
+
+func (d Deployment) reportsReadings() bool { return d.ProtocolVersion > 1 }
+
+// emulateProtocol1 returns a deployment that decodes the types of d by the rules of worker protocol 1.
+func (d Deployment) emulateProtocol1() Deployment {
+	return Deployment{Execute: func(task *programpb.Task, done func(*programpb.TaskResult)) {
+		converted := copyTask(task)
+		protocol.ConvertTaskToVersion1(converted)
+		d.Execute(converted, done)
+	}}
+}
+
+func (c *check) replaySource(targetResult *programpb.TaskResult) {
+	targetStep := decodeStep(targetResult)
+	c.source.Execute(c.task, func(result *programpb.TaskResult) {
 		switch {
-		case result.FailureCode != "" && status.IsRunnable:
+		case result.FailureCode == "":
+			c.done(c.compareSteps(decodeStep(result), targetStep))
+		case c.status.IsRunnable:
 			c.searchPrefix(listPrefixLengths(c.task.Record), nil, describeSourceFailure(result))
-		case result.FailureCode != "":
-			done(describeSourceFailure(result))
-		case result.Rejection != "":
-			done("") // The source has not run the program, so it has read nothing.
 		default:
-			c.compareDeployments()
+			c.done(describeSourceFailure(result))
 		}
 	})
 }
@@ -75,127 +96,87 @@ func copyTask(task *programpb.Task) *programpb.Task {
 	return copied
 }
 
-// decodeStep omits the diagnostic, which may differ between equal executions.
+// decodeStep returns an empty step if the deployment has rejected the input.
 func decodeStep(result *programpb.TaskResult) *programpb.Step {
 	step := &programpb.Step{}
 	_ = step.UnmarshalVT(result.Step) // The caller has checked the target's step. Others are only compared.
-	step.Diagnostic = ""
 	return step
 }
 
-func (d Deployment) reportsReadings() bool { return d.ProtocolVersion > 1 }
-
-func (c *check) compareDeployments() {
-	source, target := c.source, c.target
-	if source.reportsReadings() && target.reportsReadings() {
-		c.done(c.compareReadings(source.step, target.step))
-		return
-	}
-	// The input needs no probe, because every worker refuses one with a field that it does not read.
-	values := protocol.ListValues(c.task)[1:]
-	if !source.reportsReadings() && !target.reportsReadings() {
-		c.probeValues(values)
-		return
-	}
-	// The worker of protocol 1 gets only the CBOR parts. The other worker shows whether that changes a value.
-	compareAndProbe := func(sourceStep, targetStep *programpb.Step) {
-		if reason := c.compareReadings(sourceStep, targetStep); reason != "" {
-			c.done(reason)
-		} else {
-			c.probeValues(values)
-		}
-	}
-	converted := copyTask(c.task)
-	protocol.ConvertTaskToVersion1(converted)
-	switch {
-	case converted.SizeVT() == c.task.SizeVT() && target.reportsReadings():
-		compareAndProbe(target.step, target.step)
-	case target.reportsReadings():
-		target.Execute(converted, func(result *programpb.TaskResult) {
-			compareAndProbe(decodeStep(result), target.step)
-		})
-	default:
-		source.Execute(converted, func(result *programpb.TaskResult) {
-			compareAndProbe(source.step, decodeStep(result))
-		})
-	}
+// valueKey identifies a recorded value together with the channel, topic, map or endpoint that it came from.
+type valueKey struct {
+	subject string
+	digest  uint64
 }
 
-// compareReadings pairs the readings of each value in order. A value that only one program decodes has no pair.
-func (c *check) compareReadings(source, target *programpb.Step) (reason string) {
-	type valueKey struct {
-		subject string
-		digest  uint64
-	}
-	unpaired := map[valueKey][]*programpb.Reading{}
-	for _, reading := range target.Readings {
+func groupReadings(step *programpb.Step) map[valueKey][]*programpb.Reading {
+	groups := map[valueKey][]*programpb.Reading{}
+	for _, reading := range step.Readings {
 		key := valueKey{reading.Subject, reading.Digest}
-		unpaired[key] = append(unpaired[key], reading)
+		groups[key] = append(groups[key], reading)
 	}
+	return groups
+}
+
+func (c *check) compareSteps(source, target *programpb.Step) (reason string) {
+	isRejected := map[uint32]bool{}
+	for _, rejection := range source.Rejections {
+		isRejected[rejection.Operation] = true
+	}
+	for _, rejection := range target.Rejections {
+		if !isRejected[rejection.Operation] {
+			return fmt.Sprintf("the program would reject the message that operation %d has received: %s",
+				rejection.Operation, rejection.Reason)
+		}
+	}
+	values := map[uint64]payload.Recorded{}
+	for _, value := range protocol.ListValues(c.task) {
+		values[value.GetDigest()] = value
+	}
+	sourceGroups, targetGroups := groupReadings(source), groupReadings(target)
 	for _, reading := range source.Readings {
 		key := valueKey{reading.Subject, reading.Digest}
-		if len(unpaired[key]) == 0 {
+		if reading != sourceGroups[key][0] {
 			continue
 		}
-		if err := c.compareReading(reading, unpaired[key][0]); err != nil {
-			return describeDifference(reading.Subject, err)
+		if err := c.compareGroups(values[key.digest], sourceGroups[key], targetGroups[key]); err != nil {
+			return fmt.Sprintf("the program reads %s differently: %v", key.subject, err)
 		}
-		unpaired[key] = unpaired[key][1:]
 	}
 	return ""
 }
 
-func (c *check) compareReading(source, target *programpb.Reading) error {
-	switch {
-	case source.Failed && (target.Failed || c.isHeld):
-		return nil
-	case source.Failed:
-		return errNewlyAccepted
-	case target.Failed:
-		return errNewlyRefused
-	case len(source.GoFields) == 0 || len(target.GoFields) == 0:
-		return errNotComparable
+// compareGroups compares the readings of one value, which has several if a program decodes it as several types. They
+// correspond in order if both programs change the type at the same decodings. Otherwise every pair is compared.
+func (c *check) compareGroups(value payload.Recorded, sources, targets []*programpb.Reading) error {
+	if len(targets) == 0 {
+		return errors.New("it was read, and would be ignored")
 	}
-	if err := c.compareIgnoredPaths(source, target); err != nil {
-		return err
-	}
-	if err := payload.CompareFields(source.GoFields, target.GoFields, c.isHeld); err != nil {
-		return err
-	}
-	if c.isHeld || len(target.Value) == 0 {
-		return nil
-	}
-	// This finds a changed value in a field that has another name in Go.
-	return payload.CompareFields(source.Value, target.Value, true)
-}
-
-func (c *check) compareIgnoredPaths(source, target *programpb.Reading) error {
-	if slices.Contains(source.IgnoredPaths, "") || slices.Contains(target.IgnoredPaths, "") {
-		// A worker could not analyze the value, so only the decoded fields show that nothing is lost.
-		return payload.CompareAllFields(source.GoFields, target.GoFields, c.isHeld)
-	}
-	if target.ListsDiscardedPaths && !source.ListsDiscardedPaths &&
-		payload.CompareDeclaredFields(source.GoFields, target.GoFields, c.isHeld) == nil {
-		// The source's SDK lists fewer paths for the same type, and the target keeps every Go field with its value.
-		return nil
-	}
-	for _, path := range target.IgnoredPaths {
-		if !isIgnored(source, path) {
-			return newIgnoredFieldError(path)
+	areAligned := slices.EqualFunc(sources, targets, func(a, b *programpb.Reading) bool { return a.DecodingIndex == b.DecodingIndex })
+	for index, source := range sources {
+		counterparts := targets
+		if areAligned {
+			counterparts = targets[index:][:1]
 		}
-	}
-	if target.HasUnprobedPaths {
-		return payload.CompareDeclaredFields(source.GoFields, target.GoFields, c.isHeld)
+		for _, target := range counterparts {
+			if err := c.compareReadings(value, source, target); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// isIgnored reports whether reading ignores the field at path, or one that contains it.
-func isIgnored(reading *programpb.Reading, path string) bool {
-	for end := len(path); end >= 0; end = strings.LastIndexAny(path[:end], ".[") {
-		if _, isListed := slices.BinarySearch(reading.IgnoredPaths, path[:end]); isListed {
-			return true
-		}
+func (c *check) compareReadings(value payload.Recorded, source, target *programpb.Reading) error {
+	switch {
+	case source.Failed && (target.Failed || c.status.IsHeld):
+		return nil
+	case source.Failed:
+		return errors.New("it was invalid, and would be accepted")
+	case target.Failed:
+		return errors.New("it was accepted, and would be invalid")
+	case len(source.GoFields) == 0 || len(target.GoFields) == 0:
+		return errors.New("it is too large to compare")
 	}
-	return false
+	return value.CompareReadings(source.GoFields, target.GoFields, c.status.IsHeld)
 }

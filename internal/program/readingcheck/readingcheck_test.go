@@ -1,8 +1,6 @@
 package readingcheck
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,11 +13,11 @@ import (
 )
 
 // newRuntime returns a program that fetches as many replies as its input says, and then waits.
-func newRuntime[Reply any](checksErrors bool) *execution.Runtime {
+func newRuntime[Reply any]() *execution.Runtime {
 	return execution.NewRuntime(reprise.NewProgram("fetch", func(tx *reprise.Tx, replyCount int) (any, error) {
 		for number := range replyCount {
 			_, err := reprise.NewEndpoint[int, Reply]("quotes").Fetch(tx, number)
-			if err != nil && checksErrors {
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -43,39 +41,29 @@ func adaptRuntime(runtime *execution.Runtime, protocolVersion uint32) Deployment
 	}}
 }
 
-func TestSourceOfProtocol1IsProbed(t *testing.T) {
-	type price struct{ Price int }
-	type netPrice struct {
-		Price int `json:"net"`
+func TestProtocol1NeedsADeclarationOfUnchangedTypes(t *testing.T) {
+	price := newRuntime[priceReply]()
+	task := newReplayTask(t, price, `{"price":450,"cents":90}`)
+	for _, target := range []*execution.Runtime{price, newRuntime[centsReply]()} {
+		checkReason(t, task, adaptRuntime(price, 1), target, Status{}, "--unchanged-types")
 	}
-	type withRebate struct {
-		Price  int
-		Rebate int `json:",omitempty"`
-	}
-	for name, test := range map[string]struct {
-		source, target *execution.Runtime
-		replyCount     int
-		expectedReason string
-	}{
-		"equal types":     {newRuntime[price](true), newRuntime[price](true), 2, ""},
-		"omitted zero":    {newRuntime[withRebate](true), newRuntime[withRebate](true), 1, ""},
-		"added field":     {newRuntime[price](true), newRuntime[withRebate](true), 1, ""},
-		"another field":   {newRuntime[price](true), newRuntime[netPrice](true), 1, `"price" or "rebate" was read`},
-		"invalid reply":   {newRuntime[price](true), newRuntime[string](false), 1, "the value was read"},
-		"ignored errors":  {newRuntime[price](false), newRuntime[netPrice](false), 1, "a replay does not show"},
-		"too many probes": {newRuntime[price](true), newRuntime[price](true), maxProbes/2 + 1, "more than 512 replays"},
-	} {
-		x := executiontest.Start(t, test.source, "t", "fetch", test.replyCount)
-		for number := range test.replyCount {
-			x.Answer(number, &programpb.Choice{Value: fmt.Appendf(nil, `{"price":%d,"net":90,"rebate":0}`, 100+number)})
-		}
-		task := copyTask(x.Tasks[len(x.Tasks)-1])
-		task.Kind = programpb.TaskKind_TASK_KIND_REPLAY
-		reason := "done was not called"
-		Run(task, test.target.Execute(task), adaptRuntime(test.source, 1), adaptRuntime(test.target, 2), Status{},
-			func(result string) { reason = result })
-		if (reason == "") != (test.expectedReason == "") || !strings.Contains(reason, test.expectedReason) {
-			t.Errorf("%s: the reason is %q, expected %q", name, reason, test.expectedReason)
+	for _, versions := range [][2]uint32{{1, 2}, {2, 1}, {1, 1}} {
+		for isDeclared, expected := range map[bool]string{true: "", false: protocol1Reason} {
+			reason := "done was not called"
+			Run(task, price.Execute(task), adaptRuntime(price, versions[0]), adaptRuntime(price, versions[1]),
+				Status{HasUnchangedTypes: isDeclared}, func(result string) { reason = result })
+			if reason != expected {
+				t.Errorf("protocols %v: the reason is %q, expected %q", versions, reason, expected)
+			}
 		}
 	}
+}
+
+func TestRebuildOfProtocol1MustDecodeTheSameValues(t *testing.T) {
+	runtime := execution.NewRuntime(reprise.NewProgram("p", func(tx *reprise.Tx, input any) (any, error) {
+		tx.Sleep(time.Hour)
+		return input, nil
+	}))
+	task := &programpb.Task{Kind: programpb.TaskKind_TASK_KIND_REPLAY, Name: "p", Input: executiontest.Encode(t, 2)}
+	checkReason(t, task, adaptRuntime(runtime, 1), runtime, Status{HasUnchangedTypes: true}, `"int64(2)", and would be "float64(2)"`)
 }

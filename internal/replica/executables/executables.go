@@ -181,11 +181,6 @@ func (s *Store) readFile(path string, digest Digest) ([]byte, error) {
 	return content, err
 }
 
-// ReadExecutable returns the verified content of a stored executable. It blocks, so call it in a background job.
-func (s *Store) ReadExecutable(digest Digest) ([]byte, error) {
-	return s.readFile(filepath.Join(s.config.Directory, GetRelativePath(digest)), digest)
-}
-
 // VerifyContent returns an error unless the stored executable at path has the SHA-256 that names it.
 func VerifyContent(fileSystem platform.FileSystem, path string) error {
 	stored, err := fileSystem.OpenReadOnly(path)

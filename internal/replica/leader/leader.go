@@ -128,7 +128,6 @@ func New(c Config) *Leader {
 	})
 	l.migrator = newMigrator(migratorConfig{
 		group: c.Self.Group, state: c.State, tasks: c.Tasks, proposeMigration: l.proposeMigration,
-		findTagChanges: l.findTagChanges,
 	})
 	l.startScheduler()
 	return l

@@ -36,8 +36,8 @@ type MigrationRequest struct {
 	// Cursor is empty, or the Cursor of the previous MigrationResult.
 	Cursor   string
 	IsDryRun bool
-	// ReadExecutable is set by the replica.
-	ReadExecutable executableReader
+	// HasUnchangedTypes is the declaration of readingcheck.Status.
+	HasUnchangedTypes bool
 }
 
 // MigrationResult is the result of one chunk of a migration.
@@ -55,18 +55,15 @@ type MigrationFailure struct{ TransactionID, Program, Reason string }
 // migrationChunk is one request of a migration. The client holds the cursor and asks for one chunk at a time, so
 // a migration has no replicated state of its own, and any leader continues it.
 type migrationChunk struct {
-	target   *enginepb.Deployment
-	isDryRun bool
+	target                      *enginepb.Deployment
+	isDryRun, hasUnchangedTypes bool
 	// cursor is nil for the first chunk.
 	cursor *engine.ScanCursor
 	result MigrationResult
 	// unfinishedCount counts the transactions without a result, plus one during the scan.
 	unfinishedCount   int
 	failedReplayCount int
-	readExecutable    executableReader
-	// tagComparisons is indexed by the source deployment.
-	tagComparisons map[uint32]*tagComparison
-	done           func(*MigrationResult, *request.Error)
+	done              func(*MigrationResult, *request.Error)
 }
 
 type migratorConfig struct {
@@ -75,8 +72,6 @@ type migratorConfig struct {
 	tasks *taskqueue.Queue
 	// proposeMigration calls handleApplied unless the term ends first.
 	proposeMigration func(migration *enginepb.Migration, handleApplied func())
-	// findTagChanges compares source with the target of c in the background, and calls done unless the term ends first.
-	findTagChanges func(c *migrationChunk, source *enginepb.Deployment, done func(readingcheck.TagChanges, error))
 }
 
 // migrator moves open transactions to another deployment.
@@ -97,8 +92,7 @@ func (m *migrator) addChunk(
 	target *enginepb.Deployment, migration MigrationRequest, done func(*MigrationResult, *request.Error),
 ) *migrationChunk {
 	c := &migrationChunk{
-		target: target, isDryRun: migration.IsDryRun, unfinishedCount: 1, done: done,
-		readExecutable: migration.ReadExecutable, tagComparisons: map[uint32]*tagComparison{},
+		target: target, isDryRun: migration.IsDryRun, hasUnchangedTypes: migration.HasUnchangedTypes, unfinishedCount: 1, done: done,
 	}
 	if migration.Cursor != "" {
 		c.cursor = &engine.ScanCursor{}
@@ -206,19 +200,11 @@ func (m *migrator) checkTransaction(c *migrationChunk, t stateview.Transaction, 
 			}
 			sourceDeployment, targetDeployment := m.adaptDeployment(m.state.GetDeployment(source)), m.adaptDeployment(c.target)
 			finish := func(reason string) {
-				continueIfUnchanged(func(t stateview.Transaction) {
-					if reason != "" || min(sourceDeployment.ProtocolVersion, targetDeployment.ProtocolVersion) > 1 {
-						m.completeAttempt(c, t, migration, reason, attemptCount)
-						return
-					}
-					m.awaitTagComparison(c, source, func(comparison *tagComparison) {
-						continueIfUnchanged(func(t stateview.Transaction) {
-							m.completeAttempt(c, t, migration, comparison.checkTransaction(t), attemptCount)
-						})
-					})
-				})
+				continueIfUnchanged(func(t stateview.Transaction) { m.completeAttempt(c, t, migration, reason, attemptCount) })
 			}
-			status := readingcheck.Status{IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep}
+			status := readingcheck.Status{
+				IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep, HasUnchangedTypes: c.hasUnchangedTypes,
+			}
 			readingcheck.Run(t.NewReplayTask(), result, sourceDeployment, targetDeployment, status, finish)
 		})
 	})

@@ -1494,20 +1494,14 @@ type Reading struct {
 	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Identifies the recorded value.
 	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Decoding or Validate failed. The following fields are then empty.
+	// Decoding or Validate failed.
 	Failed bool `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
-	// The decoded value, encoded again. Empty if its type cannot be encoded.
-	Value []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
-	// The decoded value by the names of its Go fields. Empty if it could not be described.
+	// payload.MarshalGoFields of the decoded value. Empty after a failure, or if the value is too large.
 	GoFields []byte `protobuf:"bytes,5,opt,name=go_fields,json=goFields,proto3" json:"go_fields,omitempty"`
-	// The fields of the recorded value that the type does not read, sorted.
-	IgnoredPaths []string `protobuf:"bytes,6,rep,name=ignored_paths,json=ignoredPaths,proto3" json:"ignored_paths,omitempty"`
-	// ignored_paths includes the fields that are parsed without an effect on the value. Earlier SDKs omit those.
-	ListsDiscardedPaths bool `protobuf:"varint,7,opt,name=lists_discarded_paths,json=listsDiscardedPaths,proto3" json:"lists_discarded_paths,omitempty"`
-	// ignored_paths may lack fields that a method MarshalJSON writes, because the value has too many to probe.
-	HasUnprobedPaths bool `protobuf:"varint,8,opt,name=has_unprobed_paths,json=hasUnprobedPaths,proto3" json:"has_unprobed_paths,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of earlier decodings of this value. The reading also stands for the following ones as the same type.
+	DecodingIndex uint32 `protobuf:"varint,9,opt,name=decoding_index,json=decodingIndex,proto3" json:"decoding_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
@@ -1561,13 +1555,6 @@ func (x *Reading) GetFailed() bool {
 	return false
 }
 
-func (x *Reading) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
 func (x *Reading) GetGoFields() []byte {
 	if x != nil {
 		return x.GoFields
@@ -1575,25 +1562,11 @@ func (x *Reading) GetGoFields() []byte {
 	return nil
 }
 
-func (x *Reading) GetIgnoredPaths() []string {
+func (x *Reading) GetDecodingIndex() uint32 {
 	if x != nil {
-		return x.IgnoredPaths
+		return x.DecodingIndex
 	}
-	return nil
-}
-
-func (x *Reading) GetListsDiscardedPaths() bool {
-	if x != nil {
-		return x.ListsDiscardedPaths
-	}
-	return false
-}
-
-func (x *Reading) GetHasUnprobedPaths() bool {
-	if x != nil {
-		return x.HasUnprobedPaths
-	}
-	return false
+	return 0
 }
 
 type TaskResult struct {
@@ -1976,16 +1949,13 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"rejections\x18\x0f \x03(\v2\x1d.reprise.program.v1.RejectionR\n" +
 	"rejections\x127\n" +
 	"\breadings\x18\f \x03(\v2\x1b.reprise.program.v1.ReadingR\breadings\x12\"\n" +
-	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\x8d\x02\n" +
+	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\xa3\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
-	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1b\n" +
-	"\tgo_fields\x18\x05 \x01(\fR\bgoFields\x12#\n" +
-	"\rignored_paths\x18\x06 \x03(\tR\fignoredPaths\x122\n" +
-	"\x15lists_discarded_paths\x18\a \x01(\bR\x13listsDiscardedPaths\x12,\n" +
-	"\x12has_unprobed_paths\x18\b \x01(\bR\x10hasUnprobedPaths\"\x8a\x01\n" +
+	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x1b\n" +
+	"\tgo_fields\x18\x05 \x01(\fR\bgoFields\x12%\n" +
+	"\x0edecoding_index\x18\t \x01(\rR\rdecodingIndexJ\x04\b\x04\x10\x05J\x04\b\x06\x10\t\"\x8a\x01\n" +
 	"\n" +
 	"TaskResult\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x1c\n" +
