@@ -17,6 +17,8 @@ type WatchOptions struct {
 	FromLatest bool
 	// IncludeAudit sets Transaction.Audit.
 	IncludeAudit bool
+	// IncludeHeartbeats also delivers the empty batch that a group sends after each second without an outcome.
+	IncludeHeartbeats bool
 	// OnEstablished, if not nil, is called once, when the first batch of every group has been processed.
 	// Even with FromLatest, the outcome of each transaction that is started afterwards is delivered.
 	OnEstablished func()
@@ -61,7 +63,7 @@ func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callba
 			request := &reprisev1.StreamOutcomesRequest{
 				Group: uint32(group), Cursor: cursor, FromLatest: options.FromLatest, IncludeAudit: options.IncludeAudit,
 			}
-			err := c.watchGroup(ctx, request, callback, func() {
+			err := c.watchGroup(ctx, request, options.IncludeHeartbeats, callback, func() {
 				if establishedCount.Add(1) == int64(groupCount) && options.OnEstablished != nil {
 					options.OnEstablished()
 				}
@@ -76,14 +78,14 @@ func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callba
 	return firstErr
 }
 
-func (c *Client) watchGroup(ctx context.Context, request *reprisev1.StreamOutcomesRequest, callback func(OutcomeBatch) error, onEstablished func()) error {
+func (c *Client) watchGroup(ctx context.Context, request *reprisev1.StreamOutcomesRequest, includeHeartbeats bool, callback func(OutcomeBatch) error, onEstablished func()) error {
 	var (
 		isEstablished bool
 		lastCursor    uint64
 		callbackErr   error
 	)
 	err := c.router.StreamOutcomes(ctx, request, func(batch *reprisev1.OutcomeBatch) error {
-		if isEstablished && len(batch.Transactions) == 0 && batch.Cursor == lastCursor {
+		if isEstablished && !includeHeartbeats && len(batch.Transactions) == 0 && batch.Cursor == lastCursor {
 			return nil
 		}
 		lastCursor = batch.Cursor

@@ -131,7 +131,7 @@ func newWatchCommand(flags *clusterFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "watch", Short: "Print each commit and abort as it happens, until interrupted", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options := client.WatchOptions{FromLatest: !watch.isFromStart && watch.cursor == ""}
+			options := client.WatchOptions{FromLatest: !watch.isFromStart && watch.cursor == "", IncludeHeartbeats: true}
 			for text := range strings.FieldsFuncSeq(watch.cursor, func(character rune) bool { return character == ',' }) {
 				position, err := parseWatchPosition(text)
 				if err != nil {
@@ -175,19 +175,19 @@ func (f watchFlags) printOutcomes(command *cobra.Command, flags *clusterFlags, c
 		hasBatch = true
 		position := cmp.Or(positions[batch.Group], &watchPosition{cursor: batch.Cursor})
 		positions[batch.Group] = position
-		if !hasReachedLimit() {
+		if !hasReachedLimit() && position.addBatch(batch.Transactions) {
 			var selected []client.Transaction
-			offset := position.findOffset(batch.Transactions)
-			for ; offset < len(batch.Transactions) && !hasReachedLimit(); offset++ {
-				if outcome := batch.Transactions[offset]; strings.HasPrefix(outcome.ID, f.idPrefix) {
+			offset := position.findOffset(position.received)
+			for ; offset < len(position.received) && !hasReachedLimit(); offset++ {
+				if outcome := position.received[offset]; strings.HasPrefix(outcome.ID, f.idPrefix) {
 					selected, printedCount = append(selected, outcome), printedCount+1
 				}
 			}
 			if err := printTransactions(command, flags, false, selected...); err != nil {
 				return err
 			}
-			if offset < len(batch.Transactions) {
-				position.setOffset(batch.Transactions[:offset])
+			if offset < len(position.received) {
+				position.setOffset(position.received[:offset])
 			} else if position.cursor != batch.Cursor {
 				*position = watchPosition{cursor: batch.Cursor}
 			}

@@ -15,6 +15,9 @@ type watchPosition struct {
 	cursor uint64
 	// checksum identifies those outcomes, which a restore may have replaced.
 	outcomeCount, checksum uint32
+	// received holds the outcomes after cursor that have arrived.
+	received      []client.Transaction
+	hasFirstBatch bool
 }
 
 const watchOffsetFormat = "%d-%08x"
@@ -59,4 +62,12 @@ func (p *watchPosition) findOffset(outcomes []client.Transaction) int {
 		return count
 	}
 	return 0
+}
+
+// addBatch reports whether the outcomes after the cursor suffice for findOffset. The batches may be shorter than those
+// of the earlier watch. An empty one, except the first, shows that the history has no further outcome.
+func (p *watchPosition) addBatch(outcomes []client.Transaction) bool {
+	isAtEnd := p.hasFirstBatch && len(outcomes) == 0
+	p.received, p.hasFirstBatch = append(p.received, outcomes...), true
+	return isAtEnd || len(p.received) >= int(p.outcomeCount)
 }

@@ -18,8 +18,7 @@ import (
 // streamHeartbeatInterval is the longest silence on an outcome stream.
 const streamHeartbeatInterval = time.Second
 
-// maxOutcomeBatchBytes is the default limit of gRPC clients. Only a batch of one block can exceed it, because a cursor
-// names the end of a block.
+// maxOutcomeBatchBytes is the default limit of gRPC clients.
 const maxOutcomeBatchBytes = 4 << 20
 
 // outcomeWatch is a one-time notification of an outcome. It takes effect before any later call.
@@ -111,80 +110,106 @@ func (b backend) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*rep
 func (b backend) StreamOutcomes(
 	ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error,
 ) error {
-	cursor, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(uint64, *reprisev1.Error)) {
+	position, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[outcomecursor.Position]) {
 		r.Outcomes.OpenOutcomeStream(request.Cursor, request.FromLatest, replicaapi.ConvertError(done))
 	})
-	batch := &reprisev1.OutcomeBatch{Cursor: cursor}
+	batch := &outcomeBatch{end: position}
 	for err == nil {
-		err = send(batch)
+		err = send(&reprisev1.OutcomeBatch{Transactions: batch.transactions, Cursor: batch.end.GetCursor()})
 		if err == nil {
-			batch, err = b.readOutcomeBatch(ctx, batch.Cursor, request.IncludeAudit)
+			batch, err = b.readOutcomeBatch(ctx, batch.end, request.IncludeAudit)
 		}
 	}
 	return err
 }
 
+// outcomeBatch holds consecutive outcomes, and the position that follows them.
+type outcomeBatch struct {
+	transactions []*reprisev1.Transaction
+	end          outcomecursor.Position
+}
+
 // readOutcomeBatch returns once it has an outcome, or a heartbeat is due.
-func (b backend) readOutcomeBatch(
-	ctx context.Context, cursor uint64, includeAudit bool,
-) (*reprisev1.OutcomeBatch, error) {
+func (b backend) readOutcomeBatch(ctx context.Context, start outcomecursor.Position, includeAudit bool) (*outcomeBatch, error) {
 	deadline := time.Now().Add(streamHeartbeatInterval)
 	for {
-		batch, err := b.waitForBlocks(ctx, cursor, includeAudit, deadline)
-		if err != nil || len(batch.Transactions) > 0 || !time.Now().Before(deadline) {
+		batch, err := b.waitForBlocks(ctx, start, includeAudit, deadline)
+		if err != nil || len(batch.transactions) > 0 || !time.Now().Before(deadline) {
 			return batch, err
 		}
-		cursor = batch.Cursor
+		start = batch.end
 	}
 }
 
-// waitForBlocks returns the batch of the blocks that follow cursor. It may have none, at the latest at deadline.
+// waitForBlocks returns the batch of the blocks that follow start. It may have none, at the latest at deadline.
 func (b backend) waitForBlocks(
-	ctx context.Context, cursor uint64, includeAudit bool, deadline time.Time,
-) (*reprisev1.OutcomeBatch, error) {
+	ctx context.Context, start outcomecursor.Position, includeAudit bool, deadline time.Time,
+) (*outcomeBatch, error) {
 	// The watch precedes the read, so no block falls between them.
 	watch := b.watchOutcome(replica.AnyTransaction)
 	defer watch.cancelWatch()
-	sequence := outcomecursor.GetSequence(cursor)
+	sequence := outcomecursor.GetSequence(start.BlockCursor)
 	readBlocks := func(r *replica.Replica, done replicaapi.Callback[[]*historypb.Block]) {
 		r.Outcomes.ReadOutcomes(sequence, includeAudit, replicaapi.ConvertError(done))
 	}
-	batch, err := server.RunLongPollQuery(ctx, func() (*reprisev1.OutcomeBatch, error) {
+	batch, err := server.RunLongPollQuery(ctx, func() (*outcomeBatch, error) {
 		blocks, err := callReplica(ctx, b.node, notLeader, readBlocks)
 		if err != nil || len(blocks) == 0 {
 			return nil, err
 		}
-		return b.convertBlocks(cursor, blocks, includeAudit)
+		return b.convertBlocks(start, blocks, includeAudit)
 	})
 	if err != nil || batch != nil {
 		return batch, err
 	}
 	watch.waitForChange(ctx, deadline)
-	return b.convertBlocks(cursor, watch.getBlock(sequence, includeAudit), includeAudit)
+	return b.convertBlocks(start, watch.getBlock(sequence, includeAudit), includeAudit)
 }
 
-// convertBlocks returns the batch of blocks, which follow cursor. It ends before the first further block that would
-// take it beyond maxOutcomeBatchBytes.
-func (b backend) convertBlocks(cursor uint64, blocks []*historypb.Block, includeAudit bool) (*reprisev1.OutcomeBatch, error) {
-	batch, err := replicaapi.ConvertBlocks(b.config.Self.Group, cursor, blocks)
+// convertBlocks returns the batch that begins at start, in the first of blocks. It ends before the first further part
+// of a block that would take it beyond maxOutcomeBatchBytes.
+func (b backend) convertBlocks(start outcomecursor.Position, blocks []*historypb.Block, includeAudit bool) (*outcomeBatch, error) {
+	converted, err := replicaapi.ConvertBlocks(b.config.Self.Group, start.BlockCursor, blocks)
 	if err != nil {
 		return nil, err
 	}
+	transactions := converted.Transactions
 	if !includeAudit {
-		replicaapi.RemoveAudits(batch.Transactions)
+		replicaapi.RemoveAudits(transactions)
 	}
-	outcomeCount, byteCount := 0, (&reprisev1.OutcomeBatch{Cursor: math.MaxUint64}).SizeVT()
-	for index, block := range blocks {
-		byteCount += (&reprisev1.OutcomeBatch{Transactions: batch.Transactions[outcomeCount:][:len(block.Outcomes)]}).SizeVT()
-		if index > 0 && byteCount > maxOutcomeBatchBytes {
-			blocks, batch.Transactions = blocks[:index], slices.Delete(batch.Transactions, outcomeCount, len(batch.Transactions))
-			break
+	// getPosition returns the position after blockCount blocks and offset further outcomes.
+	getPosition := func(blockCount, offset int) outcomecursor.Position {
+		if blockCount == 0 {
+			return outcomecursor.Position{BlockCursor: start.BlockCursor, Offset: offset}
 		}
-		outcomeCount += len(block.Outcomes)
+		block := blocks[blockCount-1]
+		return outcomecursor.Position{BlockCursor: outcomecursor.NewChecked(block.Sequence, historyhash.HashBlock(block)), Offset: offset}
 	}
+	var blockStartIndex, endIndex, endBlockCount, endOffset int
+	byteCount := (&reprisev1.OutcomeBatch{Cursor: math.MaxUint64}).SizeVT()
+	addPart := func(partEndIndex, blockCount, offset int) {
+		if byteCount > maxOutcomeBatchBytes {
+			return
+		}
+		byteCount += (&reprisev1.OutcomeBatch{Transactions: transactions[endIndex:partEndIndex]}).SizeVT()
+		if byteCount <= maxOutcomeBatchBytes || endIndex == start.Offset {
+			endIndex, endBlockCount, endOffset = partEndIndex, blockCount, offset
+		}
+	}
+	endIndex, endOffset = start.Offset, start.Offset
+	for index, block := range blocks {
+		for _, offset := range outcomecursor.ListPartOffsets(block, includeAudit) {
+			// The checksums of two blocks may leave too few cursors between them.
+			if blockStartIndex+offset > endIndex && getPosition(index, offset).GetCursor() < getPosition(index+1, 0).GetCursor() {
+				addPart(blockStartIndex+offset, index, offset)
+			}
+		}
+		blockStartIndex += len(block.Outcomes)
+		addPart(blockStartIndex, index+1, 0)
+	}
+	batch := &outcomeBatch{end: getPosition(endBlockCount, endOffset)}
 	if len(blocks) > 0 {
-		lastBlock := blocks[len(blocks)-1]
-		batch.Cursor = outcomecursor.NewChecked(lastBlock.Sequence, historyhash.HashBlock(lastBlock))
+		batch.transactions = slices.Clone(transactions[start.Offset:endIndex])
 	}
 	return batch, nil
 }

@@ -42,22 +42,22 @@ func (s *OutcomeService) WatchOutcome(id string, notify func(encodedBlock []byte
 	return s.watchers.addWatcher(id, notify)
 }
 
-// OpenOutcomeStream returns the cursor at which a stream begins, or refuses one that is not in this group's history.
-func (s *OutcomeService) OpenOutcomeStream(cursor uint64, fromLatest bool, done func(uint64, *request.Error)) {
+// OpenOutcomeStream returns the position at which a stream begins, or refuses a cursor that is not in this group's history.
+func (s *OutcomeService) OpenOutcomeStream(cursor uint64, fromLatest bool, done func(outcomecursor.Position, *request.Error)) {
 	// Without the read index, a deposed leader would refuse the cursors of its successor.
 	runAfterReadIndex(s.leadership, done, func() {
 		lastSequence, lastHash := s.machine.state.GetHistoryPosition()
 		switch sequence := outcomecursor.GetSequence(cursor); {
 		case fromLatest:
-			done(outcomecursor.NewChecked(lastSequence, lastHash), nil)
+			done(outcomecursor.Position{BlockCursor: outcomecursor.NewChecked(lastSequence, lastHash)}, nil)
 		case cursor == 0:
-			done(0, nil)
+			done(outcomecursor.Position{}, nil)
 		case sequence > lastSequence:
-			done(0, s.newCursorError(cursor, "is beyond the end of"))
-		case sequence == 0 || !outcomecursor.IsChecked(cursor) && !s.acceptsPlainCursor(cursor):
-			done(0, s.newCursorError(cursor, foreignCursorProblem))
+			done(outcomecursor.Position{}, s.newCursorError(cursor, "is beyond the end of"))
+		case !outcomecursor.IsChecked(cursor) && !s.acceptsPlainCursor(cursor):
+			done(outcomecursor.Position{}, s.newCursorError(cursor, foreignCursorProblem))
 		default:
-			s.verifyCursor(cursor, done)
+			cursorCheck{s, cursor, lastSequence, s.newCursorError(cursor, foreignCursorProblem), done}.findPosition(sequence)
 		}
 	})
 }
@@ -72,23 +72,63 @@ func (s *OutcomeService) acceptsPlainCursor(cursor uint64) bool {
 		})
 }
 
-// verifyCursor compares a checked cursor with its block, and replaces a plain one by a checked one.
-func (s *OutcomeService) verifyCursor(cursor uint64, done func(uint64, *request.Error)) {
-	sequence, refusal := outcomecursor.GetSequence(cursor), s.newCursorError(cursor, foreignCursorProblem)
-	s.history.ReadBlocks(sequence-1, 0, false, func(blocks []*historypb.Block, err error) {
+// cursorCheck finds the position of a cursor in the history.
+type cursorCheck struct {
+	service              *OutcomeService
+	cursor, lastSequence uint64
+	refusal              *request.Error
+	done                 func(outcomecursor.Position, *request.Error)
+}
+
+// findPosition compares the cursor with the end of the block with the given sequence.
+func (c cursorCheck) findPosition(sequence uint64) {
+	if sequence == 0 {
+		c.verifyOffset(0)
+		return
+	}
+	c.readBlock(sequence, false, func(block *historypb.Block) {
+		switch blockCursor := outcomecursor.NewChecked(sequence, historyhash.HashBlock(block)); {
+		case c.cursor == blockCursor || !outcomecursor.IsChecked(c.cursor):
+			c.done(outcomecursor.Position{BlockCursor: blockCursor}, nil)
+		case c.cursor < blockCursor:
+			c.findPosition(sequence - 1)
+		default:
+			c.verifyOffset(blockCursor)
+		}
+	})
+}
+
+// verifyOffset accepts a cursor at the end of a part of the block that follows blockCursor.
+func (c cursorCheck) verifyOffset(blockCursor uint64) {
+	position, sequence := outcomecursor.NewPosition(blockCursor, c.cursor), outcomecursor.GetSequence(blockCursor)+1
+	refusal := c.refusal
+	if sequence > c.lastSequence {
+		c.done(position, refusal)
+		return
+	}
+	c.readBlock(sequence, true, func(block *historypb.Block) {
+		// The expiry of a block removes its audits and results, and so the sizes of its parts.
+		isValid := len(block.Audits) == 0 && position.Offset < len(block.Outcomes)
+		for _, includeAudit := range []bool{false, true} {
+			isValid = isValid || slices.Contains(outcomecursor.ListPartOffsets(block, includeAudit), position.Offset)
+		}
+		if isValid {
+			refusal = nil
+		}
+		c.done(position, refusal)
+	})
+}
+
+func (c cursorCheck) readBlock(sequence uint64, includeAudit bool, handleBlock func(*historypb.Block)) {
+	c.service.history.ReadBlocks(sequence-1, 0, includeAudit, func(blocks []*historypb.Block, err error) {
 		if err == nil && len(blocks) == 0 {
 			err = fmt.Errorf("the history lacks block %d", sequence)
 		}
 		if err != nil {
-			done(0, s.leadership.newUnavailableError(err))
+			c.done(outcomecursor.Position{}, c.service.leadership.newUnavailableError(err))
 			return
 		}
-		hash := historyhash.HashBlock(blocks[0])
-		if outcomecursor.IsChecked(cursor) && cursor != outcomecursor.NewChecked(sequence, hash) {
-			done(0, refusal)
-			return
-		}
-		done(outcomecursor.NewChecked(sequence, hash), nil)
+		handleBlock(blocks[0])
 	})
 }
 

@@ -2,7 +2,6 @@ package endtoend
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -117,25 +116,13 @@ func TestOutcomeBatchOfSeveralEntriesFitsDefaultLimitOfGRPC(t *testing.T) {
 }
 
 // One entry has 64 cancellations, and each outcome has more than 64 KiB with its audit.
-func TestKnownIssueOutcomeBatchExceedsDefaultLimitOfGRPC(t *testing.T) {
+func TestOutcomesOfOneEntryAreDividedIntoBatches(t *testing.T) {
 	t.Parallel()
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 1})
-	expected := h.cancelLargeTransactions("large-", 128, 65_500)
-	var actual []string
-	errComplete := errors.New("all outcomes have arrived")
-	err := h.client.WatchOutcomes(h.ctx, client.WatchOptions{IncludeAudit: true}, func(batch client.OutcomeBatch) error {
-		for _, transaction := range batch.Transactions {
-			actual = append(actual, transaction.ID)
-		}
-		if len(actual) >= len(expected) {
-			return errComplete
-		}
-		return nil
-	})
-	if !errors.Is(err, errComplete) {
-		t.Fatalf("WatchOutcomes, which has no limit, failed: %v", err)
+	expected := append(h.cancelLargeTransactions("first-", 128, 65_500), h.cancelLargeTransactions("second-", 128, 65_500)...)
+	for _, reopensStream := range []bool{false, true} {
+		actual, err := h.streamWithinGRPCLimit(len(expected), reopensStream)
+		h.requireNoError(err)
+		requireSameIDs(t, actual, expected)
 	}
-	requireSameIDs(t, actual, expected)
-	_, err = h.streamWithinGRPCLimit(len(expected), false)
-	testkit.AllowFailure(t, err) // The leader may divide the cancellations among further entries.
 }
