@@ -1,7 +1,6 @@
 package reprise
 
 import (
-	"bytes"
 	"fmt"
 	"reflect"
 	"strconv"
@@ -21,10 +20,26 @@ type MapKey interface {
 	~string | ~int | ~int32 | ~int64 | ~uint | ~uint32 | ~uint64
 }
 
+// UnknownFields keeps the fields of a stored map value that another release has added. Embed it, without a tag, in
+// each struct of a map's value type:
+//
+//	type Customer struct {
+//		Name string
+//		reprise.UnknownFields
+//	}
+//
+// A read from a [Map] fills it, assignments copy it with its struct, and [Map.Set] stores it. It has no effect on
+// inputs, messages, requests and results, or within a type that has its own JSON or text methods.
+type UnknownFields = payload.UnknownFields
+
+// declaration makes the types that embed it a reprisetest.Declaration.
+type declaration = execution.Declaration
+
 // Map stores values by key under shared and exclusive locks, which are held until the transaction ends.
 // Waiters are served in order, and get [ErrLockTimeout] at the lock timeout, or earlier to end a deadlock.
 // Reads by clients never wait for a lock.
 type Map[Key MapKey, Value any] struct {
+	*declaration
 	name        string
 	lockTimeout time.Duration
 	codec       execution.Codec[Value]
@@ -32,8 +47,7 @@ type Map[Key MapKey, Value any] struct {
 
 // NewMap declares a map. Call it in the initializer of a package-level variable.
 func NewMap[Key MapKey, Value any](name string) Map[Key, Value] {
-	execution.DeclareName(keyspace.Map, name)
-	return Map[Key, Value]{name: name, lockTimeout: DefaultLockTimeout, codec: execution.NewCodec[Value]()}
+	return Map[Key, Value]{execution.DeclareMap[Value](name), name, DefaultLockTimeout, execution.NewCodec[Value]()}
 }
 
 // GetName returns the name under which clients read the map.
@@ -65,27 +79,28 @@ func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, 
 	return m.decodeValue(tx, key, address, choice.Value)
 }
 
-// Set takes an exclusive lock and stores value at key at commit. Fields of the stored value that Value does not
-// declare are kept, because another deployment may have written them; call [Map.Delete] first to remove them.
+// Set takes an exclusive lock and stores exactly value at key at commit.
 //
-// It returns [ErrLockTimeout]. It returns [ErrUndecodableValue] and stores nothing if value changes an element of a
-// slice that has such fields, because they might belong to no element of value, if a pointer that was read elsewhere would
-// get those of the object that it replaces, or if the stored value has fields and does not decode as Value.
+// If the stored value has a field that Value neither declares nor keeps in [UnknownFields], the transaction is held
+// until it migrates to a deployment that does. Call [Map.Delete] first to permit that loss.
+//
+// Set returns [ErrLockTimeout]. It returns [ErrUndecodableValue] and stores nothing if the stored value has fields and
+// does not decode as Value.
 func (m Map[Key, Value]) Set(tx *Tx, key Key, value Value) error {
-	updated := m.codec.EncodeDecodablePayload(tx.execution, "map value", &value)
+	data := m.codec.EncodeMapValue(tx.execution, &value)
 	address := m.buildAddress(tx, key)
 	stored, err := m.lockEntry(tx, key, address, true)
 	if err != nil {
 		return err
 	}
-	data, err := payload.KeepUnknownFields[Value](stored, updated)
-	if err == nil && !bytes.Equal(data, updated) {
-		err = payload.CheckPointers(tx.execution.GetPointerOrigins(), address, data, value)
-	}
+	path, err := m.codec.FindDroppedField(stored)
 	if err != nil {
 		return m.newUndecodableError(key, err)
 	}
-	tx.execution.RequireNoError(execution.CheckPayloadSize("map value", data))
+	if path != "" {
+		tx.execution.HoldForMigration(fmt.Sprintf("a Set that would drop the stored field %q of %s[%q]; "+
+			"declare the field or embed reprise.UnknownFields, and migrate", payload.Abbreviate(path), m.name, formatMapKey(key)))
+	}
 	tx.execution.Write(address, data)
 	return nil
 }
@@ -129,7 +144,6 @@ func (m Map[Key, Value]) decodeValue(tx *Tx, key Key, address, data []byte) (val
 	if err != nil {
 		return value, false, m.newUndecodableError(key, err)
 	}
-	payload.RecordPointers(tx.execution.GetPointerOrigins(), address, data, decoded)
 	return decoded, true, nil
 }
 

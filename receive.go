@@ -25,12 +25,13 @@ type Message[T any] struct {
 // order in which they began to wait. It is buffered until its TTL, so it may precede its receiver.
 // If the receiving transaction aborts, the message becomes available again.
 type Channel[T any] struct {
+	*declaration
 	source *messageSource[T]
 }
 
 // NewChannel declares a channel. Call it in the initializer of a package-level variable.
 func NewChannel[T any](name string) Channel[T] {
-	return Channel[T]{declareSource[T](keyspace.Channel, name)}
+	return Channel[T]{execution.DeclareMessageType[T](keyspace.Channel, name), newMessageSource[T](keyspace.Channel, name)}
 }
 
 // GetName returns the name under which clients send to the channel.
@@ -50,12 +51,13 @@ type ChannelKey[T any] struct {
 // later ones until its TTL. A transaction receives the publications of a key in order: after one, it
 // sees only later ones, even with another filter.
 type Topic[T any] struct {
+	*declaration
 	source *messageSource[T]
 }
 
 // NewTopic declares a topic. Call it in the initializer of a package-level variable.
 func NewTopic[T any](name string) Topic[T] {
-	return Topic[T]{declareSource[T](keyspace.Topic, name)}
+	return Topic[T]{execution.DeclareMessageType[T](keyspace.Topic, name), newMessageSource[T](keyspace.Topic, name)}
 }
 
 // GetName returns the name under which clients publish on the topic.
@@ -80,8 +82,7 @@ type messageSource[T any] struct {
 	checkValue func(*execution.Execution, *programpb.Choice) error
 }
 
-func declareSource[T any](kind keyspace.Kind, name string) *messageSource[T] {
-	execution.DeclareMessageType[T](kind, name)
+func newMessageSource[T any](kind keyspace.Kind, name string) *messageSource[T] {
 	codec := execution.NewCodec[T]()
 	checkValue := func(e *execution.Execution, choice *programpb.Choice) error {
 		_, err := codec.DecodeMessage(choice.Value, e.GetStringArena())

@@ -2,6 +2,7 @@ package reprise_test
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,10 @@ import (
 var valueSignals = reprise.NewChannel[int]("value-signals")
 
 func TestOlderDeploymentKeepsAddedMapField(t *testing.T) {
-	type oldValue struct{ Count int }
+	type oldValue struct {
+		Count int
+		reprise.UnknownFields
+	}
 	type newValue struct {
 		Count     int
 		IsBlocked bool
@@ -22,13 +26,14 @@ func TestOlderDeploymentKeepsAddedMapField(t *testing.T) {
 	c := reprisetest.New(t, reprise.NewProgram("increment", func(tx *reprise.Tx, deletesFirst bool) (int, error) {
 		valueSignals.Key(tx.ID()).Receive(tx)
 		value, _, err := oldMap.GetForUpdate(tx, "k")
-		if err == nil && deletesFirst {
-			err = oldMap.Delete(tx, "k")
-		}
 		if err != nil {
 			return 0, err
 		}
 		value.Count++
+		if deletesFirst {
+			counts := reprise.NewMap[string, struct{ Count int }]("customers")
+			return 0, errors.Join(counts.Delete(tx, "k"), counts.Set(tx, "k", struct{ Count int }{value.Count}))
+		}
 		return 0, oldMap.Set(tx, "k", value)
 	}))
 	c.Start("update", "increment", false)

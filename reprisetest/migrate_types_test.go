@@ -47,7 +47,7 @@ func (d dynamicValue[Index]) Validate() error {
 // formatUsedFields is what a program computes from value. It uses the fields that have the tag "id", whatever their names.
 func formatUsedFields(value reflect.Value) (text string) {
 	var parts []string
-	switch value = reflect.Indirect(value); {
+	switch value := reflect.Indirect(value); {
 	case !value.IsValid() || value.IsZero():
 		return ""
 	case value.Kind() == reflect.Pointer:

@@ -27,9 +27,7 @@ type coercer struct {
 }
 
 func (c coercer) appendItem(output []byte, value item, target reflect.Type) ([]byte, error) {
-	for target.Kind() == reflect.Pointer {
-		target = target.Elem()
-	}
+	target = removePointers(target)
 	if hasCustomDecoding(target) {
 		err := c.mode.Unmarshal(value.encoded, reflect.New(target).Interface())
 		if err != nil {

@@ -50,9 +50,7 @@ type errorLocator struct {
 }
 
 func (l errorLocator) checkItem(value item, target reflect.Type) error {
-	for target.Kind() == reflect.Pointer {
-		target = target.Elem()
-	}
+	target = removePointers(target)
 	switch kind := target.Kind(); {
 	case hasCustomDecoding(target):
 	case value.major == majorMap && kind == reflect.Struct:

@@ -43,6 +43,8 @@ func (d *describer) describeValue(value reflect.Value, remainingDepth int) any {
 		return nil
 	case value.Type() == reflect.TypeFor[time.Time]() && value.CanInterface():
 		return value.Interface().(time.Time).Format(time.RFC3339Nano)
+	case value.Type() == reflect.TypeFor[UnknownFields]():
+		return true // A later type may declare its members, but must still keep the others.
 	case value.Type() == reflect.TypeFor[*time.Location]():
 		return nil // It contains a cache.
 	case kind == reflect.Pointer || kind == reflect.Interface:

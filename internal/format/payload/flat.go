@@ -61,6 +61,9 @@ func newFlatStruct(structType reflect.Type) *flatStruct {
 	flat := &flatStruct{}
 	for index := range structType.NumField() {
 		declared := structType.Field(index)
+		if isUnknownFields(declared) && declared.Tag == "" {
+			continue
+		}
 		name, options, _ := strings.Cut(declared.Tag.Get("json"), ",")
 		if name == "" {
 			name = declared.Name

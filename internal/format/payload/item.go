@@ -176,3 +176,11 @@ func (i item) getFloat() (value float64, isFloat bool) {
 }
 
 func (i item) isNull() bool { return i.major == majorSimple && i.info == infoNull }
+
+func newContainer(major byte, length int, children []item) item {
+	encoded := appendHead(nil, major, uint64(length))
+	for _, child := range children {
+		encoded = append(encoded, child.encoded...)
+	}
+	return item{head: head{major: major}, encoded: encoded, children: children}
+}

@@ -19,9 +19,8 @@ type typeTraits struct {
 	// needed: booleans, integers and strings in pointers, slices, maps with string keys and simple structs.
 	isPlain bool
 	// hasReferences means a pointer, slice or map, whose previous content the two libraries reuse differently.
-	hasReferences bool
-	// hasStructPointers means a pointer to a struct.
-	hasStructPointers bool
+	hasReferences    bool
+	hasUnknownFields bool
 	// customizesCBOR means a cbor struct tag or a method UnmarshalCBOR.
 	customizesCBOR bool
 	// hasPointerEncoder means a method MarshalJSON or MarshalText with a pointer receiver.
@@ -74,7 +73,6 @@ func (t *typeTraits) visitType(valueType reflect.Type, isEnclosing map[reflect.T
 	case reflect.Struct:
 		t.visitFields(valueType, isEnclosing)
 	case reflect.Pointer:
-		t.hasStructPointers = t.hasStructPointers || valueType.Elem().Kind() == reflect.Struct
 		t.visitType(valueType.Elem(), isEnclosing)
 	case reflect.Slice, reflect.Array:
 		t.isPlain = t.isPlain && kind == reflect.Slice && valueType.Elem().Kind() != reflect.Uint8
@@ -92,6 +90,10 @@ func (t *typeTraits) visitType(valueType reflect.Type, isEnclosing map[reflect.T
 func (t *typeTraits) visitFields(structure reflect.Type, isEnclosing map[reflect.Type]bool) {
 	isNameUsed := map[string]bool{}
 	for field := range structure.Fields() {
+		t.hasUnknownFields = t.hasUnknownFields || isUnknownFields(field)
+		if isUnknownFields(field) && field.Tag == "" {
+			continue
+		}
 		tag := field.Tag.Get("json")
 		name, _, _ := strings.Cut(tag, ",")
 		if name == "" {

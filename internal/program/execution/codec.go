@@ -117,13 +117,16 @@ func (c Codec[T]) DecodeMessage(data []byte, arena *payload.StringArena) (value 
 	return value, err
 }
 
-// DecodeUnvalidated decodes a payload without calling Validate.
+// DecodeUnvalidated decodes a payload as a map value: with its unknown fields, and without calling Validate.
 func (c Codec[T]) DecodeUnvalidated(data []byte, arena *payload.StringArena) (value T, err error) {
 	if c.DecodeFlat(data, payload.LenientPayload, &value, arena) {
 		return value, nil
 	}
 	heapValue := new(T)
 	err = payload.Unmarshal(data, heapValue)
+	if err == nil {
+		payload.AttachUnknownFields(data, heapValue)
+	}
 	return *heapValue, err
 }
 
@@ -154,5 +157,15 @@ func (c Codec[T]) EncodeDecodablePayload(e *Execution, field string, value *T) [
 		e.RequireNoError(Errorf(abortcode.InvalidArgument,
 			"the %s does not decode from its own encoding: %w", field, err))
 	}
+	return data
+}
+
+// EncodeMapValue is like EncodeDecodablePayload, but includes the unknown fields that DecodeUnvalidated has kept.
+func (c Codec[T]) EncodeMapValue(e *Execution, value *T) []byte {
+	data, err := payload.InsertUnknownFields(c.EncodeDecodablePayload(e, "map value", value), value)
+	if err != nil {
+		e.RequireNoError(Errorf(abortcode.InvalidArgument, "cannot encode the map value: %w", err))
+	}
+	e.RequireNoError(CheckPayloadSize("map value", data))
 	return data
 }

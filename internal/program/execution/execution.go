@@ -81,7 +81,6 @@ type Execution struct {
 	coroutine *coroutine
 
 	effects        effectSet
-	pointerOrigins payload.PointerOrigins
 	topicSequences map[string]int64
 	rejections     rejectionSet
 	random         *rand.Rand
@@ -109,9 +108,6 @@ func (e *Execution) initializeState(workspace *workspace, transactionID string) 
 
 // GetStringArena returns the arena for the values that a running execution decodes.
 func (e *Execution) GetStringArena() *payload.StringArena { return e.strings }
-
-// GetPointerOrigins returns the origins of the pointers in the map values that a running execution has decoded.
-func (e *Execution) GetPointerOrigins() *payload.PointerOrigins { return &e.pointerOrigins }
 
 // allocateBuffer returns an empty slice with that capacity, which is valid until the end of e.
 func (e *Execution) allocateBuffer(capacity int) []byte {

@@ -51,3 +51,11 @@ func (e *Execution) Write(address, value []byte) {
 	e.addBufferedBytes(len(value) - len(entry.write.Value))
 	entry.value, entry.write.Value = value, value
 }
+
+// HoldForMigration ends the step without progress, so that the transaction continues on another deployment.
+func (e *Execution) HoldForMigration(diagnostic string) {
+	e.requireActive()
+	e.state, e.diagnostic = stateHeld, truncateMessage(diagnostic)
+	e.cancelPendingOperations()
+	panic(unwinding{})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 // EndpointKind stands for endpoints in declarations. Endpoints have no address.
@@ -18,46 +19,48 @@ type declarationKey struct {
 	name string
 }
 
-// messageType is one payload type with which a channel or topic was declared.
-type messageType struct {
-	goType   reflect.Type
+// Declaration is a name together with one type of its values.
+type Declaration struct {
+	key declarationKey
+	// goType is nil for a counter or an endpoint.
+	goType reflect.Type
+	// validate is set for a channel or a topic.
 	validate func(data []byte, arena *payload.StringArena) error
 }
 
-// registry holds the declarations of the whole process. The slices are append-only.
-var registry = struct {
-	sync.Mutex
-	declarations map[declarationKey][]messageType
-}{declarations: map[declarationKey][]messageType{}}
+// Declarer is implemented by the types that embed a *Declaration.
+type Declarer interface{ getDeclaration() *Declaration }
 
-// DeclareName lists a counter, map or endpoint in the manifest. It panics if name is invalid.
+func (d *Declaration) getDeclaration() *Declaration { return d }
+
+// registry is a set of declarations. Its slices are append-only.
+type registry struct {
+	mutex        sync.Mutex
+	declarations map[declarationKey][]*Declaration
+}
+
+// processRegistry holds the declarations of the whole process.
+var processRegistry = &registry{declarations: map[declarationKey][]*Declaration{}}
+
+// DeclareName lists a counter or endpoint in the manifest. It panics if name is invalid.
 func DeclareName(kind keyspace.Kind, name string) {
-	requireName(name)
-	registry.Lock()
-	defer registry.Unlock()
-	key := declarationKey{kind, name}
-	if _, found := registry.declarations[key]; !found {
-		registry.declarations[key] = nil
-	}
+	processRegistry.addDeclaration(&Declaration{key: declarationKey{kind, name}})
+}
+
+// DeclareMap lists a map with the fields of Value in the manifest. It panics if name is invalid.
+func DeclareMap[Value any](name string) *Declaration {
+	return processRegistry.addDeclaration(&Declaration{key: declarationKey{keyspace.Map, name}, goType: reflect.TypeFor[Value]()})
 }
 
 // DeclareMessageType lists a channel or topic in the manifest. If a name is declared with several
 // types, a payload must be valid as each of them. It panics if name is invalid.
-func DeclareMessageType[T any](kind keyspace.Kind, name string) {
-	requireName(name)
-	registry.Lock()
-	defer registry.Unlock()
-	key, goType := declarationKey{kind, name}, reflect.TypeFor[T]()
-	declared := registry.declarations[key]
-	if slices.ContainsFunc(declared, func(other messageType) bool { return other.goType == goType }) {
-		return
-	}
+func DeclareMessageType[T any](kind keyspace.Kind, name string) *Declaration {
 	codec := NewCodec[T]()
 	validate := func(data []byte, arena *payload.StringArena) error {
 		_, err := codec.DecodeMessage(data, arena)
 		return err
 	}
-	registry.declarations[key] = append(declared, messageType{goType, validate})
+	return processRegistry.addDeclaration(&Declaration{declarationKey{kind, name}, reflect.TypeFor[T](), validate})
 }
 
 func requireName(name string) {
@@ -66,22 +69,45 @@ func requireName(name string) {
 	}
 }
 
-func getMessageTypes(kind keyspace.Kind, name string) []messageType {
-	registry.Lock()
-	defer registry.Unlock()
-	return registry.declarations[declarationKey{kind, name}]
+// addDeclaration returns the first declaration with the key and the type of added.
+func (r *registry) addDeclaration(added *Declaration) *Declaration {
+	requireName(added.key.name)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, existing := range r.declarations[added.key] {
+		if existing.goType == added.goType {
+			return existing
+		}
+	}
+	r.declarations[added.key] = append(r.declarations[added.key], added)
+	return added
 }
 
-// listDeclaredNames returns the sorted names of one kind.
-func listDeclaredNames(kind keyspace.Kind) []string {
-	registry.Lock()
-	defer registry.Unlock()
-	var names []string
-	for key := range registry.declarations {
+func (r *registry) getDeclarations(kind keyspace.Kind, name string) []*Declaration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.declarations[declarationKey{kind, name}]
+}
+
+// listNames returns the sorted names of one kind.
+func (r *registry) listNames(kind keyspace.Kind) (names []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key := range r.declarations {
 		if key.kind == kind {
 			names = append(names, key.name)
 		}
 	}
 	slices.Sort(names)
 	return names
+}
+
+func (r *registry) listMapSchemas() (schemas []*programpb.MapSchema) {
+	for _, name := range r.listNames(keyspace.Map) {
+		for _, declared := range r.getDeclarations(keyspace.Map, name) {
+			paths, openPaths := payload.ListFieldPaths(declared.goType)
+			schemas = append(schemas, &programpb.MapSchema{Name: name, Paths: paths, OpenPaths: openPaths})
+		}
+	}
+	return schemas
 }

@@ -18,6 +18,7 @@ import (
 // Its goroutines end when it is garbage collected.
 type Runtime struct {
 	programs map[string]Program
+	registry *registry
 	// mutex guards workspace and result. It is a pointer because the cleanup locks it too.
 	mutex     *sync.Mutex
 	workspace *workspace
@@ -28,7 +29,7 @@ type Runtime struct {
 // It panics if two of them have the same name.
 func NewRuntime(programs ...Program) *Runtime {
 	mutex := &sync.Mutex{}
-	r := &Runtime{programs: map[string]Program{}, mutex: mutex, workspace: &workspace{}}
+	r := &Runtime{programs: map[string]Program{}, registry: processRegistry, mutex: mutex, workspace: &workspace{}}
 	for _, program := range programs {
 		requireName(program.name)
 		if _, found := r.programs[program.name]; found {
@@ -45,16 +46,25 @@ func NewRuntime(programs ...Program) *Runtime {
 	return r
 }
 
-// GetManifest lists the runtime's programs and the declarations of the whole process, sorted by name.
+// SetDeclarations replaces the declarations of the whole process for r. It must precede every other call.
+func (r *Runtime) SetDeclarations(declarers []Declarer) {
+	r.registry = &registry{declarations: map[declarationKey][]*Declaration{}}
+	for _, declarer := range declarers {
+		r.registry.addDeclaration(declarer.getDeclaration())
+	}
+}
+
+// GetManifest lists the runtime's programs and declarations, sorted by name.
 func (r *Runtime) GetManifest() *programpb.Manifest {
 	return &programpb.Manifest{
 		ProtocolVersion: protocol.Version,
 		Programs:        slices.Sorted(maps.Keys(r.programs)),
-		Channels:        listDeclaredNames(keyspace.Channel),
-		Topics:          listDeclaredNames(keyspace.Topic),
-		Counters:        listDeclaredNames(keyspace.Counter),
-		Maps:            listDeclaredNames(keyspace.Map),
-		Endpoints:       listDeclaredNames(EndpointKind),
+		Channels:        r.registry.listNames(keyspace.Channel),
+		Topics:          r.registry.listNames(keyspace.Topic),
+		Counters:        r.registry.listNames(keyspace.Counter),
+		Maps:            r.registry.listNames(keyspace.Map),
+		Endpoints:       r.registry.listNames(EndpointKind),
+		MapSchemas:      r.registry.listMapSchemas(),
 	}
 }
 
@@ -138,7 +148,7 @@ func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult
 func (r *Runtime) validateMessage(
 	kind keyspace.Kind, kindName string, task *programpb.Task, result *programpb.TaskResult,
 ) {
-	messageTypes := getMessageTypes(kind, task.Name)
+	messageTypes := r.registry.getDeclarations(kind, task.Name)
 	if len(messageTypes) == 0 {
 		result.Rejection = truncateMessage(fmt.Sprintf("name: the deployment declares no %s %q", kindName, task.Name))
 		return

@@ -1651,8 +1651,10 @@ type Manifest struct {
 	Counters        []string               `protobuf:"bytes,5,rep,name=counters,proto3" json:"counters,omitempty"`
 	Maps            []string               `protobuf:"bytes,6,rep,name=maps,proto3" json:"maps,omitempty"`
 	Endpoints       []string               `protobuf:"bytes,7,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One for each value type of each map. Earlier SDKs report none.
+	MapSchemas    []*MapSchema `protobuf:"bytes,20,rep,name=map_schemas,json=mapSchemas,proto3" json:"map_schemas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -1734,6 +1736,74 @@ func (x *Manifest) GetEndpoints() []string {
 	return nil
 }
 
+func (x *Manifest) GetMapSchemas() []*MapSchema {
+	if x != nil {
+		return x.MapSchemas
+	}
+	return nil
+}
+
+// MapSchema is the result of payload.ListFieldPaths for a value type of the map name.
+type MapSchema struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	OpenPaths     []string               `protobuf:"bytes,3,rep,name=open_paths,json=openPaths,proto3" json:"open_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapSchema) Reset() {
+	*x = MapSchema{}
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapSchema) ProtoMessage() {}
+
+func (x *MapSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapSchema.ProtoReflect.Descriptor instead.
+func (*MapSchema) Descriptor() ([]byte, []int) {
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MapSchema) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MapSchema) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *MapSchema) GetOpenPaths() []string {
+	if x != nil {
+		return x.OpenPaths
+	}
+	return nil
+}
+
 type TaskBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tasks         []*Task                `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
@@ -1743,7 +1813,7 @@ type TaskBatch struct {
 
 func (x *TaskBatch) Reset() {
 	*x = TaskBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1825,7 @@ func (x *TaskBatch) String() string {
 func (*TaskBatch) ProtoMessage() {}
 
 func (x *TaskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1838,7 @@ func (x *TaskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskBatch.ProtoReflect.Descriptor instead.
 func (*TaskBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{16}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TaskBatch) GetTasks() []*Task {
@@ -1788,7 +1858,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1870,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1883,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{17}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResultBatch) GetResults() []*TaskResult {
@@ -1961,7 +2031,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12!\n" +
 	"\ffailure_code\x18\x03 \x01(\tR\vfailureCode\x12'\n" +
-	"\x0ffailure_message\x18\x04 \x01(\tR\x0efailureMessage\"\xd3\x01\n" +
+	"\x0ffailure_message\x18\x04 \x01(\tR\x0efailureMessage\"\x93\x02\n" +
 	"\bManifest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1a\n" +
 	"\bprograms\x18\x02 \x03(\tR\bprograms\x12\x1a\n" +
@@ -1969,7 +2039,14 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x06topics\x18\x04 \x03(\tR\x06topics\x12\x1a\n" +
 	"\bcounters\x18\x05 \x03(\tR\bcounters\x12\x12\n" +
 	"\x04maps\x18\x06 \x03(\tR\x04maps\x12\x1c\n" +
-	"\tendpoints\x18\a \x03(\tR\tendpoints\";\n" +
+	"\tendpoints\x18\a \x03(\tR\tendpoints\x12>\n" +
+	"\vmap_schemas\x18\x14 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\n" +
+	"mapSchemas\"T\n" +
+	"\tMapSchema\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x1d\n" +
+	"\n" +
+	"open_paths\x18\x03 \x03(\tR\topenPaths\";\n" +
 	"\tTaskBatch\x12.\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x18.reprise.program.v1.TaskR\x05tasks\"G\n" +
 	"\vResultBatch\x128\n" +
@@ -2019,7 +2096,7 @@ func file_reprise_program_v1_program_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_program_v1_program_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_reprise_program_v1_program_proto_goTypes = []any{
 	(OperationKind)(0),    // 0: reprise.program.v1.OperationKind
 	(ChoiceStatus)(0),     // 1: reprise.program.v1.ChoiceStatus
@@ -2041,8 +2118,9 @@ var file_reprise_program_v1_program_proto_goTypes = []any{
 	(*Reading)(nil),       // 17: reprise.program.v1.Reading
 	(*TaskResult)(nil),    // 18: reprise.program.v1.TaskResult
 	(*Manifest)(nil),      // 19: reprise.program.v1.Manifest
-	(*TaskBatch)(nil),     // 20: reprise.program.v1.TaskBatch
-	(*ResultBatch)(nil),   // 21: reprise.program.v1.ResultBatch
+	(*MapSchema)(nil),     // 20: reprise.program.v1.MapSchema
+	(*TaskBatch)(nil),     // 21: reprise.program.v1.TaskBatch
+	(*ResultBatch)(nil),   // 22: reprise.program.v1.ResultBatch
 }
 var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	0,  // 0: reprise.program.v1.Operation.kind:type_name -> reprise.program.v1.OperationKind
@@ -2062,13 +2140,14 @@ var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	4,  // 14: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
 	8,  // 15: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
 	17, // 16: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
-	14, // 17: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
-	18, // 18: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 17: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
+	14, // 18: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
+	18, // 19: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_program_v1_program_proto_init() }
@@ -2083,7 +2162,7 @@ func file_reprise_program_v1_program_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_program_v1_program_proto_rawDesc), len(file_reprise_program_v1_program_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
