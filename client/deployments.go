@@ -16,7 +16,8 @@ type Deployment struct {
 }
 
 // Deploy stores executable in every group, then routes new transactions of its programs to it. After
-// ErrOutcomeUnknown it may be active in only some groups; repeating the call is safe.
+// ErrOutcomeUnknown it may be active in only some groups; repeating the call is safe. It fails with ErrFailedPrecondition
+// if a deployment would then run that drops a field of a map.
 func (c *Client) Deploy(ctx context.Context, executable []byte) (Deployment, error) {
 	return c.uploadExecutable(ctx, c.router.Deploy, executable)
 }

@@ -17,6 +17,9 @@ const defaultMaxFailures = 100
 type MigrateOptions struct {
 	// DryRun replays the transactions, but moves none.
 	DryRun bool
+	// Activation, unless nil, first activates the target. A deployment that would drop a field of the target's maps is
+	// paused until the end, and the activation then requires that every open transaction replays.
+	Activation *ActivateOptions
 	// UnchangedTypes declares that the target has the same types, with the same decoding and Validate methods, as the
 	// deployments of worker protocol 1. Without it, no transaction moves from or to that protocol.
 	UnchangedTypes bool
@@ -45,11 +48,11 @@ type MigrationReport struct {
 // Migrate moves each open transaction that replays on the deployment id, which may be a unique prefix, to it.
 // After an error the report covers the completed chunks, and repeating the call is safe.
 func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions) (MigrationReport, error) {
-	deployments, err := c.ListDeployments(ctx)
+	list, err := runCall(ctx, c, c.router.ListDeployments, &reprisev1.ListDeploymentsRequest{})
 	if err != nil {
 		return MigrationReport{}, err
 	}
-	target, refusal := deploy.FindByPrefix(deployments, id)
+	target, refusal := deploy.FindByPrefix(list.Deployments, id)
 	if refusal == nil {
 		refusal = deploy.CheckStoredInAllGroups(target, c.router.GetGroupCount())
 	}
@@ -59,10 +62,17 @@ func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions)
 	if options.MaxFailures <= 0 {
 		options.MaxFailures = defaultMaxFailures
 	}
+	if options.Activation != nil {
+		return c.activateAndMigrate(ctx, list, target, options)
+	}
+	return c.migrateTransactions(ctx, target.Id, options)
+}
+
+func (c *Client) migrateTransactions(ctx context.Context, id string, options MigrateOptions) (MigrationReport, error) {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
 
-	report := MigrationReport{Deployment: target.Id}
+	report := MigrationReport{Deployment: id}
 	var mutex sync.Mutex
 	addChunk := func(chunk *reprisev1.MigrateTransactionsResponse) {
 		mutex.Lock()
@@ -80,7 +90,7 @@ func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions)
 		groups.Go(func() error {
 			for cursor := ""; ; {
 				chunk, err := c.router.MigrateTransactions(ctx, &reprisev1.MigrateTransactionsRequest{
-					Group: group, Id: target.Id, DryRun: options.DryRun, UnchangedTypes: options.UnchangedTypes, Cursor: cursor,
+					Group: group, Id: id, DryRun: options.DryRun, UnchangedTypes: options.UnchangedTypes, Cursor: cursor,
 				})
 				if err != nil {
 					return convertError(ctx, err)
@@ -93,6 +103,6 @@ func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions)
 			}
 		})
 	}
-	err = groups.Wait()
+	err := groups.Wait()
 	return report, err
 }

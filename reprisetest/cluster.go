@@ -10,8 +10,6 @@
 package reprisetest
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"sort"
 	"testing"
 	"time"
@@ -19,7 +17,6 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/program/execution"
 )
 
 const (
@@ -73,33 +70,10 @@ func NewWithGroups(t testing.TB, groupCount int, programs ...reprise.Program) *C
 	for index := range groupCount {
 		c.groups = append(c.groups, newGroup(index, groupCount))
 	}
-	c.registerDeployment(c.newSetupProgram())
+	c.stageRelease(Release{Programs: []reprise.Program{c.newSetupProgram()}})
 	c.Deploy(programs...)
 	t.Cleanup(c.replayAll)
 	return c
-}
-
-// Deploy releases a new version of programs. Open transactions keep the version that started them,
-// until [Transaction.Migrate].
-func (c *Cluster) Deploy(programs ...reprise.Program) {
-	c.t.Helper()
-	digest := c.registerDeployment(programs...)
-	c.queueDeploymentChange(&enginepb.DeploymentChange{Digest: digest})
-	c.runUntilIdle()
-}
-
-func (c *Cluster) registerDeployment(programs ...reprise.Program) []byte {
-	runtime := unlockedRuntime{execution.NewRuntime(programs...)}
-	c.runtimes = append(c.runtimes, runtime)
-	digest := sha256.Sum256(fmt.Append(nil, len(c.runtimes)))
-	c.queueDeploymentChange(&enginepb.DeploymentChange{Digest: digest[:], Manifest: runtime.GetManifest()})
-	return digest[:]
-}
-
-func (c *Cluster) queueDeploymentChange(change *enginepb.DeploymentChange) {
-	for _, g := range c.groups {
-		g.nextEntry.DeploymentChanges = append(g.nextEntry.DeploymentChanges, change)
-	}
 }
 
 func (c *Cluster) getHome(id string) *group { return c.groups[keyspace.GetHome(id, len(c.groups))] }

@@ -8,7 +8,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/validator"
 )
 
 // messageReceipt deduplicates a message ID. Its expiryTime is unlimited until the message is applied.
@@ -28,7 +31,7 @@ func Send[T any](c *Cluster, key reprise.ChannelKey[T], value T, options ...repr
 // TrySend is like [Send], but returns the error with which a real cluster refuses the message.
 func TrySend[T any](c *Cluster, key reprise.ChannelKey[T], value T, options ...reprise.MessageOption) error {
 	c.t.Helper()
-	return c.admitMessage(programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, func(tx *reprise.Tx) { key.Send(tx, value, options...) })
+	return c.admitMessage(func(tx *reprise.Tx) { key.Send(tx, value, options...) })
 }
 
 // Publish publishes value on a topic key as a client does. It takes the options of [Send].
@@ -40,12 +43,12 @@ func Publish[T any](c *Cluster, key reprise.TopicKey[T], value T, options ...rep
 // TryPublish is like [Publish], but returns the error with which a real cluster refuses the publication.
 func TryPublish[T any](c *Cluster, key reprise.TopicKey[T], value T, options ...reprise.MessageOption) error {
 	c.t.Helper()
-	return c.admitMessage(programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION, func(tx *reprise.Tx) { key.Publish(tx, value, options...) })
+	return c.admitMessage(func(tx *reprise.Tx) { key.Publish(tx, value, options...) })
 }
 
 // admitMessage lets the SDK encode the message that emit sends and check it against the limits, and then
 // logs it as a client's message.
-func (c *Cluster) admitMessage(validationKind programpb.TaskKind, emit func(*reprise.Tx)) error {
+func (c *Cluster) admitMessage(emit func(*reprise.Tx)) error {
 	c.t.Helper()
 	id := c.prepareSetup(func(tx *reprise.Tx) error {
 		emit(tx)
@@ -72,13 +75,32 @@ func (c *Cluster) admitMessage(validationKind programpb.TaskKind, emit func(*rep
 		}
 		return nil
 	}
-	name, _ := keyspace.SplitAddress(effect.Address)
-	if rejection := runtime.Execute(&programpb.Task{Kind: validationKind, Name: name, Input: effect.Value}).Rejection; rejection != "" {
-		return errors.New("the message is refused: " + rejection)
+	if refusal := c.validateMessage(message); refusal != nil {
+		return errors.New("the message is refused: " + refusal.Message)
 	}
 	c.receipts[digest] = &messageReceipt{expiryTime: math.MaxInt64, contentDigest: contentDigest}
 	entry := c.getOwner(effect.Address).nextEntry
 	entry.Messages = append(entry.Messages, message)
 	c.finishWrite()
 	return nil
+}
+
+func (c *Cluster) validateMessage(message *enginepb.Message) *request.Error {
+	address := message.Content.Address
+	name, _ := keyspace.SplitAddress(address)
+	state := c.getOwner(address).state
+	newest, refusal := validator.FindNewest(state, keyspace.GetKind(address) == keyspace.Topic, name)
+	if refusal != nil {
+		return refusal
+	}
+	validators := []validator.Validator{newest}
+	state.PredictReceivers(message, &engine.Prediction{Visit: func(receiver *engine.Transaction, _ []byte) {
+		if further, exists := newest.FindForReceiver(receiver.Deployment, state.GetDeployment(receiver.Deployment).GetDigest); exists {
+			validators = append(validators, further)
+		}
+	}})
+	for _, v := range validators {
+		refusal = v.CheckResult(c.runtimes[v.Deployment-1].Execute(v.NewTask(message.Content.Payload)), refusal)
+	}
+	return refusal
 }

@@ -2143,7 +2143,9 @@ func (x *ListDeploymentsRequest) GetGroup() uint32 {
 type ListDeploymentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most recently activated deployment is first.
-	Deployments   []*DeploymentStatus `protobuf:"bytes,1,rep,name=deployments,proto3" json:"deployments,omitempty"`
+	Deployments []*DeploymentStatus `protobuf:"bytes,1,rep,name=deployments,proto3" json:"deployments,omitempty"`
+	// The fields that activated deployments have declared. A map occurs more than once if the groups disagree.
+	MapFields     []*MapSchema `protobuf:"bytes,2,rep,name=map_fields,json=mapFields,proto3" json:"map_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2185,6 +2187,76 @@ func (x *ListDeploymentsResponse) GetDeployments() []*DeploymentStatus {
 	return nil
 }
 
+func (x *ListDeploymentsResponse) GetMapFields() []*MapSchema {
+	if x != nil {
+		return x.MapFields
+	}
+	return nil
+}
+
+// MapSchema lists the fields of a value type of the map name.
+type MapSchema struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Sorted JSON pointers in lower case, in which "*" stands for every element or entry.
+	Paths []string `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// The values that also keep undeclared members, sorted.
+	OpenPaths     []string `protobuf:"bytes,3,rep,name=open_paths,json=openPaths,proto3" json:"open_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapSchema) Reset() {
+	*x = MapSchema{}
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapSchema) ProtoMessage() {}
+
+func (x *MapSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapSchema.ProtoReflect.Descriptor instead.
+func (*MapSchema) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *MapSchema) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MapSchema) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *MapSchema) GetOpenPaths() []string {
+	if x != nil {
+		return x.OpenPaths
+	}
+	return nil
+}
+
 type DeploymentStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2200,14 +2272,16 @@ type DeploymentStatus struct {
 	OpenTransactionCount uint64 `protobuf:"varint,5,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
 	HeldTransactionCount uint64 `protobuf:"varint,6,opt,name=held_transaction_count,json=heldTransactionCount,proto3" json:"held_transaction_count,omitempty"`
 	// The groups that store the deployment.
-	Groups        []*GroupDeploymentStatus `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*GroupDeploymentStatus `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Empty for an executable of an earlier SDK.
+	MapSchemas    []*MapSchema `protobuf:"bytes,20,rep,name=map_schemas,json=mapSchemas,proto3" json:"map_schemas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeploymentStatus) Reset() {
 	*x = DeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2293,7 @@ func (x *DeploymentStatus) String() string {
 func (*DeploymentStatus) ProtoMessage() {}
 
 func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2306,7 @@ func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentStatus.ProtoReflect.Descriptor instead.
 func (*DeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeploymentStatus) GetId() string {
@@ -2284,6 +2358,13 @@ func (x *DeploymentStatus) GetGroups() []*GroupDeploymentStatus {
 	return nil
 }
 
+func (x *DeploymentStatus) GetMapSchemas() []*MapSchema {
+	if x != nil {
+		return x.MapSchemas
+	}
+	return nil
+}
+
 type GroupDeploymentStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2309,7 +2390,7 @@ type GroupDeploymentStatus struct {
 
 func (x *GroupDeploymentStatus) Reset() {
 	*x = GroupDeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2402,7 @@ func (x *GroupDeploymentStatus) String() string {
 func (*GroupDeploymentStatus) ProtoMessage() {}
 
 func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2415,7 @@ func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDeploymentStatus.ProtoReflect.Descriptor instead.
 func (*GroupDeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GroupDeploymentStatus) GetGroup() uint32 {
@@ -2415,14 +2496,16 @@ type ChangeDeploymentRequest struct {
 	// Limits the change to one group. It requires a complete ID.
 	Group *uint32 `protobuf:"varint,3,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// With group and ROLL_BACK: the group only copies the deployment from this group, and activates nothing.
-	SourceGroup   *uint32 `protobuf:"varint,4,opt,name=source_group,json=sourceGroup,proto3,oneof" json:"source_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceGroup *uint32 `protobuf:"varint,4,opt,name=source_group,json=sourceGroup,proto3,oneof" json:"source_group,omitempty"`
+	// Lets ROLL_BACK succeed although a deployment would then run that drops a field of a map. A change of one group does not check that.
+	AllowFieldLoss bool `protobuf:"varint,5,opt,name=allow_field_loss,json=allowFieldLoss,proto3" json:"allow_field_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeDeploymentRequest) Reset() {
 	*x = ChangeDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2517,7 @@ func (x *ChangeDeploymentRequest) String() string {
 func (*ChangeDeploymentRequest) ProtoMessage() {}
 
 func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2530,7 @@ func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeDeploymentRequest) GetId() string {
@@ -2478,6 +2561,13 @@ func (x *ChangeDeploymentRequest) GetSourceGroup() uint32 {
 	return 0
 }
 
+func (x *ChangeDeploymentRequest) GetAllowFieldLoss() bool {
+	if x != nil {
+		return x.AllowFieldLoss
+	}
+	return false
+}
+
 type MigrateTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2495,7 +2585,7 @@ type MigrateTransactionsRequest struct {
 
 func (x *MigrateTransactionsRequest) Reset() {
 	*x = MigrateTransactionsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2597,7 @@ func (x *MigrateTransactionsRequest) String() string {
 func (*MigrateTransactionsRequest) ProtoMessage() {}
 
 func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2610,7 @@ func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MigrateTransactionsRequest) GetGroup() uint32 {
@@ -2576,7 +2666,7 @@ type MigrateTransactionsResponse struct {
 
 func (x *MigrateTransactionsResponse) Reset() {
 	*x = MigrateTransactionsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2678,7 @@ func (x *MigrateTransactionsResponse) String() string {
 func (*MigrateTransactionsResponse) ProtoMessage() {}
 
 func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2691,7 @@ func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MigrateTransactionsResponse) GetCursor() string {
@@ -2643,7 +2733,7 @@ type MigrationFailure struct {
 
 func (x *MigrationFailure) Reset() {
 	*x = MigrationFailure{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2745,7 @@ func (x *MigrationFailure) String() string {
 func (*MigrationFailure) ProtoMessage() {}
 
 func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2758,7 @@ func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationFailure.ProtoReflect.Descriptor instead.
 func (*MigrationFailure) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MigrationFailure) GetTransactionId() string {
@@ -2700,7 +2790,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2802,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2815,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 type NodeStatus struct {
@@ -2754,7 +2844,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2856,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2869,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetGroup() uint32 {
@@ -3036,9 +3126,16 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\bprograms\x18\x02 \x03(\tR\bprograms\"=\n" +
 	"\x16ListDeploymentsRequest\x12\x19\n" +
 	"\x05group\x18\x01 \x01(\rH\x00R\x05group\x88\x01\x01B\b\n" +
-	"\x06_group\"Y\n" +
+	"\x06_group\"\x8f\x01\n" +
 	"\x17ListDeploymentsResponse\x12>\n" +
-	"\vdeployments\x18\x01 \x03(\v2\x1c.reprise.v1.DeploymentStatusR\vdeployments\"\xb1\x02\n" +
+	"\vdeployments\x18\x01 \x03(\v2\x1c.reprise.v1.DeploymentStatusR\vdeployments\x124\n" +
+	"\n" +
+	"map_fields\x18\x02 \x03(\v2\x15.reprise.v1.MapSchemaR\tmapFields\"T\n" +
+	"\tMapSchema\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x1d\n" +
+	"\n" +
+	"open_paths\x18\x03 \x03(\tR\topenPaths\"\xe9\x02\n" +
 	"\x10DeploymentStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bprograms\x18\x02 \x03(\tR\bprograms\x12\x14\n" +
@@ -3046,7 +3143,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x16activation_time_micros\x18\x04 \x01(\x03R\x14activationTimeMicros\x124\n" +
 	"\x16open_transaction_count\x18\x05 \x01(\x04R\x14openTransactionCount\x124\n" +
 	"\x16held_transaction_count\x18\x06 \x01(\x04R\x14heldTransactionCount\x129\n" +
-	"\x06groups\x18\a \x03(\v2!.reprise.v1.GroupDeploymentStatusR\x06groups\"\xb2\x03\n" +
+	"\x06groups\x18\a \x03(\v2!.reprise.v1.GroupDeploymentStatusR\x06groups\x126\n" +
+	"\vmap_schemas\x18\x14 \x03(\v2\x15.reprise.v1.MapSchemaR\n" +
+	"mapSchemas\"\xb2\x03\n" +
 	"\x15GroupDeploymentStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x124\n" +
@@ -3058,12 +3157,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06number\x18\b \x01(\rR\x06number\x12)\n" +
 	"\x10first_activation\x18\t \x01(\x04R\x0ffirstActivation\x12?\n" +
 	"\x1cfirst_activation_time_micros\x18\n" +
-	" \x01(\x03R\x19firstActivationTimeMicros\"\xbd\x01\n" +
+	" \x01(\x03R\x19firstActivationTimeMicros\"\xe7\x01\n" +
 	"\x17ChangeDeploymentRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1c.reprise.v1.DeploymentActionR\x06action\x12\x19\n" +
 	"\x05group\x18\x03 \x01(\rH\x00R\x05group\x88\x01\x01\x12&\n" +
-	"\fsource_group\x18\x04 \x01(\rH\x01R\vsourceGroup\x88\x01\x01B\b\n" +
+	"\fsource_group\x18\x04 \x01(\rH\x01R\vsourceGroup\x88\x01\x01\x12(\n" +
+	"\x10allow_field_loss\x18\x05 \x01(\bR\x0eallowFieldLossB\b\n" +
 	"\x06_groupB\x0f\n" +
 	"\r_source_group\"\x9c\x01\n" +
 	"\x1aMigrateTransactionsRequest\x12\x14\n" +
@@ -3165,7 +3265,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(PayloadEncoding)(0),                // 0: reprise.v1.PayloadEncoding
 	(ErrorCode)(0),                      // 1: reprise.v1.ErrorCode
@@ -3202,22 +3302,23 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*Deployment)(nil),                  // 32: reprise.v1.Deployment
 	(*ListDeploymentsRequest)(nil),      // 33: reprise.v1.ListDeploymentsRequest
 	(*ListDeploymentsResponse)(nil),     // 34: reprise.v1.ListDeploymentsResponse
-	(*DeploymentStatus)(nil),            // 35: reprise.v1.DeploymentStatus
-	(*GroupDeploymentStatus)(nil),       // 36: reprise.v1.GroupDeploymentStatus
-	(*ChangeDeploymentRequest)(nil),     // 37: reprise.v1.ChangeDeploymentRequest
-	(*MigrateTransactionsRequest)(nil),  // 38: reprise.v1.MigrateTransactionsRequest
-	(*MigrateTransactionsResponse)(nil), // 39: reprise.v1.MigrateTransactionsResponse
-	(*MigrationFailure)(nil),            // 40: reprise.v1.MigrationFailure
-	(*GetNodeStatusRequest)(nil),        // 41: reprise.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                  // 42: reprise.v1.NodeStatus
-	nil,                                 // 43: reprise.v1.MessageRequest.AttributesEntry
+	(*MapSchema)(nil),                   // 35: reprise.v1.MapSchema
+	(*DeploymentStatus)(nil),            // 36: reprise.v1.DeploymentStatus
+	(*GroupDeploymentStatus)(nil),       // 37: reprise.v1.GroupDeploymentStatus
+	(*ChangeDeploymentRequest)(nil),     // 38: reprise.v1.ChangeDeploymentRequest
+	(*MigrateTransactionsRequest)(nil),  // 39: reprise.v1.MigrateTransactionsRequest
+	(*MigrateTransactionsResponse)(nil), // 40: reprise.v1.MigrateTransactionsResponse
+	(*MigrationFailure)(nil),            // 41: reprise.v1.MigrationFailure
+	(*GetNodeStatusRequest)(nil),        // 42: reprise.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                  // 43: reprise.v1.NodeStatus
+	nil,                                 // 44: reprise.v1.MessageRequest.AttributesEntry
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.Payload.encoding:type_name -> reprise.v1.PayloadEncoding
 	1,  // 1: reprise.v1.Error.code:type_name -> reprise.v1.ErrorCode
 	4,  // 2: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
 	4,  // 3: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
-	43, // 4: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
+	44, // 4: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
 	5,  // 5: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
 	6,  // 6: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
 	7,  // 7: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
@@ -3238,51 +3339,53 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	4,  // 22: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
 	22, // 23: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
 	28, // 24: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
-	35, // 25: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
-	36, // 26: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
-	3,  // 27: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
-	40, // 28: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
-	6,  // 29: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
-	7,  // 30: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
-	7,  // 31: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
-	8,  // 32: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 33: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	15, // 34: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
-	16, // 35: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
-	18, // 36: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
-	21, // 37: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
-	26, // 38: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
-	29, // 39: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
-	30, // 40: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
-	31, // 41: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
-	33, // 42: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
-	37, // 43: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
-	38, // 44: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
-	41, // 45: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
-	24, // 46: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
-	9,  // 47: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
-	9,  // 48: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
-	9,  // 49: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
-	9,  // 50: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
-	11, // 51: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	12, // 52: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
-	17, // 53: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
-	19, // 54: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
-	23, // 55: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
-	27, // 56: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
-	32, // 57: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
-	32, // 58: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
-	32, // 59: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
-	34, // 60: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
-	32, // 61: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
-	39, // 62: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
-	42, // 63: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
-	25, // 64: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
-	47, // [47:65] is the sub-list for method output_type
-	29, // [29:47] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	36, // 25: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
+	35, // 26: reprise.v1.ListDeploymentsResponse.map_fields:type_name -> reprise.v1.MapSchema
+	37, // 27: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
+	35, // 28: reprise.v1.DeploymentStatus.map_schemas:type_name -> reprise.v1.MapSchema
+	3,  // 29: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
+	41, // 30: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
+	6,  // 31: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
+	7,  // 32: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
+	7,  // 33: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
+	8,  // 34: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10, // 35: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	15, // 36: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
+	16, // 37: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
+	18, // 38: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
+	21, // 39: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
+	26, // 40: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
+	29, // 41: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
+	30, // 42: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
+	31, // 43: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
+	33, // 44: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
+	38, // 45: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
+	39, // 46: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
+	42, // 47: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
+	24, // 48: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
+	9,  // 49: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
+	9,  // 50: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
+	9,  // 51: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
+	9,  // 52: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
+	11, // 53: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	12, // 54: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
+	17, // 55: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
+	19, // 56: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
+	23, // 57: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
+	27, // 58: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
+	32, // 59: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
+	32, // 60: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
+	32, // 61: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
+	34, // 62: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
+	32, // 63: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
+	40, // 64: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
+	43, // 65: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
+	25, // 66: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
+	49, // [49:67] is the sub-list for method output_type
+	31, // [31:49] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -3293,15 +3396,15 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -18,6 +18,7 @@ func newDeployCommand() *cobra.Command {
 	var flags clusterFlags
 	var migration migrationFlags
 	var migrates bool
+	var activation client.ActivateOptions
 	command := &cobra.Command{
 		Use:   "deploy DIRECTORY|EXECUTABLE",
 		Short: "Deploy programs to a running cluster",
@@ -39,19 +40,19 @@ Set GOARCH to build for nodes of another architecture.`,
 				return err
 			}
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-				deployment, err := uploadExecutable(ctx, command, cluster, executable, migration.isDryRun)
+				if migrates {
+					migration.activation = &activation
+					return deployAndMigrate(ctx, command, cluster, executable, migration, flags)
+				}
+				deployment, err := uploadExecutable(ctx, command, cluster, executable, &activation)
 				switch {
 				case err != nil:
 					return err
-				case !flags.printsJSON:
-					printDeployment(command, deployment)
-				case !migrates:
+				case flags.printsJSON:
 					return printJSON(command, deploymentOutput(deployment))
 				}
-				if !migrates {
-					return nil
-				}
-				return migration.runMigration(command, cluster, deployment.ID, flags)
+				printDeployment(command, deployment)
+				return nil
 			})
 		},
 	}
@@ -59,14 +60,33 @@ Set GOARCH to build for nodes of another architecture.`,
 	command.Flags().Lookup("timeout").Usage = migrationTimeoutUsage
 	command.Flags().BoolVar(&migrates, "migrate", false, "then move every open transaction that replays on the new deployment to it")
 	migration.registerFlags(command.Flags())
+	registerActivationFlags(command, &activation)
 	registerVetFlag(command)
 	return command
 }
 
-// deployExecutable deploys executable and prints the result.
+func registerActivationFlags(command *cobra.Command, options *client.ActivateOptions) {
+	command.Flags().BoolVar(&options.AllowFieldLoss, "allow-field-loss", false, "activate although a deployment would then run that lacks a field of a map")
+}
+
+func deployAndMigrate(ctx context.Context, command *cobra.Command, cluster *client.Client, executable []byte, migration migrationFlags, flags clusterFlags) error {
+	deployment, err := uploadExecutable(ctx, command, cluster, executable, nil)
+	if err != nil {
+		return err
+	}
+	if !migration.isDryRun {
+		warnAboutDeployments(ctx, command, cluster, deployment.ID)
+	}
+	if !flags.printsJSON {
+		printDeployment(command, deployment)
+	}
+	return migration.runMigration(command, cluster, deployment.ID, flags)
+}
+
+// deployExecutable deploys executable to a development cluster and prints the result.
 func deployExecutable(command *cobra.Command, flags clusterFlags, executable []byte) (deployment client.Deployment, err error) {
 	err = flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) (err error) {
-		deployment, err = uploadExecutable(ctx, command, cluster, executable, false)
+		deployment, err = uploadExecutable(ctx, command, cluster, executable, &client.ActivateOptions{AllowFieldLoss: true})
 		if err == nil {
 			printDeployment(command, deployment)
 		}
@@ -75,18 +95,21 @@ func deployExecutable(command *cobra.Command, flags clusterFlags, executable []b
 	return deployment, err
 }
 
-// uploadExecutable also activates executable, unless isDryRun is set.
-func uploadExecutable(ctx context.Context, command *cobra.Command, cluster *client.Client, executable []byte, isDryRun bool) (client.Deployment, error) {
-	upload, activity := cluster.Deploy, "Deploying"
-	if isDryRun {
-		upload, activity = cluster.Stage, "Staging"
+// uploadExecutable also activates executable, unless activation is nil.
+func uploadExecutable(ctx context.Context, command *cobra.Command, cluster *client.Client, executable []byte, activation *client.ActivateOptions) (client.Deployment, error) {
+	activity := "Deploying"
+	if activation == nil {
+		activity = "Staging"
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "%s %.1f MiB...\n", activity, float64(len(executable))/(1<<20))
-	deployment, err := upload(ctx, executable)
+	deployment, err := cluster.Stage(ctx, executable)
+	if err == nil && activation != nil {
+		deployment, err = cluster.Activate(ctx, deployment.ID, *activation)
+	}
 	if err != nil {
 		return client.Deployment{}, fmt.Errorf("deploy: %w", err)
 	}
-	if !isDryRun {
+	if activation != nil {
 		warnAboutDeployments(ctx, command, cluster, deployment.ID)
 	}
 	return deployment, nil

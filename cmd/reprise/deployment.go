@@ -21,7 +21,12 @@ func newDeploymentCommand() *cobra.Command {
 	command.Long = "List and change the deployments of a running cluster. An ID may be any unique prefix."
 	flags.registerFlags(command.PersistentFlags(), defaultChangeTimeout)
 	command.PersistentFlags().Lookup("timeout").Usage = migrationTimeoutUsage
-	rollback := newChangeCommand(flags, "rollback [ID]", "Activate the previous deployment, or the named one, again", "Activated", (*client.Client).RollBack)
+	var activation client.ActivateOptions
+	activate := func(cluster *client.Client, ctx context.Context, id string) (client.Deployment, error) {
+		return cluster.Activate(ctx, id, activation)
+	}
+	rollback := newChangeCommand(flags, "rollback [ID]", "Activate the previous deployment, or the named one, again", "Activated", activate)
+	registerActivationFlags(rollback, &activation)
 	rollback.Args = cobra.MaximumNArgs(1)
 	command.AddCommand(
 		newListCommand(flags), rollback, newMigrateCommand(flags),

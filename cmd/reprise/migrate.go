@@ -16,7 +16,9 @@ const migrationTimeoutUsage = "the time limit; for a migration, the limit withou
 
 type migrationFlags struct {
 	isDryRun, hasUnchangedTypes bool
-	maxFailures                 int
+	// activation is nil if the target is not activated first.
+	activation  *client.ActivateOptions
+	maxFailures int
 }
 
 type migrationOutput struct {
@@ -62,9 +64,12 @@ func (f *migrationFlags) validateFlags() error {
 func (f *migrationFlags) runMigration(command *cobra.Command, cluster *client.Client, id string, flags clusterFlags) error {
 	ctx, progress := startProgressWatchdog(command, flags.timeout)
 	defer progress.stopWatching()
-	report, err := cluster.Migrate(ctx, id, client.MigrateOptions{DryRun: f.isDryRun, UnchangedTypes: f.hasUnchangedTypes, MaxFailures: f.maxFailures, OnProgress: func(report client.MigrationReport) {
-		progress.reportProgress("Replayed %d transactions, %d with a mismatch...", report.MigratedCount+report.FailedCount, report.FailedCount)
-	}})
+	report, err := cluster.Migrate(ctx, id, client.MigrateOptions{
+		DryRun: f.isDryRun, Activation: f.activation, UnchangedTypes: f.hasUnchangedTypes, MaxFailures: f.maxFailures,
+		OnProgress: func(report client.MigrationReport) {
+			progress.reportProgress("Replayed %d transactions, %d with a mismatch...", report.MigratedCount+report.FailedCount, report.FailedCount)
+		},
+	})
 	if err != nil && report.Deployment != "" {
 		return fmt.Errorf("the migration stopped after %d transactions; repeating it is safe: %w", report.MigratedCount+report.FailedCount, err)
 	} else if err != nil {

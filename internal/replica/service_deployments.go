@@ -57,6 +57,8 @@ type DeploymentStatus struct {
 	ActivationTime, FirstActivationTime              int64
 	OpenTransactionCount, HeldTransactionCount       uint64
 	RoutedPrograms, RoutedChannels, MissingEndpoints []string
+	// MapSchemas is from the manifest. MapFields is that of the whole group.
+	MapSchemas, MapFields []*programpb.MapSchema
 }
 
 func identifyDeployment(deployment *enginepb.Deployment) *Deployment {
@@ -111,6 +113,7 @@ func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) 
 		FirstActivation:      s.machine.state.GetFirstActivation(deployment),
 		OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
 	}
+	status.MapSchemas, status.MapFields = deployment.Manifest.MapSchemas, s.machine.state.GetMapFields()
 	status.RoutedPrograms, status.RoutedChannels = s.machine.state.ListRoutes(deployment)
 	return status
 }

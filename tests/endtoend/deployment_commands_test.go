@@ -31,8 +31,13 @@ type versionedBuild struct{ path, id string }
 
 func buildVersion(t *testing.T, version string) versionedBuild {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "versioned")
-	command := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-s -X main.version="+version, "-o", path, "./testdata/versioned")
+	return buildTestProgram(t, "versioned", version)
+}
+
+func buildTestProgram(t *testing.T, name, version string) versionedBuild {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), name)
+	command := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-s -X main.version="+version, "-o", path, "./testdata/"+name)
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}

@@ -65,6 +65,9 @@ func convertDeploymentList(statuses []*replica.DeploymentStatus) *reprisev1.List
 	for _, status := range statuses {
 		response.Deployments = append(response.Deployments, convertDeploymentStatus(status))
 	}
+	if len(statuses) > 0 {
+		response.MapFields = deploy.ConvertMapSchemas(statuses[0].MapFields)
+	}
 	return response
 }
 
@@ -72,6 +75,7 @@ func convertDeploymentStatus(status *replica.DeploymentStatus) *reprisev1.Deploy
 	hasRoute := len(status.RoutedPrograms) > 0
 	return &reprisev1.DeploymentStatus{
 		Id: status.ID, Programs: status.Programs, ActivationTimeMicros: status.ActivationTime,
+		MapSchemas: deploy.ConvertMapSchemas(status.MapSchemas),
 		Groups: []*reprisev1.GroupDeploymentStatus{{
 			Group: uint32(status.Group), Number: status.Number, MissingEndpoints: status.MissingEndpoints,
 			OpenTransactionCount: status.OpenTransactionCount, HeldTransactionCount: status.HeldTransactionCount,

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/format/mapschema"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -32,6 +33,9 @@ func (s *State) FindRoute(kind programpb.TaskKind, name string) uint32 {
 
 // GetDeployments returns the deployments in ascending order of number. The caller must not modify them.
 func (s *State) GetDeployments() []*enginepb.Deployment { return s.root.Deployments }
+
+// GetMapFields returns the fields that activated deployments have declared. The result is immutable.
+func (s *State) GetMapFields() []*programpb.MapSchema { return s.root.MapFields }
 
 // GetDeployment returns the deployment with the given number, or nil for 0 and for a removed one.
 func (s *State) GetDeployment(number uint32) *enginepb.Deployment {
@@ -78,6 +82,7 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 		}
 		existing.Activation, existing.ActivationTime, existing.StagingTime = activation, s.root.Time, 0
 		s.buildRoutes()
+		s.root.MapFields = mapschema.AddFields(s.root.MapFields, existing.Manifest.MapSchemas)
 	case change.Action != enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE:
 		existing.Paused = change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE
 	case change.Revision == existing.Revision && !s.IsUsed(existing):

@@ -19,6 +19,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+	"github.com/gendry-freight/reprise/internal/replica/validator"
 )
 
 // historyReader answers the look-ups of admission, on the state stage. *history.Store implements it.
@@ -214,30 +215,13 @@ func (a *admission) handleDuplicateMessage(w *write, original *originalWrite) {
 
 // Stage 4: validation.
 
-// validateMessage adds a check of the payload against the declared type, so that no receiver gets a malformed one.
-// It returns the deployment that declares the type, or rejects w and returns zero.
-func (a *admission) validateMessage(w *write) (deployment uint32) {
-	kind, objectKind := programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, "channel"
-	if w.source.Kind == request.Publication {
-		kind, objectKind = programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION, "topic"
-	}
-	deployment = a.state.FindRoute(kind, w.source.Name)
-	if deployment == 0 {
-		w.rejectArgument("name: no active deployment declares a %s named %q", objectKind, w.source.Name)
-		return 0
-	}
+// validateMessage adds a check of the payload against the type that v declares, so that no receiver gets a malformed one.
+func (a *admission) validateMessage(w *write, v validator.Validator) {
 	w.checkCount++
-	a.pinPayload(w) // The route may have changed since the look-up began.
-	task := &programpb.Task{Kind: kind, Name: w.source.Name, Input: w.message.Content.Payload}
-	a.runTask(w, deployment, task, func(result *programpb.TaskResult) {
-		if result.Rejection != "" {
-			w.rejectArgument("%s", result.Rejection)
-		} else if result.FailureCode != "" {
-			w.rejectArgument("payload: decoding it failed with %s: %s", result.FailureCode, result.FailureMessage)
-		}
+	a.runTask(w, v.Deployment, v.NewTask(w.message.Content.Payload), func(result *programpb.TaskResult) {
+		w.rejection = v.CheckResult(result, w.rejection)
 		a.completeCheck(w)
 	})
-	return deployment
 }
 
 func (w *write) rejectArgument(format string, arguments ...any) {
@@ -247,31 +231,14 @@ func (w *write) rejectArgument(format string, arguments ...any) {
 // Stage 5: prediction.
 
 // predictReceiver executes the next step of a probable receiver of w, so that the step can follow w into the log.
-// route is the result of validateMessage.
-func (a *admission) predictReceiver(w *write, route uint32, receiver *stateview.Transaction) {
+func (a *admission) predictReceiver(w *write, newest validator.Validator, receiver *stateview.Transaction) {
 	if run := a.steps.predictStep(receiver, false); run != nil {
 		run.sibling, w.prediction = w.prediction, run
 	}
-	if receiver.Deployment != route && w.source.Kind == request.Send {
-		a.validateForReceiver(w, receiver.Deployment)
+	getDigest := func() []byte { return a.state.GetDeployment(receiver.Deployment).Digest }
+	if further, exists := newest.FindForReceiver(receiver.Deployment, getDigest); exists {
+		a.validateMessage(w, further)
 	}
-}
-
-// validateForReceiver rejects a channel message that its probable receiver, which runs on deployment instead of the
-// channel's route, would consume and skip.
-func (a *admission) validateForReceiver(w *write, deployment uint32) {
-	w.checkCount++
-	digest := a.state.GetDeployment(deployment).Digest
-	task := &programpb.Task{
-		Kind: programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, Name: w.source.Name, Input: w.message.Content.Payload,
-	}
-	a.runTask(w, deployment, task, func(result *programpb.TaskResult) {
-		if result.Rejection != "" && w.rejection == nil {
-			// The sender may have no right to know the receiver's ID.
-			w.rejectArgument("%s (for a waiting transaction that runs on deployment %.6x)", result.Rejection, digest)
-		}
-		a.completeCheck(w)
-	})
 }
 
 // Stage 6: proposal.

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/validator"
 )
 
 // This file has stage 3 of admission.go. A look-up has two answers: one from the state, which lets the tasks of the
@@ -129,10 +130,16 @@ func (a *admission) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) {
 		if w.overload.needsMessageUsage() {
 			w.refusal = w.overload.checkMessage(answer.messageUsages[i])
 		}
-		route := a.validateMessage(w)
+		newest, rejection := validator.FindNewest(a.state, w.source.Kind == request.Publication, w.source.Name)
+		if rejection != nil {
+			w.rejection = rejection
+		} else {
+			a.pinPayload(w) // The route may have changed since the look-up began.
+			a.validateMessage(w, newest)
+		}
 		for ; len(receivers) > 0 && receivers[0].MessageIndex == i; receivers = receivers[1:] {
-			if route != 0 {
-				a.predictReceiver(w, route, &receivers[0].Transaction)
+			if rejection == nil {
+				a.predictReceiver(w, newest, &receivers[0].Transaction)
 			}
 		}
 	}

@@ -55,7 +55,7 @@ func MergeLists(lists []*reprisev1.ListDeploymentsResponse) (merged []*reprisev1
 		for _, status := range list.GetDeployments() {
 			index := slices.IndexFunc(merged, func(other *reprisev1.DeploymentStatus) bool { return other.Id == status.Id })
 			if index < 0 {
-				index, merged = len(merged), append(merged, &reprisev1.DeploymentStatus{Id: status.Id, Programs: status.Programs})
+				index, merged = len(merged), append(merged, &reprisev1.DeploymentStatus{Id: status.Id, Programs: status.Programs, MapSchemas: status.MapSchemas})
 			}
 			merged[index].ActivationTimeMicros = max(merged[index].ActivationTimeMicros, status.ActivationTimeMicros)
 			merged[index].Groups = append(merged[index].Groups, status.Groups...)

@@ -81,6 +81,9 @@ func (r *Router) Deploy(ctx context.Context, executable []byte) (*reprisev1.Depl
 		return nil, err
 	}
 	id, deployments := staged.GetId(), make([]*reprisev1.Deployment, len(r.groups))
+	if err := r.checkMapFields(ctx, id); err != nil {
+		return nil, err
+	}
 	failures := r.CallAllGroups(func(group int) (err error) {
 		deployments[group], err = r.ActivateDeployment(ctx, group, id)
 		return err

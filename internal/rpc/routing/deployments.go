@@ -43,7 +43,7 @@ func (r *Router) ListDeployments(ctx context.Context, request *reprisev1.ListDep
 	if request.Group != nil {
 		lists = lists[*request.Group:][:1]
 	}
-	return &reprisev1.ListDeploymentsResponse{Deployments: deploy.MergeLists(lists)}, nil
+	return &reprisev1.ListDeploymentsResponse{Deployments: deploy.MergeLists(lists), MapFields: deploy.MergeMapFields(lists)}, nil
 }
 
 // selectDeployment returns the complete ID that request refers to, after checking the action against all groups.
@@ -66,6 +66,9 @@ func (r *Router) selectDeployment(ctx context.Context, request *reprisev1.Change
 	} else if refusal == nil && request.Action == deploy.Remove {
 		refusal = deploy.CheckRemoval(status)
 	}
+	if refusal == nil && request.Action == deploy.RollBack && !request.AllowFieldLoss {
+		_, refusal = deploy.CheckMapFields(list, status)
+	}
 	if refusal != nil {
 		return "", refusal
 	}
@@ -73,6 +76,17 @@ func (r *Router) selectDeployment(ctx context.Context, request *reprisev1.Change
 		return status.Id, r.copyDeployment(ctx, status)
 	}
 	return status.Id, nil
+}
+
+// checkMapFields applies deploy.CheckMapFields to the staged deployment id.
+func (r *Router) checkMapFields(ctx context.Context, id string) error {
+	list, err := r.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{})
+	if status, _ := deploy.FindByPrefix(list.GetDeployments(), id); status != nil {
+		if _, refusal := deploy.CheckMapFields(list, status); refusal != nil {
+			return refusal
+		}
+	}
+	return err
 }
 
 // copyDeployment stores a deployment in the groups that have removed it.

@@ -121,6 +121,8 @@ type Root struct {
 	LastVersion2Sequence uint64 `protobuf:"varint,19,opt,name=last_version2_sequence,json=lastVersion2Sequence,proto3" json:"last_version2_sequence,omitempty"`
 	// A hash chain over the results of entries that the other fields and the attested containers do not retain.
 	OutputHash uint64 `protobuf:"fixed64,20,opt,name=output_hash,json=outputHash,proto3" json:"output_hash,omitempty"`
+	// The fields that the stored values of each map may have. See mapschema.AddFields.
+	MapFields []*programpb.MapSchema `protobuf:"bytes,140,rep,name=map_fields,json=mapFields,proto3" json:"map_fields,omitempty"`
 	// The value of history_sequence when the format version reached 3.
 	LastVersion2HistorySequence uint64 `protobuf:"varint,21,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
 	// The sequence of the last publication that this group has accepted under format version 3.
@@ -312,6 +314,13 @@ func (x *Root) GetOutputHash() uint64 {
 		return x.OutputHash
 	}
 	return 0
+}
+
+func (x *Root) GetMapFields() []*programpb.MapSchema {
+	if x != nil {
+		return x.MapFields
+	}
+	return nil
 }
 
 func (x *Root) GetLastVersion2HistorySequence() uint64 {
@@ -2372,7 +2381,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xbb\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xfa\n" +
 	"\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
@@ -2397,7 +2406,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\rconfiguration\x18\x12 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x124\n" +
 	"\x16last_version2_sequence\x18\x13 \x01(\x04R\x14lastVersion2Sequence\x12\x1f\n" +
 	"\voutput_hash\x18\x14 \x01(\x06R\n" +
-	"outputHash\x12C\n" +
+	"outputHash\x12=\n" +
+	"\n" +
+	"map_fields\x18\x8c\x01 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\tmapFields\x12C\n" +
 	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\x121\n" +
 	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x120\n" +
 	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
@@ -2659,19 +2670,20 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*BackupCut)(nil),               // 20: reprise.engine.v1.BackupCut
 	(*ShardMap)(nil),                // 21: reprise.engine.v1.ShardMap
 	(*Configuration)(nil),           // 22: reprise.engine.v1.Configuration
-	(UncertainKeyPolicy)(0),         // 23: reprise.engine.v1.UncertainKeyPolicy
-	(*EndpointPolicy)(nil),          // 24: reprise.engine.v1.EndpointPolicy
-	(*programpb.Manifest)(nil),      // 25: reprise.program.v1.Manifest
-	(*SentRequest)(nil),             // 26: reprise.engine.v1.SentRequest
-	(*Cancellation)(nil),            // 27: reprise.engine.v1.Cancellation
-	(*programpb.EffectRequest)(nil), // 28: reprise.program.v1.EffectRequest
-	(*Start)(nil),                   // 29: reprise.engine.v1.Start
-	(*Failure)(nil),                 // 30: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),    // 31: reprise.program.v1.OperationKind
-	(*FetchState)(nil),              // 32: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),        // 33: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),     // 34: reprise.program.v1.Operation
-	(*MessageContent)(nil),          // 35: reprise.engine.v1.MessageContent
+	(*programpb.MapSchema)(nil),     // 23: reprise.program.v1.MapSchema
+	(UncertainKeyPolicy)(0),         // 24: reprise.engine.v1.UncertainKeyPolicy
+	(*EndpointPolicy)(nil),          // 25: reprise.engine.v1.EndpointPolicy
+	(*programpb.Manifest)(nil),      // 26: reprise.program.v1.Manifest
+	(*SentRequest)(nil),             // 27: reprise.engine.v1.SentRequest
+	(*Cancellation)(nil),            // 28: reprise.engine.v1.Cancellation
+	(*programpb.EffectRequest)(nil), // 29: reprise.program.v1.EffectRequest
+	(*Start)(nil),                   // 30: reprise.engine.v1.Start
+	(*Failure)(nil),                 // 31: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),    // 32: reprise.program.v1.OperationKind
+	(*FetchState)(nil),              // 33: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),        // 34: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),     // 35: reprise.program.v1.Operation
+	(*MessageContent)(nil),          // 36: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2681,35 +2693,36 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
 	21, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
 	22, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
-	2,  // 7: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
-	23, // 8: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	24, // 9: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	25, // 10: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 11: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	11, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	26, // 13: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.engine.v1.SentRequest
-	27, // 14: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
-	28, // 15: reprise.engine.v1.Transaction.effect_requests:type_name -> reprise.program.v1.EffectRequest
-	29, // 16: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
-	10, // 17: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	8,  // 18: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	9,  // 19: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	11, // 20: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	7,  // 21: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	6,  // 22: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	30, // 23: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	31, // 24: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	32, // 25: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	13, // 26: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	33, // 27: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	34, // 28: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	35, // 29: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	18, // 30: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 7: reprise.engine.v1.Root.map_fields:type_name -> reprise.program.v1.MapSchema
+	2,  // 8: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
+	24, // 9: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	25, // 10: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	26, // 11: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 12: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	11, // 13: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	27, // 14: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.engine.v1.SentRequest
+	28, // 15: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
+	29, // 16: reprise.engine.v1.Transaction.effect_requests:type_name -> reprise.program.v1.EffectRequest
+	30, // 17: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
+	10, // 18: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	8,  // 19: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	9,  // 20: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	11, // 21: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	7,  // 22: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	6,  // 23: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	31, // 24: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	32, // 25: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	33, // 26: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	13, // 27: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	34, // 28: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	35, // 29: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	36, // 30: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	18, // 31: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
