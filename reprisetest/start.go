@@ -66,13 +66,13 @@ func (c *Cluster) admitClientStart(id, program string, input any, options []Star
 	}
 	return c.admitStart(&enginepb.Start{
 		Id: id, Program: program, Input: start.Payload.Join(), Duration: start.DurationMs * 1000,
-	})
+	}, true)
 }
 
 // admitStart queues start for the log, unless its ID is known.
-func (c *Cluster) admitStart(start *enginepb.Start) error {
+func (c *Cluster) admitStart(start *enginepb.Start, isFromClient bool) error {
 	c.t.Helper()
-	x, refusal := c.checkStart(start)
+	x, refusal := c.checkStart(start, isFromClient)
 	if refusal != nil {
 		return errors.New(refusal.Message)
 	}
@@ -84,7 +84,7 @@ func (c *Cluster) admitStart(start *enginepb.Start) error {
 }
 
 // checkStart executes the first step, which validates the input. It returns no transaction for a known ID.
-func (c *Cluster) checkStart(start *enginepb.Start) (*Transaction, *request.Error) {
+func (c *Cluster) checkStart(start *enginepb.Start, isFromClient bool) (*Transaction, *request.Error) {
 	c.t.Helper()
 	if existing := c.transactions[start.Id]; existing != nil {
 		task := existing.steps[0].task
@@ -98,7 +98,7 @@ func (c *Cluster) checkStart(start *enginepb.Start) (*Transaction, *request.Erro
 			start.Program, strings.Join(c.runtimes[len(c.runtimes)-1].GetManifest().Programs, ", "))
 	}
 	x := c.newTransaction(start)
-	start.Step = x.executeStep(&programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input})
+	start.Step = x.executeStep(&programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input, IsNewInput: isFromClient})
 	if start.Step.Failure != nil {
 		return nil, request.NewError(request.InvalidArgument, "%s", start.Step.Failure.Message)
 	}
@@ -120,10 +120,10 @@ func (c *Cluster) queueStartChecks(g *group) {
 
 func (c *Cluster) newStartCheck(g *group, sequence uint64, start *enginepb.Start) *enginepb.StartCheck {
 	c.t.Helper()
-	_, refusal := c.checkStart(start)
+	_, refusal := c.checkStart(start, false)
 	if parent := g.state.FindParentDeployment(sequence); refusal != nil && parent != 0 {
 		start.Deployment = parent
-		_, refusal = c.checkStart(start)
+		_, refusal = c.checkStart(start, false)
 	}
 	if reserved := g.state.FindIDReservation(start.Id); reserved != nil {
 		original := deduplication.Original{Program: reserved.Program, Input: reserved.Input}
@@ -138,7 +138,7 @@ func (c *Cluster) newStartCheck(g *group, sequence uint64, start *enginepb.Start
 // admitScheduledStart handles the Tx.Start of a committed parent.
 func (c *Cluster) admitScheduledStart(g *group, sequence uint64) {
 	c.t.Helper()
-	c.requireNoError(c.admitStart(g.state.GetScheduledStart(sequence)))
+	c.requireNoError(c.admitStart(g.state.GetScheduledStart(sequence), false))
 	g.nextEntry.ResolvedScheduledStarts = append(g.nextEntry.ResolvedScheduledStarts, sequence)
 }
 

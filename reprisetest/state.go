@@ -32,7 +32,7 @@ func (c *Cluster) runSetup(caller string, function func(*reprise.Tx) error) {
 	c.t.Helper()
 	c.runUntilIdle()
 	id := c.prepareSetup(function)
-	c.requireNoError(c.admitStart(&enginepb.Start{Id: id, Program: setupProgram, Deployment: setupDeployment}))
+	c.requireNoError(c.admitStart(&enginepb.Start{Id: id, Program: setupProgram, Deployment: setupDeployment}, false))
 	c.runUntilIdle()
 	if x := c.transactions[id]; x.outcome == nil {
 		c.t.Fatalf("reprisetest: %s is blocked by an open transaction: it waits for %s", caller, x.DescribeWait())

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/gendry-freight/reprise/client"
@@ -60,4 +61,16 @@ func TestReleasesLoseNoFieldOfAMap(t *testing.T) {
 	h.requireCommand(true, blocking.id, "deploy", blocking.path)
 	h.startTransaction("read", "visit", json.RawMessage(`{"update":{}}`))
 	requireCustomer("read", `{"Count":3,"IsBlocked":true}`)
+}
+
+func TestNullForANumberIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startProgramCluster(t, buildTestProgram(t, "customers", "").path, localcluster.Config{GroupCount: 1})
+	_, startErr := c.client.Start(c.ctx, client.StartRequest{ID: "x", Program: "visit", Input: json.RawMessage(`{"hours":null}`)})
+	_, sendErr := c.client.Send(c.ctx, client.Message{ID: "m", Name: "approvals", Key: []string{"x"}, Payload: json.RawMessage(`{"rank":null}`)})
+	for field, err := range map[string]error{"hours": startErr, "rank": sendErr} {
+		if !errors.Is(err, client.ErrInvalidArgument) || !strings.Contains(err.Error(), `"`+field+`": expected a number, got null`) {
+			t.Errorf("the error for %s is %v, expected a refusal that names it", field, err)
+		}
+	}
 }

@@ -34,7 +34,7 @@ func TestValuesMeanWhatEncodingJSONSays(t *testing.T) {
 	h := startCluster(t, localcluster.Config{GroupCount: 2, Endpoints: endpoints})
 	h.requireCommand(true, "", "deploy", executable)
 
-	const seedCount = 40
+	const seedCount, minValidCount = 60, 10
 	channel, validCount := relay.FromClient.GetName(), 0
 	for seed := range uint64(seedCount) {
 		text, expected, expectedErr := payloadtest.NewSample(seed)
@@ -58,7 +58,7 @@ func TestValuesMeanWhatEncodingJSONSays(t *testing.T) {
 			h.requireRelayedValue(id, expected)
 		}
 	}
-	if validCount < seedCount/4 || validCount == seedCount {
+	if validCount < minValidCount || validCount == seedCount {
 		t.Errorf("%d of %d samples are valid, expected both valid and invalid ones", validCount, seedCount)
 	}
 }

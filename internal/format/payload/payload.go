@@ -62,7 +62,7 @@ func marshalParts(value any) (Parts, error) {
 	switch {
 	case errors.Is(err, errInvalidText):
 		return Parts{}, err
-	case hasReplacedText(text, pointer):
+	case hasReplacedText(text, pointer.Elem):
 		return Parts{}, errInvalidText
 	case err != nil || bytes.Equal(compatible, converted.CBOR):
 		return converted, nil

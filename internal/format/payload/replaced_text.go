@@ -3,24 +3,30 @@ package payload
 import (
 	"bytes"
 	"reflect"
+	"strings"
 	"unicode/utf8"
 )
 
-// hasReplacedText reports whether text, the JSON of value, has U+FFFD in place of invalid UTF-8, as when a method
-// MarshalJSON passes such a string to encoding/json. That library escapes U+FFFD only as a replacement. Other encoders
-// may also escape the valid character, so value must contain invalid UTF-8 too.
-func hasReplacedText(text []byte, value reflect.Value) bool {
-	return hasReplacementEscape(text) && referenceSet{}.findInvalidText(value, false)
-}
+const replacementCharacter = string(utf8.RuneError)
 
-func hasReplacementEscape(text []byte) bool {
+// hasReplacedText reports whether text, the JSON of value, has U+FFFD in place of invalid UTF-8, as when a method
+// MarshalJSON passes such a string to a library. value must then contain invalid UTF-8. One implementation of
+// encoding/json escapes only such replacements. The other does not, so text has the character more often than value.
+func hasReplacedText(text []byte, getValue func() reflect.Value) bool {
 	escape := []byte(`\ufffd`)
-	return bytes.Contains(text, escape) && bytes.Contains(bytes.ReplaceAll(text, []byte(`\\`), nil), escape)
+	hasEscape := bytes.Contains(text, escape) && bytes.Contains(bytes.ReplaceAll(text, []byte(`\\`), nil), escape)
+	characterCount := bytes.Count(text, []byte(replacementCharacter))
+	if !hasEscape && characterCount == 0 {
+		return false
+	}
+	search := textSearch{isVisited: map[reference]bool{}}
+	search.visitValue(getValue(), false)
+	return search.hasInvalidText && (hasEscape || characterCount > search.characterCount)
 }
 
 // CheckText returns an error if text, the result of EncodeJSON for value, has kept or replaced invalid UTF-8.
 func (Codec[T]) CheckText(text []byte, value *T) error {
-	if !utf8.Valid(text) || hasReplacementEscape(text) && (referenceSet{}).findInvalidText(reflect.ValueOf(*value), false) {
+	if !utf8.Valid(text) || hasReplacedText(text, func() reflect.Value { return reflect.ValueOf(*value) }) {
 		return errInvalidText
 	}
 	return nil
@@ -34,12 +40,23 @@ type reference struct {
 	isCustom  bool
 }
 
-// referenceSet holds what a search has visited, because unexported fields may form a cycle.
-type referenceSet map[reference]bool
+// textSearch examines the strings of a value.
+type textSearch struct {
+	// isVisited is needed because unexported fields may form a cycle.
+	isVisited      map[reference]bool
+	hasInvalidText bool
+	// characterCount counts the valid occurrences of U+FFFD.
+	characterCount int
+}
 
-// findInvalidText reports whether any string in value is not valid UTF-8. Byte slices count only within a type that
-// encodes itself, for which isCustom is set, since they are otherwise encoded as base64.
-func (visited referenceSet) findInvalidText(value reflect.Value, isCustom bool) (isFound bool) {
+func (s *textSearch) addText(text string) {
+	s.hasInvalidText = s.hasInvalidText || !utf8.ValidString(text)
+	s.characterCount += strings.Count(text, replacementCharacter)
+}
+
+// visitValue takes byte slices for text only within a type that encodes itself, for which isCustom is set, since they
+// are otherwise encoded as base64.
+func (s *textSearch) visitValue(value reflect.Value, isCustom bool) {
 	kind := value.Kind()
 	isCustom = isCustom || value.IsValid() && hasCustomEncoding(value.Type())
 	if kind == reflect.Pointer || kind == reflect.Map || kind == reflect.Slice {
@@ -47,27 +64,30 @@ func (visited referenceSet) findInvalidText(value reflect.Value, isCustom bool) 
 		if kind == reflect.Slice {
 			key.length = value.Len()
 		}
-		if visited[key] {
-			return false
+		if s.isVisited[key] {
+			return
 		}
-		visited[key] = true
+		s.isVisited[key] = true
 	}
 	switch kind {
 	case reflect.String:
-		return !utf8.ValidString(value.String())
+		s.addText(value.String())
 	case reflect.Pointer, reflect.Interface:
-		return visited.findInvalidText(value.Elem(), isCustom)
+		s.visitValue(value.Elem(), isCustom)
 	case reflect.Struct:
 		for _, field := range value.Fields() {
-			isFound = isFound || visited.findInvalidText(field, isCustom)
+			s.visitValue(field, isCustom)
 		}
 	case reflect.Map, reflect.Slice, reflect.Array:
 		if kind == reflect.Slice && value.Type().Elem().Kind() == reflect.Uint8 {
-			return isCustom && !utf8.Valid(value.Bytes())
+			if isCustom {
+				s.addText(string(value.Bytes()))
+			}
+			return
 		}
 		for key, element := range value.Seq2() {
-			isFound = isFound || visited.findInvalidText(key, isCustom) || visited.findInvalidText(element, isCustom)
+			s.visitValue(key, isCustom)
+			s.visitValue(element, isCustom)
 		}
 	}
-	return isFound
 }

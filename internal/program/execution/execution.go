@@ -44,6 +44,8 @@ type Execution struct {
 	state  executionState
 	// validatesOnly suspends the execution once the input is accepted.
 	validatesOnly bool
+	// hasNewInput is Task.IsNewInput.
+	hasNewInput bool
 	// transactionID may alias the task until ownsTransactionID is set.
 	transactionID     string
 	ownsTransactionID bool

@@ -18,6 +18,12 @@ func NewProgram[Input, Result any](name string, function func(*Execution, Input)
 	requireName(name)
 	inputCodec, resultCodec := NewCodec[Input](), NewCodec[Result]()
 	return Program{name: name, run: func(e *Execution, encodedInput []byte) {
+		if e.hasNewInput {
+			if err := inputCodec.CheckNullNumbers(encodedInput); err != nil {
+				e.rejectInput(err.Error())
+				return
+			}
+		}
 		var input Input
 		if err := inputCodec.Decode(encodedInput, payload.StrictPayload, &input, e.strings); err != nil {
 			e.rejectInput(err.Error())

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -58,7 +59,7 @@ func DeclareMessageType[T any](kind keyspace.Kind, name string) *Declaration {
 	codec := NewCodec[T]()
 	validate := func(data []byte, arena *payload.StringArena) error {
 		_, err := codec.DecodeMessage(data, arena)
-		return err
+		return cmp.Or(codec.CheckNullNumbers(data), err)
 	}
 	return processRegistry.addDeclaration(&Declaration{declarationKey{kind, name}, reflect.TypeFor[T](), validate})
 }

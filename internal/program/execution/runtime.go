@@ -136,6 +136,7 @@ func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult
 	e.initializeState(r.workspace, task.TransactionId)
 	e.strings, e.freeBuffer = &r.workspace.strings, r.workspace.shortBuffer[:]
 	e.validatesOnly = task.Kind == programpb.TaskKind_TASK_KIND_VALIDATE_INPUT
+	e.hasNewInput = task.IsNewInput
 	e.beginStep(task, task.Record)
 	defer func() {
 		e.verifyStep(task)

@@ -112,7 +112,7 @@ func (a *admission) executeFirstStep(w *write) {
 		return
 	}
 	w.checkCount++
-	task := &programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input}
+	task := &programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input, IsNewInput: w.request != nil}
 	a.runTask(w, start.Deployment, task, func(result *programpb.TaskResult) {
 		if result.Rejection != "" {
 			w.rejectArgument("%s", result.Rejection)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"reflect"
+	"regexp"
 	"strings"
 )
 
@@ -128,9 +130,16 @@ func DecodeStrictly(text []byte, target any) error {
 	return decoder.Decode(target)
 }
 
-// NewSample returns the JSON text for seed, and what DecodeStrictly makes of it.
+// nullNumber matches the text of a Sample that has null for a number.
+var nullNumber = regexp.MustCompile(`(?i)"(revision|small|signed|unsigned|quoted|single|double|number|duration)": ?null|` +
+	`"(bytes|digest)": ?\[[^\]]*null|"by_name": ?\{[^}]*null`)
+
+// NewSample returns the JSON text for seed, and what a program gets for it as a client's input.
 func NewSample(seed uint64) (text string, value Sample, err error) {
 	text = NewGenerator(seed).NewText(reflect.TypeFor[Sample](), 0.02)
 	err = DecodeStrictly([]byte(text), &value)
+	if err == nil && nullNumber.MatchString(text) {
+		err = errors.New("a number is null")
+	}
 	return text, value, err
 }

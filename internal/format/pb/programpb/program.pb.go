@@ -1210,8 +1210,10 @@ type Task struct {
 	LoggedFetches []*LoggedFetch `protobuf:"bytes,12,rep,name=logged_fetches,json=loggedFetches,proto3" json:"logged_fetches,omitempty"`
 	// Set if the transaction may have issued more than known_operation_count operations: an upper bound of their number.
 	IssuedOperationCount uint32 `protobuf:"varint,13,opt,name=issued_operation_count,json=issuedOperationCount,proto3" json:"issued_operation_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A client has just sent input, so it must also pass the checks from which a recorded input is exempt.
+	IsNewInput    bool `protobuf:"varint,20,opt,name=is_new_input,json=isNewInput,proto3" json:"is_new_input,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1305,6 +1307,13 @@ func (x *Task) GetIssuedOperationCount() uint32 {
 		return x.IssuedOperationCount
 	}
 	return 0
+}
+
+func (x *Task) GetIsNewInput() bool {
+	if x != nil {
+		return x.IsNewInput
+	}
+	return false
 }
 
 // LoggedFetch lets a worker report a fetch with the body that an earlier SDK has encoded for the same request.
@@ -1987,7 +1996,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x124\n" +
-	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\x8d\x03\n" +
+	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\xaf\x03\n" +
 	"\x04Task\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.reprise.program.v1.TaskKindR\x04kind\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x12\n" +
@@ -1997,7 +2006,9 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x15known_operation_count\x18\x06 \x01(\rR\x13knownOperationCount\x128\n" +
 	"\x18known_cancellation_count\x18\a \x01(\rR\x16knownCancellationCount\x12F\n" +
 	"\x0elogged_fetches\x18\f \x03(\v2\x1f.reprise.program.v1.LoggedFetchR\rloggedFetches\x124\n" +
-	"\x16issued_operation_count\x18\r \x01(\rR\x14issuedOperationCount\"C\n" +
+	"\x16issued_operation_count\x18\r \x01(\rR\x14issuedOperationCount\x12 \n" +
+	"\fis_new_input\x18\x14 \x01(\bR\n" +
+	"isNewInput\"C\n" +
 	"\vLoggedFetch\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xc2\x03\n" +
