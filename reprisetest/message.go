@@ -70,7 +70,7 @@ func (c *Cluster) admitMessage(emit func(*reprise.Tx)) error {
 	message.Digest, message.ContentDigest = idDigest[:], contentDigest
 	digest := string(message.Digest)
 	if receipt := c.receipts[digest]; receipt != nil && c.time < receipt.expiryTime {
-		if conflict := deduplication.CompareMessage(effect.Id, contentDigest, receipt.contentDigest); conflict != nil {
+		if conflict := deduplication.CompareMessage(message, contentDigest, receipt.contentDigest); conflict != nil {
 			return errors.New("the message is refused: " + conflict.Message)
 		}
 		return nil

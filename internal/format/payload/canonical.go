@@ -8,15 +8,30 @@ import (
 	"time"
 )
 
+// FloatRule selects the number for which a 32-bit float stands in a payload without EncodingJSON.
+type FloatRule uint64
+
+// Stored digests depend on these values.
+const (
+	// ShortestFloats is the rule of the digests that precede format version 5.
+	ShortestFloats FloatRule = iota
+	// ExactFloats gives the number that programs read.
+	ExactFloats
+)
+
 // Canonicalize returns bytes that are equal for payloads with the same JSON value. They do not depend on the order
 // of keys or the notation of a number. RFC 3339 times are compared as instants, because an earlier Go client converts
 // them to UTC. An absent payload equals null and {}, which other clients send in its place.
 //
 // The history stores hashes of the result, so it must never change.
-func Canonicalize(data []byte) ([]byte, error) {
-	root, err := Split(data).parseStoredValue()
+func Canonicalize(data []byte, floats FloatRule) ([]byte, error) {
+	parts := Split(data)
+	root, err := parts.parseStoredValue()
 	if err != nil {
 		return nil, err
+	}
+	if floats == ExactFloats && parts.Encoding != EncodingJSON {
+		widenFloats(&root)
 	}
 	const null, emptyObject = "\xf6", "\xa0"
 	canonical := appendCanonicalValue(make([]byte, 0, 2*len(data)), root)

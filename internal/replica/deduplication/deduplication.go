@@ -2,6 +2,9 @@
 //
 // Deadlines and TTLs are not compared. They are relative, so a client that computes one from a fixed time sends
 // another value in each attempt.
+//
+// A digest is seeded with its payload.FloatRule. The history keeps those of the earlier rule, so a repeated write is
+// compared under both, and the seed prevents a match between digests of different rules.
 package deduplication
 
 import (
@@ -62,6 +65,11 @@ func NewFailedCheck(sequence uint64, id string, cause *request.Error) *enginepb.
 // HashMessage returns the content digest of a message whose attributes are sorted. It is never zero. The history
 // stores it, so it must never change. It need not be cryptographic: a sender can collide only with itself.
 func HashMessage(message *enginepb.Message) uint64 {
+	return hashContent(message, message.Content.Payload, payload.ExactFloats)
+}
+
+// hashContent returns the digest of message with data as its payload.
+func hashContent(message *enginepb.Message, data []byte, floats payload.FloatRule) uint64 {
 	var storage [256]byte
 	buffer := binary.AppendUvarint(storage[:0], uint64(max(message.Consumers, 1)))
 	buffer = binary.AppendUvarint(buffer, uint64(len(message.Content.Attributes)))
@@ -69,14 +77,14 @@ func HashMessage(message *enginepb.Message) uint64 {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(attribute.Name))), attribute.Name...)
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(attribute.Value))), attribute.Value...)
 	}
-	if data := message.Content.Payload; len(data) > 0 {
-		canonical, err := payload.Canonicalize(data)
+	if len(data) > 0 {
+		canonical, err := payload.Canonicalize(data, floats)
 		if err != nil {
 			canonical = data // Admission rejects a payload that does not decode.
 		}
 		buffer = append(buffer, canonical...)
 	}
-	return max(xxh3.Hash(buffer), 1)
+	return max(xxh3.HashSeed(buffer, uint64(floats)), 1)
 }
 
 // HashMessageID is cryptographic, so that no sender can make another's message look like a duplicate.
@@ -88,12 +96,14 @@ func HashMessageID(content *enginepb.MessageContent) [16]byte {
 	return [16]byte(hash[:])
 }
 
-// CompareMessage returns the conflict between two content digests under one message ID, or nil. originalDigest is
+// CompareMessage returns the conflict between message, which has digest, and the original under its ID, or nil. originalDigest is
 // zero, and matches everything, if the original was accepted before format version 3.
-func CompareMessage(id string, digest, originalDigest uint64) *request.Error {
-	if originalDigest == 0 || digest == originalDigest {
+func CompareMessage(message *enginepb.Message, digest, originalDigest uint64) *request.Error {
+	data := message.Content.Payload
+	if originalDigest == 0 || digest == originalDigest || hashContent(message, data, payload.ShortestFloats) == originalDigest ||
+		hashContent(message, payload.PinToProtocol1(data), payload.ExactFloats) == originalDigest {
 		return nil
 	}
 	return request.NewError(conflictCode,
-		"id: %q belongs to a message with another payload, attributes or consumers", id)
+		"id: %q belongs to a message with another payload, attributes or consumers", message.Content.Id)
 }

@@ -19,7 +19,7 @@ func newSampleMessage(t testing.TB) *enginepb.Message {
 // A changed digest would turn the retry of a message that was accepted before an upgrade into a conflict.
 func TestStoredContentDigestDoesNotChange(t *testing.T) {
 	const expected = 0xbe616c210c095a86
-	if digest := HashMessage(newSampleMessage(t)); digest != expected {
+	if digest := hashContent(newSampleMessage(t), newSampleMessage(t).Content.Payload, payload.ShortestFloats); digest != expected {
 		t.Errorf("the digest is %#x, expected %#x", digest, uint64(expected))
 	}
 }

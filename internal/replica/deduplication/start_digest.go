@@ -1,6 +1,7 @@
 package deduplication
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/zeebo/xxh3"
@@ -19,11 +20,18 @@ const (
 	digestHashMask = math.MaxUint32 &^ digestIsJSON
 )
 
+// float32Head begins a 32-bit float in CBOR.
+const float32Head = 0xfa
+
 // HashStart returns the digest of a start, which is never zero. The history stores it forever, so it must never change.
 func HashStart(program string, input []byte) uint64 {
-	parts, digest := payload.Split(input), hashInput(program, input)
-	if len(parts.JSON) > 0 {
-		digest |= (digest ^ hashInput(program, parts.CBOR)) << digestHalfBits
+	return hashBothForms(program, input, payload.ExactFloats)
+}
+
+func hashBothForms(program string, input []byte, floats payload.FloatRule) uint64 {
+	parts, digest := payload.Split(input), hashInput(program, input, floats)
+	if len(parts.JSON) > 0 || floats == payload.ExactFloats && bytes.IndexByte(parts.CBOR, float32Head) >= 0 {
+		digest |= (digest ^ hashInput(program, parts.CBOR, floats)) << digestHalfBits
 	}
 	if parts.Encoding == payload.EncodingJSON {
 		digest |= digestIsJSON
@@ -31,8 +39,8 @@ func HashStart(program string, input []byte) uint64 {
 	return digest
 }
 
-func hashInput(program string, input []byte) uint64 {
-	canonical, err := payload.Canonicalize(input)
+func hashInput(program string, input []byte, floats payload.FloatRule) uint64 {
+	canonical, err := payload.Canonicalize(input, floats)
 	if err != nil {
 		canonical = input
 	}
@@ -41,10 +49,12 @@ func hashInput(program string, input []byte) uint64 {
 
 // compareStartDigest is CompareStart for an original of which only the result of HashStart remains.
 func compareStartDigest(start *enginepb.Start, originalDigest uint64) *request.Error {
-	digest := HashStart(start.Program, start.Input)
-	difference, areExact := digest^originalDigest, digest&originalDigest&digestIsJSON != 0
-	if difference&digestHashMask == 0 || !areExact && difference&digestHashMask == difference>>digestHalfBits {
-		return nil
+	for _, floats := range []payload.FloatRule{payload.ExactFloats, payload.ShortestFloats} {
+		digest := hashBothForms(start.Program, start.Input, floats)
+		difference, areExact := digest^originalDigest, digest&originalDigest&digestIsJSON != 0
+		if difference&digestHashMask == 0 || !areExact && difference&digestHashMask == difference>>digestHalfBits {
+			return nil
+		}
 	}
 	return request.NewError(conflictCode, "id: %q belongs to a transaction with another program or input", start.Id)
 }

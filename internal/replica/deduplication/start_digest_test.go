@@ -35,7 +35,9 @@ func TestStartDigestComparesLikeTheInput(t *testing.T) {
 func TestStartDigestIsStable(t *testing.T) {
 	input, err := payload.FromJSON([]byte(`{"price":0.10000000000000000000001}`))
 	testkit.RequireNoError(t, err)
-	if digest, expected := HashStart("program", input), uint64(0x38a531121a95434f); digest != expected {
-		t.Errorf("the digest is %#x, expected the stored value %#x", digest, expected)
+	for floats, expected := range map[payload.FloatRule]uint64{payload.ShortestFloats: 0x38a531121a95434f, payload.ExactFloats: 0x38a531121a95434f} {
+		if digest := hashBothForms("program", input, floats); digest != expected {
+			t.Errorf("the digest is %#x, expected the stored value %#x", digest, expected)
+		}
 	}
 }

@@ -209,7 +209,7 @@ func (a *admission) admitMessage(w *write) {
 // handleDuplicateMessage compares w with the message that has taken its ID, and completes one check of w.
 func (a *admission) handleDuplicateMessage(w *write, original *originalWrite) {
 	w.isDuplicate, w.original = true, original
-	w.conflict = deduplication.CompareMessage(w.message.Content.Id, w.contentDigest, original.contentDigest)
+	w.conflict = deduplication.CompareMessage(w.message, w.contentDigest, original.contentDigest)
 	a.completeCheck(w)
 }
 
