@@ -40,3 +40,11 @@ func TestInputThatWasNeverValidForAParentAbortsIt(t *testing.T) {
 	_, parent := startParentBetween(t, "ar", "r")
 	parent.RequireAbort("invalid_argument")
 }
+
+func TestReleaseOfAChildsExecutableAbortsNoOpenParent(t *testing.T) {
+	for _, releases := range [][2]string{{"a", "r"}, {"ra", "rr"}, {"a", "rar"}} {
+		c, parent := startParentBetween(t, releases[0], releases[1])
+		parent.RequireCommit(nil)
+		c.GetTransaction("child").RequireCommit("text")
+	}
+}

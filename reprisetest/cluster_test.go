@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/reprisetest"
 )
 
@@ -357,22 +356,6 @@ func BenchmarkSkipOneDay(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		c.Start(fmt.Sprint(index), "p", nil).RequireCommit(nil)
 	}
-}
-
-func TestKnownIssueReleaseOfChildExecutableAbortsParent(t *testing.T) {
-	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
-		tx.Sleep(time.Hour)
-		tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
-		return "", nil
-	})
-	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, string) (int, error) { return 0, nil }))
-	parent := c.Start("parent", "p", nil)
-	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, int) (int, error) { return 0, nil }))
-	var violation error
-	if outcome := parent.Wait(); outcome.ErrorCode != "" {
-		violation = fmt.Errorf("the parent %v", outcome)
-	}
-	testkit.ExpectFailure(t, violation)
 }
 
 func TestNewParentDoesNotBypassTheValidationOfItsChild(t *testing.T) {

@@ -6,10 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // selectProgram returns a copy of build that serves only program.
@@ -53,4 +57,38 @@ func TestRollbackToAnArchivedReleaseOfAChild(t *testing.T) {
 	}
 	h.requireCommand(true, second.id, "deploy", second.path)
 	h.requireCommand(true, "Activated deployment "+first.id, "deployment", "rollback")
+}
+
+func TestChildStartsOnTheReleaseThatWasActiveAtItsParentsStart(t *testing.T) {
+	t.Parallel()
+	complete, later := buildVersion(t, "1"), buildVersion(t, "2")
+	first, second := selectProgram(t, complete, "invoice"), selectProgram(t, later, "invoice")
+	settings := topology.Settings{Retention: topology.Duration(time.Second)}
+	c := startProgramCluster(t, selectProgram(t, complete, "parent").path, localcluster.Config{GroupCount: 2, Settings: settings})
+	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
+	// A parent starts after each activation, so the third is neither the first nor the last of its release.
+	var parents []string
+	for index, build := range []versionedBuild{first, second, first, second, first, second} {
+		h.requireCommand(true, build.id, "deploy", build.path)
+		parents = append(parents, findParentID(fmt.Sprint("parent", index, "-"), 1))
+		h.startTransaction(parents[index], "parent", "")
+	}
+	for index := range 4 {
+		h.requireCommand(true, "invoice", "deploy", selectProgram(t, later, fmt.Sprint(index, "invoice")).path)
+	}
+	h.waitUntil("only the parents' group stores the release", func() bool { return h.countExecutables(first) == platform.GroupSize })
+	for index, id := range parents {
+		h.requireNoError(h.sendApproval(id, ""))
+		if index%2 == 1 {
+			h.requireOutcome(id, abortcode.InvalidArgument)
+			continue
+		}
+		h.requireOutcome(id, "")
+		h.requireVersion("invoice-"+id, "1")
+	}
+	h.waitUntil("the parents' group has removed the release", func() bool {
+		deployments, err := h.client.ListDeployments(h.ctx)
+		status, _ := deploy.FindByPrefix(deployments, first.id)
+		return err == nil && (status == nil || status.Groups[0].Group != 0)
+	})
 }

@@ -74,6 +74,7 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 	case change.Manifest != nil:
 		existing.StagingTime = s.root.Time
 	case change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_ACTIVATE:
+		s.keepActivation(existing)
 		activation := s.takeSequence()
 		if existing.Activation == 0 {
 			existing.FirstActivation, existing.FirstActivationTime = activation, s.root.Time
@@ -86,9 +87,11 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 	case change.Action != enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE:
 		existing.Paused = change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE
 	case change.Revision == existing.Revision && !s.IsUsed(existing):
+		s.keepActivation(existing)
 		s.root.Deployments = slices.DeleteFunc(s.root.Deployments, func(other *enginepb.Deployment) bool {
 			return other == existing
 		})
+		s.buildRoutes()
 	}
 	s.root.DeploymentRevision++
 	existing.Revision, s.result.DeploymentsChanged = s.root.DeploymentRevision, true
@@ -108,7 +111,7 @@ func (s *State) GetFirstActivation(deployment *enginepb.Deployment) uint64 {
 }
 
 func (s *State) buildRoutes() {
-	s.routes = map[route]uint32{}
+	s.routes, s.activations = map[route]uint32{}, s.listActivations()
 	for _, deployment := range s.root.Deployments {
 		addRoutes := func(kind programpb.TaskKind, names []string) {
 			for _, name := range names {
@@ -191,7 +194,7 @@ func (s *State) ListExpiredDeployments() (expired []*enginepb.Deployment) {
 		isRecent := deployment.Activation != 0 && newerCount < retainedDeploymentCount
 		isRecentlyStaged := s.root.Time-deployment.StagingTime < stagingRetention.Microseconds()
 		if !isRecent && !isRecentlyStaged && !deployment.Paused && deployment.OpenTransactionCount == 0 &&
-			!s.mayHaveRetainedOutcome(deployment) {
+			!s.mayHaveRetainedOutcome(deployment) && !s.mayBeFallback(deployment) {
 			expired = append(expired, deployment)
 		}
 	}

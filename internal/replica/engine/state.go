@@ -102,6 +102,8 @@ type State struct {
 
 	// The remaining fields are derived, or are empty between entries.
 	routes map[route]uint32
+	// activations is the result of listActivations.
+	activations []*enginepb.Activation
 	// observedActivations has the first activations that this State has applied, by deployment. It is not replicated.
 	observedActivations map[uint32]uint64
 	randomSeed          []byte

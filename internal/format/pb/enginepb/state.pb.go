@@ -123,6 +123,8 @@ type Root struct {
 	OutputHash uint64 `protobuf:"fixed64,20,opt,name=output_hash,json=outputHash,proto3" json:"output_hash,omitempty"`
 	// The fields that the stored values of each map may have. See mapschema.AddFields.
 	MapFields []*programpb.MapSchema `protobuf:"bytes,140,rep,name=map_fields,json=mapFields,proto3" json:"map_fields,omitempty"`
+	// The activations that deployments no longer show, while a transaction may have started under them.
+	PastActivations []*Activation `protobuf:"bytes,141,rep,name=past_activations,json=pastActivations,proto3" json:"past_activations,omitempty"`
 	// The value of history_sequence when the format version reached 3.
 	LastVersion2HistorySequence uint64 `protobuf:"varint,21,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
 	// The sequence of the last publication that this group has accepted under format version 3.
@@ -319,6 +321,13 @@ func (x *Root) GetOutputHash() uint64 {
 func (x *Root) GetMapFields() []*programpb.MapSchema {
 	if x != nil {
 		return x.MapFields
+	}
+	return nil
+}
+
+func (x *Root) GetPastActivations() []*Activation {
+	if x != nil {
+		return x.PastActivations
 	}
 	return nil
 }
@@ -703,6 +712,75 @@ func (x *Stream) GetLastVersion3Sequence() uint64 {
 	return 0
 }
 
+// Activation routed programs to the deployment with digest.
+type Activation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Programs      []string               `protobuf:"bytes,4,rep,name=programs,proto3" json:"programs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activation) Reset() {
+	*x = Activation{}
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activation) ProtoMessage() {}
+
+func (x *Activation) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activation.ProtoReflect.Descriptor instead.
+func (*Activation) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Activation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Activation) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Activation) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Activation) GetPrograms() []string {
+	if x != nil {
+		return x.Programs
+	}
+	return nil
+}
+
 type Deployment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Digest   []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -730,7 +808,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +820,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +833,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Deployment) GetDigest() []byte {
@@ -918,7 +996,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1008,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1021,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Transaction) GetId() string {
@@ -1202,7 +1280,7 @@ type UnconfirmedReceipt struct {
 
 func (x *UnconfirmedReceipt) Reset() {
 	*x = UnconfirmedReceipt{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1292,7 @@ func (x *UnconfirmedReceipt) String() string {
 func (*UnconfirmedReceipt) ProtoMessage() {}
 
 func (x *UnconfirmedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1305,7 @@ func (x *UnconfirmedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedReceipt.ProtoReflect.Descriptor instead.
 func (*UnconfirmedReceipt) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnconfirmedReceipt) GetOperation() uint32 {
@@ -1255,7 +1333,7 @@ type DeadlineExtension struct {
 
 func (x *DeadlineExtension) Reset() {
 	*x = DeadlineExtension{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1345,7 @@ func (x *DeadlineExtension) String() string {
 func (*DeadlineExtension) ProtoMessage() {}
 
 func (x *DeadlineExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1358,7 @@ func (x *DeadlineExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlineExtension.ProtoReflect.Descriptor instead.
 func (*DeadlineExtension) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeadlineExtension) GetSequence() uint64 {
@@ -1311,7 +1389,7 @@ type StoppedTimer struct {
 
 func (x *StoppedTimer) Reset() {
 	*x = StoppedTimer{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1401,7 @@ func (x *StoppedTimer) String() string {
 func (*StoppedTimer) ProtoMessage() {}
 
 func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1414,7 @@ func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedTimer.ProtoReflect.Descriptor instead.
 func (*StoppedTimer) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoppedTimer) GetOperation() uint32 {
@@ -1387,7 +1465,7 @@ type DeadlockCheck struct {
 
 func (x *DeadlockCheck) Reset() {
 	*x = DeadlockCheck{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1477,7 @@ func (x *DeadlockCheck) String() string {
 func (*DeadlockCheck) ProtoMessage() {}
 
 func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1490,7 @@ func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockCheck.ProtoReflect.Descriptor instead.
 func (*DeadlockCheck) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeadlockCheck) GetDueTime() int64 {
@@ -1488,7 +1566,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1578,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1591,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ending) GetCompletion() []byte {
@@ -1639,7 +1717,7 @@ type PendingOperation struct {
 
 func (x *PendingOperation) Reset() {
 	*x = PendingOperation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1729,7 @@ func (x *PendingOperation) String() string {
 func (*PendingOperation) ProtoMessage() {}
 
 func (x *PendingOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1742,7 @@ func (x *PendingOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingOperation.ProtoReflect.Descriptor instead.
 func (*PendingOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PendingOperation) GetId() uint32 {
@@ -1785,7 +1863,7 @@ type Participation struct {
 
 func (x *Participation) Reset() {
 	*x = Participation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1875,7 @@ func (x *Participation) String() string {
 func (*Participation) ProtoMessage() {}
 
 func (x *Participation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1888,7 @@ func (x *Participation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participation.ProtoReflect.Descriptor instead.
 func (*Participation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Participation) GetHolds() []*Hold {
@@ -1855,7 +1933,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1945,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1958,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetOperation() *programpb.Operation {
@@ -1946,7 +2024,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2036,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2049,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockState) GetHoldCount() uint32 {
@@ -2067,7 +2145,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2157,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2170,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredMessage) GetContent() *MessageContent {
@@ -2213,7 +2291,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2303,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2316,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subscription) GetGeneration() uint64 {
@@ -2272,7 +2350,7 @@ type Subscribers struct {
 
 func (x *Subscribers) Reset() {
 	*x = Subscribers{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2362,7 @@ func (x *Subscribers) String() string {
 func (*Subscribers) ProtoMessage() {}
 
 func (x *Subscribers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2375,7 @@ func (x *Subscribers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribers.ProtoReflect.Descriptor instead.
 func (*Subscribers) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscribers) GetSubscribers() []*Subscriber {
@@ -2321,7 +2399,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2411,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2424,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Subscriber) GetGroup() uint32 {
@@ -2381,8 +2459,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xfa\n" +
-	"\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xc5\v\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2408,7 +2485,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\voutput_hash\x18\x14 \x01(\x06R\n" +
 	"outputHash\x12=\n" +
 	"\n" +
-	"map_fields\x18\x8c\x01 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\tmapFields\x12C\n" +
+	"map_fields\x18\x8c\x01 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\tmapFields\x12I\n" +
+	"\x10past_activations\x18\x8d\x01 \x03(\v2\x1d.reprise.engine.v1.ActivationR\x0fpastActivations\x12C\n" +
 	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\x121\n" +
 	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x120\n" +
 	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
@@ -2450,7 +2528,13 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x15pending_barrier_clock\x18\x14 \x01(\x03R\x13pendingBarrierClock\x120\n" +
 	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12!\n" +
 	"\fhas_version4\x18\x16 \x01(\bR\vhasVersion4\x124\n" +
-	"\x16last_version3_sequence\x18< \x01(\x04R\x14lastVersion3Sequence\"\x8d\x04\n" +
+	"\x16last_version3_sequence\x18< \x01(\x04R\x14lastVersion3Sequence\"p\n" +
+	"\n" +
+	"Activation\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1a\n" +
+	"\bprograms\x18\x04 \x03(\tR\bprograms\"\x8d\x04\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
@@ -2645,84 +2729,86 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(Phase)(0),                      // 0: reprise.engine.v1.Phase
 	(*Root)(nil),                    // 1: reprise.engine.v1.Root
 	(*Restoration)(nil),             // 2: reprise.engine.v1.Restoration
 	(*Stream)(nil),                  // 3: reprise.engine.v1.Stream
-	(*Deployment)(nil),              // 4: reprise.engine.v1.Deployment
-	(*Transaction)(nil),             // 5: reprise.engine.v1.Transaction
-	(*UnconfirmedReceipt)(nil),      // 6: reprise.engine.v1.UnconfirmedReceipt
-	(*DeadlineExtension)(nil),       // 7: reprise.engine.v1.DeadlineExtension
-	(*StoppedTimer)(nil),            // 8: reprise.engine.v1.StoppedTimer
-	(*DeadlockCheck)(nil),           // 9: reprise.engine.v1.DeadlockCheck
-	(*Ending)(nil),                  // 10: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),        // 11: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),           // 12: reprise.engine.v1.Participation
-	(*Hold)(nil),                    // 13: reprise.engine.v1.Hold
-	(*LockState)(nil),               // 14: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),           // 15: reprise.engine.v1.StoredMessage
-	(*Subscription)(nil),            // 16: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),             // 17: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),              // 18: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),               // 19: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),               // 20: reprise.engine.v1.BackupCut
-	(*ShardMap)(nil),                // 21: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),           // 22: reprise.engine.v1.Configuration
-	(*programpb.MapSchema)(nil),     // 23: reprise.program.v1.MapSchema
-	(UncertainKeyPolicy)(0),         // 24: reprise.engine.v1.UncertainKeyPolicy
-	(*EndpointPolicy)(nil),          // 25: reprise.engine.v1.EndpointPolicy
-	(*programpb.Manifest)(nil),      // 26: reprise.program.v1.Manifest
-	(*SentRequest)(nil),             // 27: reprise.engine.v1.SentRequest
-	(*Cancellation)(nil),            // 28: reprise.engine.v1.Cancellation
-	(*programpb.EffectRequest)(nil), // 29: reprise.program.v1.EffectRequest
-	(*Start)(nil),                   // 30: reprise.engine.v1.Start
-	(*Failure)(nil),                 // 31: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),    // 32: reprise.program.v1.OperationKind
-	(*FetchState)(nil),              // 33: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),        // 34: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),     // 35: reprise.program.v1.Operation
-	(*MessageContent)(nil),          // 36: reprise.engine.v1.MessageContent
+	(*Activation)(nil),              // 4: reprise.engine.v1.Activation
+	(*Deployment)(nil),              // 5: reprise.engine.v1.Deployment
+	(*Transaction)(nil),             // 6: reprise.engine.v1.Transaction
+	(*UnconfirmedReceipt)(nil),      // 7: reprise.engine.v1.UnconfirmedReceipt
+	(*DeadlineExtension)(nil),       // 8: reprise.engine.v1.DeadlineExtension
+	(*StoppedTimer)(nil),            // 9: reprise.engine.v1.StoppedTimer
+	(*DeadlockCheck)(nil),           // 10: reprise.engine.v1.DeadlockCheck
+	(*Ending)(nil),                  // 11: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),        // 12: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),           // 13: reprise.engine.v1.Participation
+	(*Hold)(nil),                    // 14: reprise.engine.v1.Hold
+	(*LockState)(nil),               // 15: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),           // 16: reprise.engine.v1.StoredMessage
+	(*Subscription)(nil),            // 17: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),             // 18: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),              // 19: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),               // 20: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),               // 21: reprise.engine.v1.BackupCut
+	(*ShardMap)(nil),                // 22: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),           // 23: reprise.engine.v1.Configuration
+	(*programpb.MapSchema)(nil),     // 24: reprise.program.v1.MapSchema
+	(UncertainKeyPolicy)(0),         // 25: reprise.engine.v1.UncertainKeyPolicy
+	(*EndpointPolicy)(nil),          // 26: reprise.engine.v1.EndpointPolicy
+	(*programpb.Manifest)(nil),      // 27: reprise.program.v1.Manifest
+	(*SentRequest)(nil),             // 28: reprise.engine.v1.SentRequest
+	(*Cancellation)(nil),            // 29: reprise.engine.v1.Cancellation
+	(*programpb.EffectRequest)(nil), // 30: reprise.program.v1.EffectRequest
+	(*Start)(nil),                   // 31: reprise.engine.v1.Start
+	(*Failure)(nil),                 // 32: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),    // 33: reprise.program.v1.OperationKind
+	(*FetchState)(nil),              // 34: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),        // 35: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),     // 36: reprise.program.v1.Operation
+	(*MessageContent)(nil),          // 37: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
-	4,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
-	19, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
-	20, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	5,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
+	20, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
+	21, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
-	21, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
-	22, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
-	23, // 7: reprise.engine.v1.Root.map_fields:type_name -> reprise.program.v1.MapSchema
-	2,  // 8: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
-	24, // 9: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	25, // 10: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	26, // 11: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 12: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	11, // 13: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	27, // 14: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.engine.v1.SentRequest
-	28, // 15: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
-	29, // 16: reprise.engine.v1.Transaction.effect_requests:type_name -> reprise.program.v1.EffectRequest
-	30, // 17: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
-	10, // 18: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	8,  // 19: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	9,  // 20: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	11, // 21: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	7,  // 22: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	6,  // 23: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	31, // 24: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	32, // 25: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	33, // 26: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	13, // 27: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	34, // 28: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	35, // 29: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	36, // 30: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	18, // 31: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	22, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
+	23, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
+	24, // 7: reprise.engine.v1.Root.map_fields:type_name -> reprise.program.v1.MapSchema
+	4,  // 8: reprise.engine.v1.Root.past_activations:type_name -> reprise.engine.v1.Activation
+	2,  // 9: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
+	25, // 10: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	26, // 11: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	27, // 12: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 13: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	12, // 14: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	28, // 15: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.engine.v1.SentRequest
+	29, // 16: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
+	30, // 17: reprise.engine.v1.Transaction.effect_requests:type_name -> reprise.program.v1.EffectRequest
+	31, // 18: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
+	11, // 19: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	9,  // 20: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	10, // 21: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	12, // 22: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 23: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	7,  // 24: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	32, // 25: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	33, // 26: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	34, // 27: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	14, // 28: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	35, // 29: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	36, // 30: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	37, // 31: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	19, // 32: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2740,7 +2826,7 @@ func file_reprise_engine_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_state_proto_rawDesc), len(file_reprise_engine_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1009,8 +1009,8 @@ type Effect struct {
 	// MESSAGE on a channel: the number of consumers. Zero means one.
 	Consumers uint32 `protobuf:"varint,9,opt,name=consumers,proto3" json:"consumers,omitempty"`
 	Program   string `protobuf:"bytes,10,opt,name=program,proto3" json:"program,omitempty"`
-	// START: the digest of the parent's deployment, if that declares the program. Workers leave it empty. From format
-	// version 4 on, the home group adds it for the participant.
+	// START: the digest of the deployment on which the child starts if the newest refuses it. Workers leave it empty, and
+	// the home group adds it for the participant.
 	ParentDeployment []byte `protobuf:"bytes,15,opt,name=parent_deployment,json=parentDeployment,proto3" json:"parent_deployment,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

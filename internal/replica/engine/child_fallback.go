@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+)
+
+// A release or a rollback may replace the program of a child while its parent is open. If the newest deployment refuses
+// the start, the child starts on its fallback: the deployment that had the child's program when the parent started. If
+// both programs are released together, that is the parent's own deployment, which also follows a migration.
+
+// addParentDeployment names the fallback in each start of t.
+func (s *State) addParentDeployment(t *Transaction, effects []effect) {
+	var program string
+	var encodedFallback []byte
+	for i := range effects {
+		e := &effects[i]
+		if e.kind != effectStart {
+			continue
+		}
+		var details programpb.Effect
+		if details.UnmarshalVTUnsafe(e.encoded) != nil {
+			continue
+		}
+		if details.Program != program {
+			program = details.Program
+			digest := selectFallback(s.GetDeployment(t.Deployment), t.Program, program, s.findEarlierRoute(program, t.Number))
+			encodedFallback = wire.Encode(&programpb.Effect{ParentDeployment: digest})
+		}
+		e.encoded = slices.Concat(e.encoded, encodedFallback)
+	}
+}
+
+// selectFallback returns the digest of the fallback of a child, or nil. route had childProgram at the start of the
+// parent, which runs on own. It may be nil.
+func selectFallback(own *enginepb.Deployment, parentProgram, childProgram string, route *enginepb.Activation) []byte {
+	replacesOnlyChild := route.GetSequence() > own.GetActivation() && !slices.Contains(route.Programs, parentProgram)
+	if slices.Contains(own.GetManifest().GetPrograms(), childProgram) && !replacesOnlyChild {
+		return own.Digest
+	}
+	return route.GetDigest()
+}
+
+func newActivation(deployment *enginepb.Deployment, sequence uint64, time int64) *enginepb.Activation {
+	return &enginepb.Activation{Sequence: sequence, Time: time, Digest: deployment.Digest, Programs: deployment.Manifest.Programs}
+}
+
+// listActivations returns every activation that an open transaction may have started under, in ascending order.
+func (s *State) listActivations() []*enginepb.Activation {
+	activations := slices.Clone(s.root.PastActivations)
+	for _, d := range s.root.Deployments {
+		// A converted state knows only the first and the last activation of each deployment.
+		activations = append(activations, newActivation(d, d.FirstActivation, d.FirstActivationTime), newActivation(d, d.Activation, d.ActivationTime))
+	}
+	activations = slices.DeleteFunc(activations, func(a *enginepb.Activation) bool { return a.Sequence == 0 })
+	slices.SortFunc(activations, func(a, b *enginepb.Activation) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return activations
+}
+
+// findEarlierRoute returns the last activation with program before sequence, or nil.
+func (s *State) findEarlierRoute(program string, sequence uint64) *enginepb.Activation {
+	for _, a := range slices.Backward(s.activations) {
+		if a.Sequence < sequence && slices.Contains(a.Programs, program) {
+			return a
+		}
+	}
+	return nil
+}
+
+// keepActivation precedes the replacement or removal of the last activation of deployment.
+func (s *State) keepActivation(deployment *enginepb.Deployment) {
+	if deployment.Activation != 0 {
+		past := append(slices.Clone(s.root.PastActivations), newActivation(deployment, deployment.Activation, deployment.ActivationTime))
+		s.root.PastActivations = slices.DeleteFunc(past, func(a *enginepb.Activation) bool {
+			return !s.hasOpenParent(a, func(*enginepb.Deployment, string) bool { return true })
+		})
+	}
+}
+
+// mayBeFallback reports whether a child of an open transaction of another deployment may need deployment.
+func (s *State) mayBeFallback(deployment *enginepb.Deployment) bool {
+	return slices.ContainsFunc(s.activations, func(a *enginepb.Activation) bool {
+		return bytes.Equal(a.Digest, deployment.Digest) && s.hasOpenParent(a, func(own *enginepb.Deployment, childProgram string) bool {
+			return slices.ContainsFunc(own.Manifest.Programs, func(parentProgram string) bool {
+				return bytes.Equal(selectFallback(own, parentProgram, childProgram, a), a.Digest)
+			})
+		})
+	})
+}
+
+// hasOpenParent reports whether matches holds for a program of a, and for a deployment with an open transaction that
+// may have started before that program was replaced.
+func (s *State) hasOpenParent(a *enginepb.Activation, matches func(own *enginepb.Deployment, childProgram string) bool) bool {
+	return slices.ContainsFunc(a.Programs, func(program string) bool {
+		replacementTime := int64(math.MaxInt64)
+		for _, later := range s.activations {
+			if later.Sequence > a.Sequence && slices.Contains(later.Programs, program) {
+				replacementTime = min(replacementTime, later.Time+1)
+			}
+		}
+		return slices.ContainsFunc(s.root.Deployments, func(own *enginepb.Deployment) bool {
+			return s.indexes.startDays.hasStartBefore(own.Number, replacementTime) && matches(own, program)
+		})
+	})
+}
+
+// GetParentDeployment returns the fallback of the start with the given sequence, and its parent's
+// home group, which stores it while the parent is open. digest is empty if the start names none.
+func (s *State) GetParentDeployment(sequence uint64) (digest []byte, home int) {
+	prepared, details := s.findPreparedStart(sequence), &programpb.Effect{}
+	decodeMessage(prepared.GetEffect(), details)
+	home, _ = splitReference(prepared.GetParent())
+	return details.ParentDeployment, home
+}
+
+// FindParentDeployment returns the fallback of the start with the given sequence, or 0 if this group
+// does not store it or the start names none.
+func (s *State) FindParentDeployment(sequence uint64) uint32 {
+	digest, _ := s.GetParentDeployment(sequence)
+	return s.FindDeployment(digest)
+}
