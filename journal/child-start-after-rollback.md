@@ -41,6 +41,14 @@ Excluding withdrawn releases would still commit parents whose input a deliberate
 Holding the parent was rejected. After its prepare that blocks reads, or needs a way to undo prepares. Before it, the home group would race with the release, and could not see
 that the child exists already.
 
-**Still open:** `TestKnownIssueReleaseOfChildExecutableAbortsParent`.
+## The rule of format version 5
+
+The fallback is the deployment that had the child's program when the parent started. Activations and transactions take their numbers from one sequence, so the home group knows it exactly, once
+it keeps the activations that a repetition or a removal would overwrite. Unlike both failed attempts, this never selects a release that came and went after the parent's start, or one that was replaced before it.
+
+Starting on the newest stored deployment that accepts the input was proposed again, and rejected: any old release would bypass a stricter `Validate`, also for new parents.
+A parent that started under a faulty release still starts its child there, as it would in one executable. Pausing or removing that release prevents it.
+
+Only the home group must keep the deployment, because the child's group copies it. It uses the existing index of start days, so it may keep one for transactions that started up to a day too late.
 
 **Tests:** `TestWithdrawnReleaseDoesNotLetAnInvalidStartCommit`, `TestInputThatWasNeverValidForAParentAbortsIt`.

@@ -6,11 +6,12 @@
 
 **Cause.** `Canonicalize` does not call `widenFloats`, as the decoder for programs does.
 
-**Still open.** Two fixes were rejected from reading the code, and not implemented:
+Two fixes were rejected from reading the code, and not implemented:
 
 - Widening in `Canonicalize` changes the digests of messages and expired starts, which the history stores. The retry of an earlier write with the same bytes would get `conflict`.
 - Widening only in `payload.Equal` leaves messages as they are, and makes the answer to a start change when its original expires.
 
-A complete fix needs a second kind of digest, and so a format version. A retry with the same bytes is not affected.
+**Fix.** From format version 5, digests widen the floats and have another seed. A repeated write that differs is also compared under the earlier rule, which keeps the old answers for old originals.
+Without the seed, that second comparison would match a new original of 1234567.1.
 
-**Test.** `TestKnownIssueFloat32IsComparedByItsShortestDigits`.
+**Test.** `TestFloat32IsComparedByItsExactValue`.
