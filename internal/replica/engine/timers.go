@@ -201,6 +201,8 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.updatePositions(subject, uint32(timer.Rank))
 	case timerRetention:
 		s.visitRetained()
+	case timerImportedCancellation:
+		s.repeatCancellation(subject)
 	case timerCopies:
 		s.deleteCopies(s.takeContinuation(timer))
 	}

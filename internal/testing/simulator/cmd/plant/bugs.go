@@ -138,7 +138,7 @@ var bugs = []bug{
 		"return max(estimate, c.getFloor(now))", "return max(estimate, ownTime)"},
 	{"overwrite-cached-key", "replica/memory/mutabletable.go",
 		"key, value = bytes.Clone(key), bytes.Clone(value)", "value = bytes.Clone(value)"},
-	{"accept-stale-step", "replica/engine/step.go", "&& s.reconcileRecord(t, step) {", "{"},
+	{"accept-stale-step", "replica/engine/step.go", "&& step.RecordHash == t.HashRecord(t.Record) {", "{"},
 	{"commit-before-prepared", "replica/engine/commit.go",
 		"t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0", "t.Ending.Attesters == 0"},
 	{"home-commit-at-clock", "replica/engine/commit.go", "max(t.Ending.Timestamp, s.root.Clock+1)",
