@@ -36,6 +36,10 @@ const stagingName = "restore.tmp"
 type Source struct {
 	*backup.Manifest
 	directory string
+	// exportDirectory is set in a result of exportEarlierFormat.
+	exportDirectory string
+	// Diagnostics, unless nil, gets the list of keys that an earlier release has damaged.
+	Diagnostics io.Writer
 	// OnProgress, unless nil, gets the number of stored bytes that were just processed. It may be called concurrently.
 	OnProgress func(byteCount int)
 }
@@ -47,7 +51,7 @@ func Open(directory string) (*Source, error) {
 		return nil, err
 	}
 	for index, group := range manifest.Groups {
-		if err := formatversion.CheckSupported(group.FormatVersion); err != nil {
+		if err := formatversion.CheckSupported(group.FormatVersion); group.FormatVersion > formatversion.Latest {
 			return nil, fmt.Errorf("group %d of the backup: %w", index, err)
 		}
 	}
@@ -112,6 +116,10 @@ func (s *Source) RestoreNode(
 		return err
 	}
 	defer func() { err = errors.Join(err, removeIncompleteReplica(dataDirectory)) }()
+	s, err = s.exportEarlierFormat(ctx, stagingDirectory)
+	if err != nil {
+		return err
+	}
 
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { return s.restoreExecutables(ctx, self.Group, stagingDirectory) })
@@ -160,7 +168,16 @@ func removeIncompleteReplica(dataDirectory string) error {
 
 // Verify reads every file, loads the state of one group at a time in a subdirectory of temporaryDirectory, and
 // checks each state hash and each history's hash chain.
-func (s *Source) Verify(ctx context.Context, temporaryDirectory string) error {
+func (s *Source) Verify(ctx context.Context, temporaryDirectory string) (err error) {
+	directory, err := os.MkdirTemp(temporaryDirectory, "reprise-verify-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	s, err = s.exportEarlierFormat(ctx, directory)
+	if err != nil {
+		return err
+	}
 	for _, file := range s.Executables {
 		err := file.Read(s.directory, s.newProgressWriter(ctx), func(content io.Reader) error {
 			_, err := io.Copy(io.Discard, content)
@@ -171,18 +188,14 @@ func (s *Source) Verify(ctx context.Context, temporaryDirectory string) error {
 		}
 	}
 	for group := range s.Groups {
-		if err := s.verifyGroup(ctx, group, temporaryDirectory); err != nil {
+		if err := s.verifyGroup(ctx, group, filepath.Join(directory, "group")); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Source) verifyGroup(ctx context.Context, group int, temporaryDirectory string) error {
-	directory, err := os.MkdirTemp(temporaryDirectory, "reprise-verify-")
-	if err != nil {
-		return err
-	}
+func (s *Source) verifyGroup(ctx context.Context, group int, directory string) error {
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { return s.readHistory(ctx, group, func([]byte) error { return nil }) })
 	parts.Go(func() error {
@@ -194,7 +207,10 @@ func (s *Source) verifyGroup(ctx context.Context, group int, temporaryDirectory 
 func (s *Source) readHistory(ctx context.Context, group int, visit func([]byte) error) error {
 	part := &s.Groups[group]
 	return part.History.Read(backup.GetGroupDirectory(s.directory, group), s.newProgressWriter(ctx), func(content io.Reader) error {
-		return part.ReadHistory(content, visit)
+		if err := part.ReadHistory(content, visit); err != nil || s.exportDirectory == "" {
+			return err
+		}
+		return s.readExportedHistory(group, visit)
 	})
 }
 
@@ -203,19 +219,27 @@ func (s *Source) restoreExecutables(ctx context.Context, group int, dataDirector
 	return s.extractFiles(ctx, s.directory, s.ListExecutables(group), dataDirectory)
 }
 
-// loadState extracts a group's state files into stateDirectory, loads them and compares them with the manifest.
+// loadState extracts a group's state files into stateDirectory, loads them and compares them with the manifest. The
+// bridge has made that comparison for an exported state.
 func (s *Source) loadState(ctx context.Context, group int, stateDirectory, workingDirectory string, use func(*replica.LoadedCheckpoint) error) error {
 	part := &s.Groups[group]
-	if err := s.extractFiles(ctx, backup.GetGroupDirectory(s.directory, group), part.StateFiles, stateDirectory); err != nil {
+	config := replica.Config{
+		Self: platform.NodeID{Group: group}, GroupCount: len(s.Groups), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: workingDirectory,
+	}
+	var err error
+	if s.exportDirectory == "" {
+		err = s.extractFiles(ctx, backup.GetGroupDirectory(s.directory, group), part.StateFiles, stateDirectory)
+	} else {
+		err = s.importState(config, stateDirectory)
+	}
+	if err != nil {
 		return err
 	}
-	loaded, err := replica.LoadCheckpoint(replica.Config{
-		Self: platform.NodeID{Group: group}, GroupCount: len(s.Groups), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: workingDirectory,
-	}, stateDirectory)
+	loaded, err := replica.LoadCheckpoint(config, stateDirectory)
 	if err != nil {
 		return fmt.Errorf("load the state of group %d: %w", group, err)
 	}
-	if cut := newCut(loaded.DescribeCheckpoint()); !reflect.DeepEqual(cut, part.Cut) {
+	if cut := newCut(loaded.DescribeCheckpoint()); s.exportDirectory == "" && !reflect.DeepEqual(cut, part.Cut) {
 		err = fmt.Errorf("the state of group %d is %+v, but the manifest has %+v", group, cut, part.Cut)
 	} else {
 		err = use(loaded)

@@ -1,0 +1,61 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/gendry-freight/reprise/internal/admin/upgrade"
+	"github.com/gendry-freight/reprise/internal/format/exportfile"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/replica"
+)
+
+// exportEarlierFormat returns s if the backup has the present format. Otherwise the bridge exports it to a subdirectory of
+// workingDirectory, and the result reads the states from there.
+func (s *Source) exportEarlierFormat(ctx context.Context, workingDirectory string) (*Source, error) {
+	if s.Groups[0].FormatVersion == formatversion.Latest {
+		return s, nil
+	}
+	exported, diagnostics := *s, s.Diagnostics
+	exported.exportDirectory = filepath.Join(workingDirectory, "export")
+	if diagnostics == nil {
+		diagnostics = io.Discard
+	}
+	if err := os.Mkdir(exported.exportDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	return &exported, upgrade.ExportBackup(ctx, s.directory, exported.exportDirectory, diagnostics)
+}
+
+func (s *Source) readRows(group int, read func(rows io.Reader) error) error {
+	file, err := os.Open(upgrade.GetRowsPath(s.exportDirectory, group))
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(file), file.Close())
+}
+
+// readExportedHistory visits the blocks that the bridge has written while it delivered the chunks in flight.
+func (s *Source) readExportedHistory(group int, visit func([]byte) error) error {
+	return s.readRows(group, func(rows io.Reader) error {
+		return exportfile.ReadBatches(rows, func(batch *exportpb.Batch) error {
+			for _, block := range batch.HistoryBlocks {
+				if err := visit(block); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func (s *Source) importState(config replica.Config, stateDirectory string) error {
+	return s.readRows(config.Self.Group, func(rows io.Reader) error {
+		_, err := replica.ImportState(config, rows, stateDirectory)
+		return err
+	})
+}
