@@ -1,6 +1,7 @@
 package reprisetest_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -54,4 +55,47 @@ func TestRefusedMigrationDescribesTheRequest(t *testing.T) {
 	c.Deploy(newDivision("a", 2*time.Hour, 2))
 	requireMigrationError(t, x, "a timeout of 1h0m0s\n\tbut the new version for a message on channel orders[\"x\"] or a timeout of 2h0m0s")
 	x.RequireCommit(12)
+}
+
+type positiveNumber int
+
+func (n positiveNumber) Validate() error {
+	if n <= 0 {
+		return errors.New("the number is not positive")
+	}
+	return nil
+}
+
+// newDivisionLoop returns a release that divides by each message until a timeout.
+func newDivisionLoop[Divisor ~int]() reprisetest.Release {
+	divisors := reprise.NewChannel[Divisor]("divisors")
+	program := reprise.NewProgram("p", func(tx *reprise.Tx, quotient int) (int, error) {
+		tx.HoldOnPanic()
+		var divisor reprise.Message[Divisor]
+		for tx.Select(divisors.Key(tx.ID()).Into(&divisor), reprise.After(time.Hour)) == 0 {
+			quotient /= int(divisor.Value)
+		}
+		return quotient, nil
+	})
+	return reprisetest.Release{Programs: []reprise.Program{program}, Declarations: []reprisetest.Declaration{divisors}}
+}
+
+func TestMigrationRejectsOnlyTheMessageThatCausedAPanic(t *testing.T) {
+	c := reprisetest.New(t)
+	c.DeployRelease(newDivisionLoop[int]())
+	startWith := func(divisors ...int) *reprisetest.Transaction {
+		id := fmt.Sprint(divisors)
+		x := c.Start(id, "p", 12)
+		for _, divisor := range divisors {
+			reprisetest.Send(c, reprise.NewChannel[int]("divisors").Key(id), divisor)
+		}
+		return x
+	}
+	waiting, heldLater, held := startWith(-2, 3), startWith(-2, 0), startWith(2, 0)
+	c.DeployRelease(newDivisionLoop[positiveNumber]())
+	requireMigrationError(t, waiting, "would reject the message that operation 0 has received: the number is not positive")
+	requireMigrationError(t, heldLater, "would reject the message that operation 0 has received")
+	held.Migrate()
+	held.RequireCommit(6)
+	waiting.RequireCommit(-2)
 }

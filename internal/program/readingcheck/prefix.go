@@ -2,6 +2,7 @@ package readingcheck
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -59,4 +60,31 @@ func (c *check) comparePrefix(prefix *replayedPrefix, failure string) {
 		c.task.Record = c.task.Record[:prefix.length]
 		c.target.Execute(c.task, func(result *programpb.TaskResult) { c.done(c.compareSteps(prefix.step, decodeStep(result))) })
 	}
+}
+
+func hasPanicked(step *programpb.Step) bool {
+	var completion programpb.Completion
+	return step.Held || completion.UnmarshalVT(step.Completion) == nil && completion.ErrorCode == abortcode.Panic
+}
+
+// compareBeforePanic permits the target's rejection if the source panics no later than on that message, which no step
+// has then consumed. It ends the check.
+func (c *check) compareBeforePanic(rejection *programpb.Rejection) {
+	var record programpb.Record
+	_ = record.UnmarshalVT(c.task.Record) // The target has replayed it.
+	index := slices.IndexFunc(record.Choices, func(choice *programpb.Choice) bool {
+		return choice.Operation == rejection.Operation && choice.Rejection == nil
+	})
+	replayChoices := func(count int, done func(*replayedPrefix)) {
+		task := copyTask(c.task)
+		task.Record = task.Record[:append(listPrefixLengths(task.Record), len(task.Record))[count]]
+		c.source.Execute(task, func(result *programpb.TaskResult) { done(&replayedPrefix{len(task.Record), decodeStep(result)}) })
+	}
+	replayChoices(index+1, func(withMessage *replayedPrefix) {
+		if index < 0 || !hasPanicked(withMessage.step) {
+			c.done(describeRejection(rejection))
+			return
+		}
+		replayChoices(index, func(prefix *replayedPrefix) { c.comparePrefix(prefix, describeRejection(rejection)) })
+	})
 }

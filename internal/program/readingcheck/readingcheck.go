@@ -79,9 +79,12 @@ func (d Deployment) emulateProtocol1() Deployment {
 func (c *check) replaySource(targetResult *programpb.TaskResult) {
 	targetStep := decodeStep(targetResult)
 	c.source.Execute(c.task, func(result *programpb.TaskResult) {
-		switch {
+		sourceStep := decodeStep(result)
+		switch rejection := findNewRejection(sourceStep, targetStep); {
+		case rejection != nil && hasPanicked(sourceStep):
+			c.compareBeforePanic(rejection)
 		case result.FailureCode == "":
-			c.done(c.compareSteps(decodeStep(result), targetStep))
+			c.done(c.compareSteps(sourceStep, targetStep))
 		case c.status.IsRunnable:
 			c.searchPrefix(listPrefixLengths(c.task.Record), nil, describeSourceFailure(result))
 		default:
@@ -118,16 +121,27 @@ func groupReadings(step *programpb.Step) map[valueKey][]*programpb.Reading {
 	return groups
 }
 
-func (c *check) compareSteps(source, target *programpb.Step) (reason string) {
+// findNewRejection returns the first rejection that only target has, or nil.
+func findNewRejection(source, target *programpb.Step) *programpb.Rejection {
 	isRejected := map[uint32]bool{}
 	for _, rejection := range source.Rejections {
 		isRejected[rejection.Operation] = true
 	}
 	for _, rejection := range target.Rejections {
 		if !isRejected[rejection.Operation] {
-			return fmt.Sprintf("the program would reject the message that operation %d has received: %s",
-				rejection.Operation, rejection.Reason)
+			return rejection
 		}
+	}
+	return nil
+}
+
+func describeRejection(rejection *programpb.Rejection) string {
+	return fmt.Sprintf("the program would reject the message that operation %d has received: %s", rejection.Operation, rejection.Reason)
+}
+
+func (c *check) compareSteps(source, target *programpb.Step) (reason string) {
+	if rejection := findNewRejection(source, target); rejection != nil {
+		return describeRejection(rejection)
 	}
 	values := map[uint64]payload.Recorded{}
 	for _, value := range protocol.ListValues(c.task) {
