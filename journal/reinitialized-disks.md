@@ -34,3 +34,6 @@ The prototype is still not merged: every seeded test would have to be repeated w
 **No fix is possible** if all disks of the cluster are initialized on new machines. Take the commands and files of the first installation, and apply them to
 new machines again: every input of every node equals that of the first time, when it had to serve. A separate command for the first formation, or a token in the topology or the
 credentials, is one of those inputs; see [the alternatives](bring-up-and-reload.md). `TestKnownIssueReinitializedGroupServesWithoutItsCommits` shows it.
+
+**Merged with format version 5.** Without a raise of the version on a serving group, the prototype's conditions are unnecessary: any group serves only once another has acknowledged a chunk.
+`TestNewGroupServesOnlyAfterAnotherHasReceivedItsChunk` drops a new group's chunks. The simulator's tests and scripted schedules passed unchanged.

@@ -51,7 +51,8 @@ func (l *leadership) stopLeading() {
 }
 
 func (l *leadership) isServing() bool {
-	return l.leader != nil && l.shardMap.refusal == nil && l.consensus.GetStatus().Serving && l.history.IsComplete()
+	return l.leader != nil && l.shardMap.refusal == nil && l.consensus.GetStatus().Serving && l.history.IsComplete() &&
+		l.shardMap.hasWitness()
 }
 
 // checkServing returns an error unless isServing is true.

@@ -140,6 +140,17 @@ func (g *shardMapGuard) listAwaitedGroups() []int {
 	return groups
 }
 
+// hasWitness reports whether another group has acknowledged a chunk of this one, or there is no other. Until then this
+// group must not serve, because lostStateDetector would not notice the loss of its commits.
+func (g *shardMapGuard) hasWitness() bool {
+	for group := range g.shardMap.GetGroupCount() {
+		if g.machine.state.GetStream(group).LastAcknowledged > 0 {
+			return true
+		}
+	}
+	return g.shardMap.GetGroupCount() == 1
+}
+
 func (g *shardMapGuard) requestVotes() {
 	for _, group := range g.listAwaitedGroups() {
 		g.peers.ProbeGroup(group)
@@ -155,6 +166,9 @@ func (g *shardMapGuard) findFault(role consensus.Role) error {
 		return fmt.Errorf(
 			"group %d is new, and serves once a majority of each of the groups %v runs with the same topology and has a leader",
 			g.self.Group, groups)
+	}
+	if role == consensus.RoleLeader && g.machine.state != nil && !g.hasWitness() {
+		return fmt.Errorf("group %d is new, and serves once another group has acknowledged it", g.self.Group)
 	}
 	return g.votes.checkConflicts()
 }

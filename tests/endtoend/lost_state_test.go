@@ -42,7 +42,6 @@ func TestReinitializedGroupDoesNotServeAfterOnlyLocalCommits(t *testing.T) {
 	// The home of this ID is the owner of the account.
 	h.startTransaction(account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: 100})
 	h.requireOutcome(account, "")
-	time.Sleep(2 * time.Second) // No status shows the positions of the streams between the groups.
 	h.requireLostStateAfterInit(account)
 }
 
