@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 )
@@ -45,15 +47,12 @@ func (tx *Tx) Go(function func() error) { tx.execution.Go(function) }
 func (tx *Tx) Wait() error { return tx.execution.Wait() }
 
 // DisableCancellation makes the cluster refuse requests to cancel the transaction from here on.
-// Its deadline still applies.
-//
-// If a cancellation is already waiting and has suspended a fetch of any branch, the transaction ends
-// with the code cancelled instead. That includes a branch that nobody waits for, and a fetch between
-// its retries. So call it before the first request that a cancellation must not follow.
+// Its deadline and Terminate still apply.
 func (tx *Tx) DisableCancellation() { tx.execution.DisableCancellation() }
 
 // HoldOnPanic makes a later panic hold the transaction instead of aborting it. A held transaction
 // keeps its reservations and locks until it is migrated to a corrected deployment or its deadline passes.
+// After a request with effects, this is the default; see [Tx.AllowAbort].
 func (tx *Tx) HoldOnPanic() { tx.execution.HoldOnPanic() }
 
 // StartRequest describes a transaction for [Tx.Start].
@@ -72,6 +71,9 @@ type StartRequest struct {
 func (tx *Tx) Start(request StartRequest) {
 	e := tx.execution
 	e.RequireNoError(execution.CheckRequiredText("transaction ID", request.ID))
+	if err := keyspace.CheckStartID(request.ID); err != nil {
+		e.RequireNoError(execution.Errorf(abortcode.InvalidArgument, "the transaction ID %v", err))
+	}
 	e.RequireNoError(execution.CheckName(request.Program))
 	effect := &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_START, Id: request.ID, Program: request.Program}
 	if request.Input != nil {

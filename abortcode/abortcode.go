@@ -6,6 +6,7 @@ package abortcode
 const (
 	Deadline          = "deadline"
 	Cancelled         = "cancelled"
+	Terminated        = "terminated"
 	InsufficientFunds = "insufficient_funds"
 	// Overflow means that a credit would raise a counter above the largest int64.
 	Overflow       = "overflow"

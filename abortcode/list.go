@@ -3,5 +3,5 @@ package abortcode
 // BuiltIn lists the built-in abort codes.
 var BuiltIn = []string{
 	Deadline, Cancelled, InsufficientFunds, Overflow, ReplayMismatch, ProgramError, InvalidArgument, LimitExceeded, Panic,
-	CPULimit, StackOverflow, MemoryLimit, WorkerCrash, StartConflict,
+	CPULimit, StackOverflow, MemoryLimit, WorkerCrash, StartConflict, Terminated,
 }

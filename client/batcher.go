@@ -54,7 +54,7 @@ func startBatcher(client *Client, group int, settings config) *batcher {
 }
 
 func (b *batcher) selectBatcher(write *pendingWrite) *batcher {
-	if write.Kind == request.Cancellation {
+	if write.Kind.IsAbort() {
 		return b.cancellations
 	}
 	if write.IsMessage() {

@@ -55,3 +55,27 @@ func TestCancellationThatCausedAbortIsNoDuplicate(t *testing.T) {
 		t.Errorf("Cancel returns %+v and %v, expected success without Duplicate", result, err)
 	}
 }
+
+func TestOnlyTheCallThatBeganACancellationIsNoDuplicate(t *testing.T) {
+	for _, hasBegun := range []bool{false, true} {
+		for _, wasCancelled := range []bool{false, true} {
+			t.Run(fmt.Sprint(hasBegun, wasCancelled), func(t *testing.T) {
+				cluster, connection := startCluster(t, servertest.Config{GroupCount: 1})
+				var attemptCount atomic.Int64
+				cluster.Groups[0].SetSubmitHook(func(context.Context, *reprisev1.SubmitRequest, applyFunc) (*reprisev1.SubmitResponse, error) {
+					result := &reprisev1.WriteResult{Duplicate: true, WasCancelled: &wasCancelled}
+					if attemptCount.Add(1) == 1 {
+						result = &reprisev1.WriteResult{Error: &reprisev1.Error{
+							Code: reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, CancellationPending: new(true), BeganCancellation: &hasBegun,
+						}}
+					}
+					return &reprisev1.SubmitResponse{Cancellations: []*reprisev1.WriteResult{result}}, nil
+				})
+				result, err := connection.Cancel(newTimeoutContext(t, testkit.Timeout), "contract")
+				if err != nil || result.Duplicate == (hasBegun && wasCancelled) {
+					t.Errorf("with hasBegun %t and wasCancelled %t, Cancel returns %+v and %v", hasBegun, wasCancelled, result, err)
+				}
+			})
+		}
+	}
+}

@@ -41,6 +41,10 @@ func (c Code) Error() string { return string(c) }
 // ErrClosed is matched, in addition to a Code, by the errors of calls that Client.Close ended.
 var ErrClosed = errors.New("the client is closed")
 
+// ErrCancellationPending is matched, in addition to ErrOutcomeUnknown, by the error of a cancellation that is durable
+// and was undecided at its last answer.
+var ErrCancellationPending = errors.New("the cancellation is pending")
+
 // ErrExpired is the error of decoding a result whose retention period has passed.
 var ErrExpired = errors.New("the result is past the retention period")
 
@@ -66,6 +70,8 @@ type Error struct {
 	Code    Code
 	Message string
 	cause   error
+
+	isCancellationPending bool
 }
 
 // Error implements the error interface.
@@ -76,8 +82,10 @@ func (e *Error) Error() string {
 	return string(e.Code) + ": " + e.Message
 }
 
-// Is reports whether target is the error's Code.
-func (e *Error) Is(target error) bool { return target == e.Code }
+// Is reports whether target is the error's Code, or ErrCancellationPending for a pending cancellation.
+func (e *Error) Is(target error) bool {
+	return target == e.Code || target == ErrCancellationPending && e.isCancellationPending
+}
 
 // Unwrap returns the reason why retries ended, or nil.
 func (e *Error) Unwrap() error { return e.cause }
@@ -87,7 +95,7 @@ func newError(err *reprisev1.Error, cause error) error {
 	if !isKnown {
 		code = ErrInternal
 	}
-	return &Error{Code: code, Message: err.Message, cause: cause}
+	return &Error{Code: code, Message: err.Message, cause: cause, isCancellationPending: err.GetCancellationPending()}
 }
 
 // convertError converts an error of the router, for a context from bindContext.

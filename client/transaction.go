@@ -81,8 +81,16 @@ type Transaction struct {
 	ErrorMessage string
 	// ReleasePending means that an abort was reported before all its reservations were released.
 	ReleasePending bool
-	// Held means that the transaction is open and waits for a migration, because its program panicked after
-	// HoldOnPanic. Diagnostic is then the panic's value and stack.
+	// SentRequests lists, for an abort, each request with effects that a service may have processed.
+	SentRequests []SentRequest
+	// FollowUpID is the transaction that the abort has started, if the program has called StartOnAbort.
+	FollowUpID string
+	// CancellationPending means that the transaction is open, and that a Cancel is undecided.
+	CancellationPending bool
+	// Overdue means that the transaction is open after its deadline, because a request with effects may have been processed.
+	Overdue bool
+	// Held means that the transaction is open and waits for an operator, after a failure that must not abort it.
+	// Diagnostic is then the cause, such as a panic's value and stack.
 	Held       bool
 	Diagnostic string
 	// Deployment is the deployment of an open transaction. It is set if Held is, and by LookupWithAudit.
@@ -92,6 +100,24 @@ type Transaction struct {
 	Expired bool
 	// Audit is set on request, until the retention period has passed.
 	Audit *reprisev1.Audit
+}
+
+// SentRequest is a request to an endpoint that is not read-only.
+type SentRequest struct {
+	// Operation is the number of the request's operation in the choice record.
+	Operation uint32 `json:"operation"`
+	Endpoint  string `json:"endpoint"`
+	// IdempotencyKey is the value of the request's Idempotency-Key header.
+	IdempotencyKey string `json:"idempotency_key"`
+	// HasReply means that the service has confirmed the request. Otherwise only the service knows whether it took effect.
+	HasReply bool `json:"has_reply"`
+}
+
+func convertSentRequests(sources []*reprisev1.SentRequest) (requests []SentRequest) {
+	for _, source := range sources {
+		requests = append(requests, SentRequest{source.Operation, source.Endpoint, source.IdempotencyKey, source.HasReply})
+	}
+	return requests
 }
 
 func convertTransaction(source *reprisev1.Transaction) Transaction {
@@ -105,6 +131,8 @@ func convertTransaction(source *reprisev1.Transaction) Transaction {
 		ErrorCode: source.ErrorCode, ErrorMessage: source.ErrorMessage,
 		ReleasePending: source.ReleasePending, Audit: source.Audit, Expired: source.Expired,
 		Held: source.GetHeld(), Diagnostic: source.Diagnostic, Deployment: source.Deployment,
+		SentRequests: convertSentRequests(source.Abort.GetSentRequests()), FollowUpID: source.Abort.GetFollowUpId(),
+		CancellationPending: source.GetCancellationPending(), Overdue: source.GetOverdue(),
 	}
 }
 

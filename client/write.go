@@ -73,9 +73,20 @@ func (c *Client) Publish(ctx context.Context, message Message) (WriteResult, err
 	return c.performWrite(newMessage(ctx, request.Publication, message))
 }
 
-// Cancel aborts the open transaction with the given id.
+// Cancel lets the open transaction with the given id run on the inputs that preceded the call, and aborts it where it
+// would wait for a later one or issue a request with effects. Success means that the transaction has aborted.
+//
+// It fails with ErrFailedPrecondition if the transaction commits, has disabled cancellation, or does not allow an abort
+// after a request that may have been processed. If ctx ends before the decision, the error matches
+// ErrCancellationPending, and the cluster decides without a further call.
 func (c *Client) Cancel(ctx context.Context, id string) (WriteResult, error) {
 	return c.performWrite(newCancellation(ctx, id), nil)
+}
+
+// Terminate aborts the open transaction with the given id at once, even if Cancel would be refused. The outcome lists the
+// requests that may have been processed.
+func (c *Client) Terminate(ctx context.Context, id string) (WriteResult, error) {
+	return c.performWrite(&pendingWrite{ctx: ctx, Write: request.Write{Kind: request.Termination, ID: id}}, nil)
 }
 
 // StartAsync is the callback form of Start. It encodes request before it returns, and blocks only while

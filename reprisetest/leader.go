@@ -111,7 +111,7 @@ func (c *Cluster) queueSteps(g *group) {
 	for _, number := range g.runnableNumbers {
 		if t := g.state.FindTransaction(number); t != nil && t.IsRunnable() && !hasStep[number] {
 			hasStep[number] = true
-			step := c.transactions[t.Id].executeStep(t.NewTask(slices.Clone(t.Record)))
+			step := c.ensureTransaction(t).executeStep(t.NewTask(slices.Clone(t.Record)))
 			step.Transaction, step.Deployment, step.RecordHash = number, t.Deployment, t.HashRecord(t.Record)
 			g.nextEntry.Steps = append(g.nextEntry.Steps, step)
 		}

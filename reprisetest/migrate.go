@@ -12,7 +12,8 @@ import (
 )
 
 // Migrate moves an open or held transaction to the version of the latest [Cluster.Deploy], by the rules of
-// `reprise deploy --migrate`. The test fails if the transaction does not replay on that version.
+// `reprise deploy --migrate`. The test fails if the transaction does not replay on that version. A held transaction
+// that is already on it is executed again.
 func (x *Transaction) Migrate() {
 	x.cluster.t.Helper()
 	x.cluster.requireNoError(x.TryMigrate())
@@ -27,7 +28,7 @@ func (x *Transaction) TryMigrate() error {
 		return fmt.Errorf("transaction %q cannot migrate, because it has ended: it %v", x.id, x.outcome)
 	}
 	target := uint32(len(c.runtimes))
-	if target == x.deployment {
+	if target == x.deployment && !t.IsHeld() {
 		return fmt.Errorf("transaction %q is already on the latest version; call Deploy first", x.id)
 	}
 	result := c.runtimes[target-1].Execute(t.NewReplayTask())

@@ -32,7 +32,7 @@ func TestMigrateMovesSuspendedAndHeldTransactions(t *testing.T) {
 	c := reprisetest.New(t, newDivision("a", time.Hour, 0))
 	suspended, held, open := c.Start("suspended", "p", nil), c.Start("held", "p", nil), c.Start("open", "p", nil)
 	reprisetest.Send(c, orders.Key("held"), order{})
-	requireMigrationError(t, held, "call Deploy first")
+	requireMigrationError(t, open, "call Deploy first")
 	c.Deploy(newDivision("a", time.Hour, 0))
 	requireMigrationError(t, held, "integer divide by zero")
 

@@ -60,6 +60,7 @@ func (c *Cluster) decodeStep(result *programpb.TaskResult) stepResult {
 // isEqual ignores the diagnostic, which may contain addresses.
 func (r stepResult) isEqual(other stepResult) bool {
 	return r.rejection == other.rejection && r.step.Held == other.step.Held && bytes.Equal(r.step.Completion, other.step.Completion) &&
+		r.step.ForbidsAbort == other.step.ForbidsAbort &&
 		r.step.CancellationDisabled == other.step.CancellationDisabled && slices.Equal(r.step.CancelledOperations, other.step.CancelledOperations) &&
 		slices.EqualFunc(r.step.Operations, other.step.Operations, func(a, b *programpb.Operation) bool { return a.Digest == b.Digest })
 }

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
@@ -38,6 +40,10 @@ type Transaction struct {
 type Outcome struct {
 	// ErrorCode and ErrorMessage are empty after a commit.
 	ErrorCode, ErrorMessage string
+	// SentRequests lists, after an abort, each request with effects that a service may have processed.
+	SentRequests []reprise.SentRequest
+	// FollowUp is the transaction that the abort has started, or nil.
+	FollowUp *Transaction
 	// Time is the cluster's time at the end.
 	Time   time.Time
 	result []byte
@@ -69,6 +75,7 @@ func (x *Transaction) recordOutcome(outcome *historypb.Outcome) {
 		ErrorCode: strings.Clone(outcome.ErrorCode), ErrorMessage: strings.Clone(outcome.ErrorMessage),
 		Time: x.cluster.Now(), result: bytes.Clone(outcome.Result),
 	}
+	x.addAbortDetails(outcome.AbortDetails)
 	x.replayLastStep(x.cluster.replayCount)
 }
 
@@ -129,6 +136,10 @@ func (x *Transaction) skipToEnd() {
 	x.cluster.t.Helper()
 	for x.IsOpen() {
 		x.lastWait = x.DescribeWait()
+		if t := x.findOpen(); t.MissedDeadline != 0 && x.cluster.time-t.MissedDeadline >= limits.DefaultDeadline.Microseconds() {
+			x.cluster.t.Fatalf("transaction %q cannot end: a request with effects keeps it open after its deadline, and it waits for %s",
+				x.id, x.lastWait)
+		}
 		// Every open transaction has a timer for its deadline.
 		x.cluster.skipToNextEvent(math.MaxInt64)
 	}
@@ -167,27 +178,4 @@ func (x *Transaction) RequireAbort(expectedCode string) Outcome {
 		x.cluster.t.Fatalf("transaction %q %s, expected an abort with %s", x.id, x.describeOutcome(), expectedCode)
 	}
 	return *x.outcome
-}
-
-// Cancel aborts the transaction with the code cancelled, unless it has already aborted.
-func (x *Transaction) Cancel() {
-	x.cluster.t.Helper()
-	x.cluster.requireNoError(x.TryCancel())
-}
-
-// TryCancel is like [Transaction.Cancel], but returns an error if the transaction has committed or its program
-// has disabled cancellation.
-func (x *Transaction) TryCancel() error {
-	c := x.cluster
-	c.t.Helper()
-	number, isOpen := x.home.state.FindTransactionNumber(x.id)
-	if isOpen && x.home.state.FindTransaction(number).CancellationDisabled {
-		return fmt.Errorf("the program of transaction %q has disabled cancellation", x.id)
-	}
-	if x.outcome != nil && x.outcome.ErrorCode == "" {
-		return fmt.Errorf("transaction %q has already committed", x.id)
-	}
-	x.home.nextEntry.Cancellations = append(x.home.nextEntry.Cancellations, x.id)
-	c.finishWrite()
-	return nil
 }

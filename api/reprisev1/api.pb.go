@@ -344,9 +344,13 @@ type Error struct {
 	LeaderSlot *uint32 `protobuf:"varint,3,opt,name=leader_slot,json=leaderSlot,proto3,oneof" json:"leader_slot,omitempty"`
 	// With OUTCOME_UNKNOWN: this cancellation has aborted the transaction, whose outcome is not yet reported. The
 	// duplicate flag of a retry refers to this attempt.
-	CausedAbort   *bool `protobuf:"varint,4,opt,name=caused_abort,json=causedAbort,proto3,oneof" json:"caused_abort,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CausedAbort *bool `protobuf:"varint,4,opt,name=caused_abort,json=causedAbort,proto3,oneof" json:"caused_abort,omitempty"`
+	// With OUTCOME_UNKNOWN: the cancellation is durable, and will be decided without a retry. A retry gets its result.
+	CancellationPending *bool `protobuf:"varint,5,opt,name=cancellation_pending,json=cancellationPending,proto3,oneof" json:"cancellation_pending,omitempty"`
+	// With cancellation_pending: no earlier attempt had requested it. was_cancelled in a retry refers to this attempt.
+	BeganCancellation *bool `protobuf:"varint,6,opt,name=began_cancellation,json=beganCancellation,proto3,oneof" json:"began_cancellation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -403,6 +407,20 @@ func (x *Error) GetLeaderSlot() uint32 {
 func (x *Error) GetCausedAbort() bool {
 	if x != nil && x.CausedAbort != nil {
 		return *x.CausedAbort
+	}
+	return false
+}
+
+func (x *Error) GetCancellationPending() bool {
+	if x != nil && x.CancellationPending != nil {
+		return *x.CancellationPending
+	}
+	return false
+}
+
+func (x *Error) GetBeganCancellation() bool {
+	if x != nil && x.BeganCancellation != nil {
+		return *x.BeganCancellation
 	}
 	return false
 }
@@ -634,7 +652,9 @@ type WriteResult struct {
 	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// With duplicate: the ID's first use is past the retention period. If it ended before format version 4, this request
 	// was not compared with it.
-	Expired       bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
+	// With duplicate, for a cancellation or a termination: the transaction has the code "cancelled".
+	WasCancelled  *bool `protobuf:"varint,10,opt,name=was_cancelled,json=wasCancelled,proto3,oneof" json:"was_cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,12 +710,20 @@ func (x *WriteResult) GetExpired() bool {
 	return false
 }
 
+func (x *WriteResult) GetWasCancelled() bool {
+	if x != nil && x.WasCancelled != nil {
+		return *x.WasCancelled
+	}
+	return false
+}
+
 type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Starts        []*StartRequest        `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
 	Sends         []*MessageRequest      `protobuf:"bytes,2,rep,name=sends,proto3" json:"sends,omitempty"`
 	Publications  []*MessageRequest      `protobuf:"bytes,3,rep,name=publications,proto3" json:"publications,omitempty"`
 	Cancellations []*CancelRequest       `protobuf:"bytes,4,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
+	Terminations  []*CancelRequest       `protobuf:"bytes,5,rep,name=terminations,proto3" json:"terminations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +786,13 @@ func (x *SubmitRequest) GetCancellations() []*CancelRequest {
 	return nil
 }
 
+func (x *SubmitRequest) GetTerminations() []*CancelRequest {
+	if x != nil {
+		return x.Terminations
+	}
+	return nil
+}
+
 // SubmitResponse has one result per write, at the same index.
 type SubmitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -765,6 +800,7 @@ type SubmitResponse struct {
 	Sends         []*WriteResult         `protobuf:"bytes,2,rep,name=sends,proto3" json:"sends,omitempty"`
 	Publications  []*WriteResult         `protobuf:"bytes,3,rep,name=publications,proto3" json:"publications,omitempty"`
 	Cancellations []*WriteResult         `protobuf:"bytes,4,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
+	Terminations  []*WriteResult         `protobuf:"bytes,5,rep,name=terminations,proto3" json:"terminations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +863,13 @@ func (x *SubmitResponse) GetCancellations() []*WriteResult {
 	return nil
 }
 
+func (x *SubmitResponse) GetTerminations() []*WriteResult {
+	if x != nil {
+		return x.Terminations
+	}
+	return nil
+}
+
 type Transaction struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -843,15 +886,21 @@ type Transaction struct {
 	ReleasePending bool `protobuf:"varint,8,opt,name=release_pending,json=releasePending,proto3" json:"release_pending,omitempty"`
 	// Set on request, until the retention period has passed.
 	Audit *Audit `protobuf:"bytes,9,opt,name=audit,proto3" json:"audit,omitempty"`
-	// The transaction is open, and waits for a migration because its program panicked after HoldOnPanic.
+	// The transaction is open, and waits for an operator after a failure that must not abort it.
 	Held *bool `protobuf:"varint,10,opt,name=held,proto3,oneof" json:"held,omitempty"`
-	// The panic's value and stack, while the transaction is held. Only administrators get it.
+	// The cause, such as a panic's value and stack, while the transaction is held. Only administrators get it.
 	Diagnostic string `protobuf:"bytes,11,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	// The deployment of an open transaction, if it is held or the request includes the audit.
 	Deployment string `protobuf:"bytes,12,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	// The retention period has passed: status, error_code and timestamp remain. The result of a commit is then absent
 	// in JSON, and in protobuf it is the byte 0xff, which no CBOR decoder accepts.
-	Expired       bool `protobuf:"varint,13,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,13,opt,name=expired,proto3" json:"expired,omitempty"`
+	// The transaction is open, and a Cancel is undecided.
+	CancellationPending *bool `protobuf:"varint,14,opt,name=cancellation_pending,json=cancellationPending,proto3,oneof" json:"cancellation_pending,omitempty"`
+	// The transaction is open after its deadline, because a request with effects may have been processed.
+	Overdue *bool `protobuf:"varint,15,opt,name=overdue,proto3,oneof" json:"overdue,omitempty"`
+	// Set for an abort that has sent requests or a follow-up, until the retention period has passed.
+	Abort         *AbortDetails `protobuf:"bytes,16,opt,name=abort,proto3" json:"abort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +1026,150 @@ func (x *Transaction) GetExpired() bool {
 	return false
 }
 
+func (x *Transaction) GetCancellationPending() bool {
+	if x != nil && x.CancellationPending != nil {
+		return *x.CancellationPending
+	}
+	return false
+}
+
+func (x *Transaction) GetOverdue() bool {
+	if x != nil && x.Overdue != nil {
+		return *x.Overdue
+	}
+	return false
+}
+
+func (x *Transaction) GetAbort() *AbortDetails {
+	if x != nil {
+		return x.Abort
+	}
+	return nil
+}
+
+type AbortDetails struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SentRequests []*SentRequest         `protobuf:"bytes,1,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
+	// The transaction that StartOnAbort has started.
+	FollowUpId    string `protobuf:"bytes,2,opt,name=follow_up_id,json=followUpId,proto3" json:"follow_up_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortDetails) Reset() {
+	*x = AbortDetails{}
+	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortDetails) ProtoMessage() {}
+
+func (x *AbortDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortDetails.ProtoReflect.Descriptor instead.
+func (*AbortDetails) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AbortDetails) GetSentRequests() []*SentRequest {
+	if x != nil {
+		return x.SentRequests
+	}
+	return nil
+}
+
+func (x *AbortDetails) GetFollowUpId() string {
+	if x != nil {
+		return x.FollowUpId
+	}
+	return ""
+}
+
+// SentRequest is a request to an endpoint that is not read-only, which the service may have processed.
+type SentRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Operation      uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	Endpoint       string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	IdempotencyKey string                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The record has a successful reply.
+	HasReply      bool `protobuf:"varint,4,opt,name=has_reply,json=hasReply,proto3" json:"has_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SentRequest) Reset() {
+	*x = SentRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SentRequest) ProtoMessage() {}
+
+func (x *SentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SentRequest.ProtoReflect.Descriptor instead.
+func (*SentRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SentRequest) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *SentRequest) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *SentRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *SentRequest) GetHasReply() bool {
+	if x != nil {
+		return x.HasReply
+	}
+	return false
+}
+
 type Audit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Program string                 `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
@@ -1000,7 +1193,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	mi := &file_reprise_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1205,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	mi := &file_reprise_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1218,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Audit) GetProgram() string {
@@ -1102,7 +1295,7 @@ type CounterChange struct {
 
 func (x *CounterChange) Reset() {
 	*x = CounterChange{}
-	mi := &file_reprise_v1_api_proto_msgTypes[10]
+	mi := &file_reprise_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1307,7 @@ func (x *CounterChange) String() string {
 func (*CounterChange) ProtoMessage() {}
 
 func (x *CounterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[10]
+	mi := &file_reprise_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1320,7 @@ func (x *CounterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterChange.ProtoReflect.Descriptor instead.
 func (*CounterChange) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CounterChange) GetCounter() string {
@@ -1163,7 +1356,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[11]
+	mi := &file_reprise_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1368,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[11]
+	mi := &file_reprise_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1381,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WaitRequest) GetId() string {
@@ -1222,7 +1415,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1427,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1440,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupRequest) GetIds() []string {
@@ -1274,7 +1467,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1479,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1492,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupResponse) GetTransactions() []*Transaction {
@@ -1324,7 +1517,7 @@ type StreamOutcomesRequest struct {
 
 func (x *StreamOutcomesRequest) Reset() {
 	*x = StreamOutcomesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1529,7 @@ func (x *StreamOutcomesRequest) String() string {
 func (*StreamOutcomesRequest) ProtoMessage() {}
 
 func (x *StreamOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1542,7 @@ func (x *StreamOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*StreamOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamOutcomesRequest) GetGroup() uint32 {
@@ -1391,7 +1584,7 @@ type OutcomeBatch struct {
 
 func (x *OutcomeBatch) Reset() {
 	*x = OutcomeBatch{}
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1596,7 @@ func (x *OutcomeBatch) String() string {
 func (*OutcomeBatch) ProtoMessage() {}
 
 func (x *OutcomeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1609,7 @@ func (x *OutcomeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeBatch.ProtoReflect.Descriptor instead.
 func (*OutcomeBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OutcomeBatch) GetTransactions() []*Transaction {
@@ -1445,7 +1638,7 @@ type ReadKey struct {
 
 func (x *ReadKey) Reset() {
 	*x = ReadKey{}
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1650,7 @@ func (x *ReadKey) String() string {
 func (*ReadKey) ProtoMessage() {}
 
 func (x *ReadKey) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1663,7 @@ func (x *ReadKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKey.ProtoReflect.Descriptor instead.
 func (*ReadKey) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadKey) GetCounter() string {
@@ -1503,7 +1696,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1708,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1721,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadRequest) GetKeys() []*ReadKey {
@@ -1552,7 +1745,7 @@ type ReadValue struct {
 
 func (x *ReadValue) Reset() {
 	*x = ReadValue{}
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1757,7 @@ func (x *ReadValue) String() string {
 func (*ReadValue) ProtoMessage() {}
 
 func (x *ReadValue) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1770,7 @@ func (x *ReadValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadValue.ProtoReflect.Descriptor instead.
 func (*ReadValue) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadValue) GetAmount() int64 {
@@ -1612,7 +1805,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1817,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1830,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadResponse) GetValues() []*ReadValue {
@@ -1665,7 +1858,7 @@ type FindNameRequest struct {
 
 func (x *FindNameRequest) Reset() {
 	*x = FindNameRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1870,7 @@ func (x *FindNameRequest) String() string {
 func (*FindNameRequest) ProtoMessage() {}
 
 func (x *FindNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1883,7 @@ func (x *FindNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNameRequest.ProtoReflect.Descriptor instead.
 func (*FindNameRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindNameRequest) GetCounter() string {
@@ -1716,7 +1909,7 @@ type FindNameResponse struct {
 
 func (x *FindNameResponse) Reset() {
 	*x = FindNameResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1921,7 @@ func (x *FindNameResponse) String() string {
 func (*FindNameResponse) ProtoMessage() {}
 
 func (x *FindNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1934,7 @@ func (x *FindNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNameResponse.ProtoReflect.Descriptor instead.
 func (*FindNameResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindNameResponse) GetExists() bool {
@@ -1759,7 +1952,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1964,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1977,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 type Topology struct {
@@ -1797,7 +1990,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2002,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2015,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Topology) GetClusterId() string {
@@ -1852,7 +2045,7 @@ type GroupAddresses struct {
 
 func (x *GroupAddresses) Reset() {
 	*x = GroupAddresses{}
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2057,7 @@ func (x *GroupAddresses) String() string {
 func (*GroupAddresses) ProtoMessage() {}
 
 func (x *GroupAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2070,7 @@ func (x *GroupAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAddresses.ProtoReflect.Descriptor instead.
 func (*GroupAddresses) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupAddresses) GetAddresses() []string {
@@ -1903,7 +2096,7 @@ type DeployRequest struct {
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2108,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2121,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeployRequest) GetExecutable() []byte {
@@ -1948,7 +2141,7 @@ type StageDeploymentRequest struct {
 
 func (x *StageDeploymentRequest) Reset() {
 	*x = StageDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2153,7 @@ func (x *StageDeploymentRequest) String() string {
 func (*StageDeploymentRequest) ProtoMessage() {}
 
 func (x *StageDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2166,7 @@ func (x *StageDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*StageDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StageDeploymentRequest) GetGroup() uint32 {
@@ -2000,7 +2193,7 @@ type ActivateDeploymentRequest struct {
 
 func (x *ActivateDeploymentRequest) Reset() {
 	*x = ActivateDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2205,7 @@ func (x *ActivateDeploymentRequest) String() string {
 func (*ActivateDeploymentRequest) ProtoMessage() {}
 
 func (x *ActivateDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2218,7 @@ func (x *ActivateDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*ActivateDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ActivateDeploymentRequest) GetGroup() uint32 {
@@ -2053,7 +2246,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2258,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2271,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Deployment) GetId() string {
@@ -2105,7 +2298,7 @@ type ListDeploymentsRequest struct {
 
 func (x *ListDeploymentsRequest) Reset() {
 	*x = ListDeploymentsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2310,7 @@ func (x *ListDeploymentsRequest) String() string {
 func (*ListDeploymentsRequest) ProtoMessage() {}
 
 func (x *ListDeploymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2323,7 @@ func (x *ListDeploymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeploymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListDeploymentsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListDeploymentsRequest) GetGroup() uint32 {
@@ -2152,7 +2345,7 @@ type ListDeploymentsResponse struct {
 
 func (x *ListDeploymentsResponse) Reset() {
 	*x = ListDeploymentsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2357,7 @@ func (x *ListDeploymentsResponse) String() string {
 func (*ListDeploymentsResponse) ProtoMessage() {}
 
 func (x *ListDeploymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2370,7 @@ func (x *ListDeploymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeploymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListDeploymentsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListDeploymentsResponse) GetDeployments() []*DeploymentStatus {
@@ -2208,7 +2401,7 @@ type MapSchema struct {
 
 func (x *MapSchema) Reset() {
 	*x = MapSchema{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2413,7 @@ func (x *MapSchema) String() string {
 func (*MapSchema) ProtoMessage() {}
 
 func (x *MapSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2426,7 @@ func (x *MapSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapSchema.ProtoReflect.Descriptor instead.
 func (*MapSchema) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MapSchema) GetName() string {
@@ -2281,7 +2474,7 @@ type DeploymentStatus struct {
 
 func (x *DeploymentStatus) Reset() {
 	*x = DeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2486,7 @@ func (x *DeploymentStatus) String() string {
 func (*DeploymentStatus) ProtoMessage() {}
 
 func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2499,7 @@ func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentStatus.ProtoReflect.Descriptor instead.
 func (*DeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DeploymentStatus) GetId() string {
@@ -2390,7 +2583,7 @@ type GroupDeploymentStatus struct {
 
 func (x *GroupDeploymentStatus) Reset() {
 	*x = GroupDeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2595,7 @@ func (x *GroupDeploymentStatus) String() string {
 func (*GroupDeploymentStatus) ProtoMessage() {}
 
 func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2608,7 @@ func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDeploymentStatus.ProtoReflect.Descriptor instead.
 func (*GroupDeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GroupDeploymentStatus) GetGroup() uint32 {
@@ -2505,7 +2698,7 @@ type ChangeDeploymentRequest struct {
 
 func (x *ChangeDeploymentRequest) Reset() {
 	*x = ChangeDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2710,7 @@ func (x *ChangeDeploymentRequest) String() string {
 func (*ChangeDeploymentRequest) ProtoMessage() {}
 
 func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2723,7 @@ func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangeDeploymentRequest) GetId() string {
@@ -2585,7 +2778,7 @@ type MigrateTransactionsRequest struct {
 
 func (x *MigrateTransactionsRequest) Reset() {
 	*x = MigrateTransactionsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2790,7 @@ func (x *MigrateTransactionsRequest) String() string {
 func (*MigrateTransactionsRequest) ProtoMessage() {}
 
 func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2803,7 @@ func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MigrateTransactionsRequest) GetGroup() uint32 {
@@ -2666,7 +2859,7 @@ type MigrateTransactionsResponse struct {
 
 func (x *MigrateTransactionsResponse) Reset() {
 	*x = MigrateTransactionsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2871,7 @@ func (x *MigrateTransactionsResponse) String() string {
 func (*MigrateTransactionsResponse) ProtoMessage() {}
 
 func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2884,7 @@ func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MigrateTransactionsResponse) GetCursor() string {
@@ -2733,7 +2926,7 @@ type MigrationFailure struct {
 
 func (x *MigrationFailure) Reset() {
 	*x = MigrationFailure{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2938,7 @@ func (x *MigrationFailure) String() string {
 func (*MigrationFailure) ProtoMessage() {}
 
 func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2951,7 @@ func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationFailure.ProtoReflect.Descriptor instead.
 func (*MigrationFailure) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MigrationFailure) GetTransactionId() string {
@@ -2790,7 +2983,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2995,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +3008,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 type NodeStatus struct {
@@ -2844,7 +3037,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +3049,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +3062,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeStatus) GetGroup() uint32 {
@@ -2979,15 +3172,19 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04cbor\x18\x01 \x01(\fR\x04cbor\x127\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x1b.reprise.v1.PayloadEncodingR\bencoding\x12\x12\n" +
-	"\x04json\x18\x03 \x01(\fR\x04json\"\xbb\x01\n" +
+	"\x04json\x18\x03 \x01(\fR\x04json\"\xd7\x02\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.reprise.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\vleader_slot\x18\x03 \x01(\rH\x00R\n" +
 	"leaderSlot\x88\x01\x01\x12&\n" +
-	"\fcaused_abort\x18\x04 \x01(\bH\x01R\vcausedAbort\x88\x01\x01B\x0e\n" +
+	"\fcaused_abort\x18\x04 \x01(\bH\x01R\vcausedAbort\x88\x01\x01\x126\n" +
+	"\x14cancellation_pending\x18\x05 \x01(\bH\x02R\x13cancellationPending\x88\x01\x01\x122\n" +
+	"\x12began_cancellation\x18\x06 \x01(\bH\x03R\x11beganCancellation\x88\x01\x01B\x0e\n" +
 	"\f_leader_slotB\x0f\n" +
-	"\r_caused_abort\"\x84\x01\n" +
+	"\r_caused_abortB\x17\n" +
+	"\x15_cancellation_pendingB\x15\n" +
+	"\x13_began_cancellation\"\x84\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12)\n" +
@@ -3009,21 +3206,26 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1f\n" +
 	"\rCancelRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"n\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xaa\x01\n" +
 	"\vWriteResult\x12\x1c\n" +
 	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.reprise.v1.ErrorR\x05error\x12\x18\n" +
-	"\aexpired\x18\x03 \x01(\bR\aexpired\"\xf4\x01\n" +
+	"\aexpired\x18\x03 \x01(\bR\aexpired\x12(\n" +
+	"\rwas_cancelled\x18\n" +
+	" \x01(\bH\x00R\fwasCancelled\x88\x01\x01B\x10\n" +
+	"\x0e_was_cancelled\"\xb3\x02\n" +
 	"\rSubmitRequest\x120\n" +
 	"\x06starts\x18\x01 \x03(\v2\x18.reprise.v1.StartRequestR\x06starts\x120\n" +
 	"\x05sends\x18\x02 \x03(\v2\x1a.reprise.v1.MessageRequestR\x05sends\x12>\n" +
 	"\fpublications\x18\x03 \x03(\v2\x1a.reprise.v1.MessageRequestR\fpublications\x12?\n" +
-	"\rcancellations\x18\x04 \x03(\v2\x19.reprise.v1.CancelRequestR\rcancellations\"\xec\x01\n" +
+	"\rcancellations\x18\x04 \x03(\v2\x19.reprise.v1.CancelRequestR\rcancellations\x12=\n" +
+	"\fterminations\x18\x05 \x03(\v2\x19.reprise.v1.CancelRequestR\fterminations\"\xa9\x02\n" +
 	"\x0eSubmitResponse\x12/\n" +
 	"\x06starts\x18\x01 \x03(\v2\x17.reprise.v1.WriteResultR\x06starts\x12-\n" +
 	"\x05sends\x18\x02 \x03(\v2\x17.reprise.v1.WriteResultR\x05sends\x12;\n" +
 	"\fpublications\x18\x03 \x03(\v2\x17.reprise.v1.WriteResultR\fpublications\x12=\n" +
-	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\"\xc7\x03\n" +
+	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\x12;\n" +
+	"\fterminations\x18\x05 \x03(\v2\x17.reprise.v1.WriteResultR\fterminations\"\xf3\x04\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1d.reprise.v1.TransactionStatusR\x06status\x12\x14\n" +
@@ -3043,8 +3245,23 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"deployment\x18\f \x01(\tR\n" +
 	"deployment\x12\x18\n" +
-	"\aexpired\x18\r \x01(\bR\aexpiredB\a\n" +
-	"\x05_held\"\xc6\x02\n" +
+	"\aexpired\x18\r \x01(\bR\aexpired\x126\n" +
+	"\x14cancellation_pending\x18\x0e \x01(\bH\x01R\x13cancellationPending\x88\x01\x01\x12\x1d\n" +
+	"\aoverdue\x18\x0f \x01(\bH\x02R\aoverdue\x88\x01\x01\x12.\n" +
+	"\x05abort\x18\x10 \x01(\v2\x18.reprise.v1.AbortDetailsR\x05abortB\a\n" +
+	"\x05_heldB\x17\n" +
+	"\x15_cancellation_pendingB\n" +
+	"\n" +
+	"\b_overdue\"n\n" +
+	"\fAbortDetails\x12<\n" +
+	"\rsent_requests\x18\x01 \x03(\v2\x17.reprise.v1.SentRequestR\fsentRequests\x12 \n" +
+	"\ffollow_up_id\x18\x02 \x01(\tR\n" +
+	"followUpId\"\x8d\x01\n" +
+	"\vSentRequest\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\rR\toperation\x12\x1a\n" +
+	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
+	"\thas_reply\x18\x04 \x01(\bR\bhasReply\"\xc6\x02\n" +
 	"\x05Audit\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x1e\n" +
 	"\n" +
@@ -3230,12 +3447,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x1bDEPLOYMENT_ACTION_ROLL_BACK\x10\x01\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x02\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x03\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x042\x94\x05\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x042\xd5\x05\n" +
 	"\x0eRepriseService\x12:\n" +
 	"\x05Start\x12\x18.reprise.v1.StartRequest\x1a\x17.reprise.v1.WriteResult\x12;\n" +
 	"\x04Send\x12\x1a.reprise.v1.MessageRequest\x1a\x17.reprise.v1.WriteResult\x12>\n" +
 	"\aPublish\x12\x1a.reprise.v1.MessageRequest\x1a\x17.reprise.v1.WriteResult\x12<\n" +
 	"\x06Cancel\x12\x19.reprise.v1.CancelRequest\x1a\x17.reprise.v1.WriteResult\x12?\n" +
+	"\tTerminate\x12\x19.reprise.v1.CancelRequest\x1a\x17.reprise.v1.WriteResult\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x128\n" +
 	"\x04Wait\x12\x17.reprise.v1.WaitRequest\x1a\x17.reprise.v1.Transaction\x12?\n" +
 	"\x06Lookup\x12\x19.reprise.v1.LookupRequest\x1a\x1a.reprise.v1.LookupResponse\x12O\n" +
@@ -3265,7 +3483,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(PayloadEncoding)(0),                // 0: reprise.v1.PayloadEncoding
 	(ErrorCode)(0),                      // 1: reprise.v1.ErrorCode
@@ -3280,112 +3498,120 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),               // 10: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),              // 11: reprise.v1.SubmitResponse
 	(*Transaction)(nil),                 // 12: reprise.v1.Transaction
-	(*Audit)(nil),                       // 13: reprise.v1.Audit
-	(*CounterChange)(nil),               // 14: reprise.v1.CounterChange
-	(*WaitRequest)(nil),                 // 15: reprise.v1.WaitRequest
-	(*LookupRequest)(nil),               // 16: reprise.v1.LookupRequest
-	(*LookupResponse)(nil),              // 17: reprise.v1.LookupResponse
-	(*StreamOutcomesRequest)(nil),       // 18: reprise.v1.StreamOutcomesRequest
-	(*OutcomeBatch)(nil),                // 19: reprise.v1.OutcomeBatch
-	(*ReadKey)(nil),                     // 20: reprise.v1.ReadKey
-	(*ReadRequest)(nil),                 // 21: reprise.v1.ReadRequest
-	(*ReadValue)(nil),                   // 22: reprise.v1.ReadValue
-	(*ReadResponse)(nil),                // 23: reprise.v1.ReadResponse
-	(*FindNameRequest)(nil),             // 24: reprise.v1.FindNameRequest
-	(*FindNameResponse)(nil),            // 25: reprise.v1.FindNameResponse
-	(*GetTopologyRequest)(nil),          // 26: reprise.v1.GetTopologyRequest
-	(*Topology)(nil),                    // 27: reprise.v1.Topology
-	(*GroupAddresses)(nil),              // 28: reprise.v1.GroupAddresses
-	(*DeployRequest)(nil),               // 29: reprise.v1.DeployRequest
-	(*StageDeploymentRequest)(nil),      // 30: reprise.v1.StageDeploymentRequest
-	(*ActivateDeploymentRequest)(nil),   // 31: reprise.v1.ActivateDeploymentRequest
-	(*Deployment)(nil),                  // 32: reprise.v1.Deployment
-	(*ListDeploymentsRequest)(nil),      // 33: reprise.v1.ListDeploymentsRequest
-	(*ListDeploymentsResponse)(nil),     // 34: reprise.v1.ListDeploymentsResponse
-	(*MapSchema)(nil),                   // 35: reprise.v1.MapSchema
-	(*DeploymentStatus)(nil),            // 36: reprise.v1.DeploymentStatus
-	(*GroupDeploymentStatus)(nil),       // 37: reprise.v1.GroupDeploymentStatus
-	(*ChangeDeploymentRequest)(nil),     // 38: reprise.v1.ChangeDeploymentRequest
-	(*MigrateTransactionsRequest)(nil),  // 39: reprise.v1.MigrateTransactionsRequest
-	(*MigrateTransactionsResponse)(nil), // 40: reprise.v1.MigrateTransactionsResponse
-	(*MigrationFailure)(nil),            // 41: reprise.v1.MigrationFailure
-	(*GetNodeStatusRequest)(nil),        // 42: reprise.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                  // 43: reprise.v1.NodeStatus
-	nil,                                 // 44: reprise.v1.MessageRequest.AttributesEntry
+	(*AbortDetails)(nil),                // 13: reprise.v1.AbortDetails
+	(*SentRequest)(nil),                 // 14: reprise.v1.SentRequest
+	(*Audit)(nil),                       // 15: reprise.v1.Audit
+	(*CounterChange)(nil),               // 16: reprise.v1.CounterChange
+	(*WaitRequest)(nil),                 // 17: reprise.v1.WaitRequest
+	(*LookupRequest)(nil),               // 18: reprise.v1.LookupRequest
+	(*LookupResponse)(nil),              // 19: reprise.v1.LookupResponse
+	(*StreamOutcomesRequest)(nil),       // 20: reprise.v1.StreamOutcomesRequest
+	(*OutcomeBatch)(nil),                // 21: reprise.v1.OutcomeBatch
+	(*ReadKey)(nil),                     // 22: reprise.v1.ReadKey
+	(*ReadRequest)(nil),                 // 23: reprise.v1.ReadRequest
+	(*ReadValue)(nil),                   // 24: reprise.v1.ReadValue
+	(*ReadResponse)(nil),                // 25: reprise.v1.ReadResponse
+	(*FindNameRequest)(nil),             // 26: reprise.v1.FindNameRequest
+	(*FindNameResponse)(nil),            // 27: reprise.v1.FindNameResponse
+	(*GetTopologyRequest)(nil),          // 28: reprise.v1.GetTopologyRequest
+	(*Topology)(nil),                    // 29: reprise.v1.Topology
+	(*GroupAddresses)(nil),              // 30: reprise.v1.GroupAddresses
+	(*DeployRequest)(nil),               // 31: reprise.v1.DeployRequest
+	(*StageDeploymentRequest)(nil),      // 32: reprise.v1.StageDeploymentRequest
+	(*ActivateDeploymentRequest)(nil),   // 33: reprise.v1.ActivateDeploymentRequest
+	(*Deployment)(nil),                  // 34: reprise.v1.Deployment
+	(*ListDeploymentsRequest)(nil),      // 35: reprise.v1.ListDeploymentsRequest
+	(*ListDeploymentsResponse)(nil),     // 36: reprise.v1.ListDeploymentsResponse
+	(*MapSchema)(nil),                   // 37: reprise.v1.MapSchema
+	(*DeploymentStatus)(nil),            // 38: reprise.v1.DeploymentStatus
+	(*GroupDeploymentStatus)(nil),       // 39: reprise.v1.GroupDeploymentStatus
+	(*ChangeDeploymentRequest)(nil),     // 40: reprise.v1.ChangeDeploymentRequest
+	(*MigrateTransactionsRequest)(nil),  // 41: reprise.v1.MigrateTransactionsRequest
+	(*MigrateTransactionsResponse)(nil), // 42: reprise.v1.MigrateTransactionsResponse
+	(*MigrationFailure)(nil),            // 43: reprise.v1.MigrationFailure
+	(*GetNodeStatusRequest)(nil),        // 44: reprise.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                  // 45: reprise.v1.NodeStatus
+	nil,                                 // 46: reprise.v1.MessageRequest.AttributesEntry
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.Payload.encoding:type_name -> reprise.v1.PayloadEncoding
 	1,  // 1: reprise.v1.Error.code:type_name -> reprise.v1.ErrorCode
 	4,  // 2: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
 	4,  // 3: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
-	44, // 4: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
+	46, // 4: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
 	5,  // 5: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
 	6,  // 6: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
 	7,  // 7: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
 	7,  // 8: reprise.v1.SubmitRequest.publications:type_name -> reprise.v1.MessageRequest
 	8,  // 9: reprise.v1.SubmitRequest.cancellations:type_name -> reprise.v1.CancelRequest
-	9,  // 10: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
-	9,  // 11: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
-	9,  // 12: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
-	9,  // 13: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
-	2,  // 14: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
-	4,  // 15: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
-	13, // 16: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
-	4,  // 17: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
-	14, // 18: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
-	12, // 19: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
-	12, // 20: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
-	20, // 21: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
-	4,  // 22: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
-	22, // 23: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
-	28, // 24: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
-	36, // 25: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
-	35, // 26: reprise.v1.ListDeploymentsResponse.map_fields:type_name -> reprise.v1.MapSchema
-	37, // 27: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
-	35, // 28: reprise.v1.DeploymentStatus.map_schemas:type_name -> reprise.v1.MapSchema
-	3,  // 29: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
-	41, // 30: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
-	6,  // 31: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
-	7,  // 32: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
-	7,  // 33: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
-	8,  // 34: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 35: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	15, // 36: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
-	16, // 37: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
-	18, // 38: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
-	21, // 39: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
-	26, // 40: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
-	29, // 41: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
-	30, // 42: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
-	31, // 43: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
-	33, // 44: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
-	38, // 45: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
-	39, // 46: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
-	42, // 47: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
-	24, // 48: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
-	9,  // 49: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
-	9,  // 50: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
-	9,  // 51: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
-	9,  // 52: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
-	11, // 53: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	12, // 54: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
-	17, // 55: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
-	19, // 56: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
-	23, // 57: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
-	27, // 58: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
-	32, // 59: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
-	32, // 60: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
-	32, // 61: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
-	34, // 62: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
-	32, // 63: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
-	40, // 64: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
-	43, // 65: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
-	25, // 66: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
-	49, // [49:67] is the sub-list for method output_type
-	31, // [31:49] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	8,  // 10: reprise.v1.SubmitRequest.terminations:type_name -> reprise.v1.CancelRequest
+	9,  // 11: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
+	9,  // 12: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
+	9,  // 13: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
+	9,  // 14: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
+	9,  // 15: reprise.v1.SubmitResponse.terminations:type_name -> reprise.v1.WriteResult
+	2,  // 16: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
+	4,  // 17: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
+	15, // 18: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
+	13, // 19: reprise.v1.Transaction.abort:type_name -> reprise.v1.AbortDetails
+	14, // 20: reprise.v1.AbortDetails.sent_requests:type_name -> reprise.v1.SentRequest
+	4,  // 21: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
+	16, // 22: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
+	12, // 23: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
+	12, // 24: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
+	22, // 25: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
+	4,  // 26: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
+	24, // 27: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
+	30, // 28: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
+	38, // 29: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
+	37, // 30: reprise.v1.ListDeploymentsResponse.map_fields:type_name -> reprise.v1.MapSchema
+	39, // 31: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
+	37, // 32: reprise.v1.DeploymentStatus.map_schemas:type_name -> reprise.v1.MapSchema
+	3,  // 33: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
+	43, // 34: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
+	6,  // 35: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
+	7,  // 36: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
+	7,  // 37: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
+	8,  // 38: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	8,  // 39: reprise.v1.RepriseService.Terminate:input_type -> reprise.v1.CancelRequest
+	10, // 40: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	17, // 41: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
+	18, // 42: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
+	20, // 43: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
+	23, // 44: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
+	28, // 45: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
+	31, // 46: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
+	32, // 47: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
+	33, // 48: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
+	35, // 49: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
+	40, // 50: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
+	41, // 51: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
+	44, // 52: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
+	26, // 53: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
+	9,  // 54: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
+	9,  // 55: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
+	9,  // 56: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
+	9,  // 57: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
+	9,  // 58: reprise.v1.RepriseService.Terminate:output_type -> reprise.v1.WriteResult
+	11, // 59: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	12, // 60: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
+	19, // 61: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
+	21, // 62: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
+	25, // 63: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
+	29, // 64: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
+	34, // 65: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
+	34, // 66: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
+	34, // 67: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
+	36, // 68: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
+	34, // 69: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
+	42, // 70: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
+	45, // 71: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
+	27, // 72: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
+	54, // [54:73] is the sub-list for method output_type
+	35, // [35:54] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -3394,17 +3620,18 @@ func file_reprise_v1_api_proto_init() {
 		return
 	}
 	file_reprise_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[31].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

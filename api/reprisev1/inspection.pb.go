@@ -288,7 +288,9 @@ type TransactionSummary struct {
 	// Also set for an open transaction that is about to abort.
 	ErrorCode string `protobuf:"bytes,9,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	// Each kind occurs at most once.
-	WaitsFor      []WaitKind `protobuf:"varint,10,rep,packed,name=waits_for,json=waitsFor,proto3,enum=reprise.v1.WaitKind" json:"waits_for,omitempty"`
+	WaitsFor []WaitKind `protobuf:"varint,10,rep,packed,name=waits_for,json=waitsFor,proto3,enum=reprise.v1.WaitKind" json:"waits_for,omitempty"`
+	// The transaction is open after its deadline.
+	Overdue       *bool `protobuf:"varint,20,opt,name=overdue,proto3,oneof" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +395,13 @@ func (x *TransactionSummary) GetWaitsFor() []WaitKind {
 	return nil
 }
 
+func (x *TransactionSummary) GetOverdue() bool {
+	if x != nil && x.Overdue != nil {
+		return *x.Overdue
+	}
+	return false
+}
+
 // TransactionDescription is not a snapshot: the participants are asked after the home group.
 type TransactionDescription struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -401,10 +410,18 @@ type TransactionDescription struct {
 	ObservationTimeMicros int64 `protobuf:"varint,2,opt,name=observation_time_micros,json=observationTimeMicros,proto3" json:"observation_time_micros,omitempty"`
 	DeploymentPaused      bool  `protobuf:"varint,3,opt,name=deployment_paused,json=deploymentPaused,proto3" json:"deployment_paused,omitempty"`
 	CancellationDisabled  bool  `protobuf:"varint,4,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
-	// The log time since which a cancellation waits for earlier work and suspends requests, or zero.
-	// From format version 4.
+	// The log time since which a cancellation is pending, or zero.
 	CancellationRequestTimeMicros int64 `protobuf:"varint,19,opt,name=cancellation_request_time_micros,json=cancellationRequestTimeMicros,proto3" json:"cancellation_request_time_micros,omitempty"`
-	// The value and the stack of a panic.
+	// What a pending cancellation or a passed deadline waits for, in words.
+	AbortWaits []string `protobuf:"bytes,30,rep,name=abort_waits,json=abortWaits,proto3" json:"abort_waits,omitempty"`
+	// The transaction is open, and Cancel is refused because of sent_requests.
+	Protected bool `protobuf:"varint,32,opt,name=protected,proto3" json:"protected,omitempty"`
+	// The requests with effects that may have been processed. Empty after a commit.
+	SentRequests []*SentRequest `protobuf:"bytes,33,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
+	// The program that an abort of this open transaction would start, and the transaction that its abort has started.
+	FollowUpProgram string `protobuf:"bytes,34,opt,name=follow_up_program,json=followUpProgram,proto3" json:"follow_up_program,omitempty"`
+	FollowUpId      string `protobuf:"bytes,35,opt,name=follow_up_id,json=followUpId,proto3" json:"follow_up_id,omitempty"`
+	// The value and the stack of a panic, or another cause of a hold.
 	Diagnostic string   `protobuf:"bytes,5,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	Input      *Payload `protobuf:"bytes,6,opt,name=input,proto3" json:"input,omitempty"`
 	// Tentative unless the transaction has committed, like effects.
@@ -495,6 +512,41 @@ func (x *TransactionDescription) GetCancellationRequestTimeMicros() int64 {
 		return x.CancellationRequestTimeMicros
 	}
 	return 0
+}
+
+func (x *TransactionDescription) GetAbortWaits() []string {
+	if x != nil {
+		return x.AbortWaits
+	}
+	return nil
+}
+
+func (x *TransactionDescription) GetProtected() bool {
+	if x != nil {
+		return x.Protected
+	}
+	return false
+}
+
+func (x *TransactionDescription) GetSentRequests() []*SentRequest {
+	if x != nil {
+		return x.SentRequests
+	}
+	return nil
+}
+
+func (x *TransactionDescription) GetFollowUpProgram() string {
+	if x != nil {
+		return x.FollowUpProgram
+	}
+	return ""
+}
+
+func (x *TransactionDescription) GetFollowUpId() string {
+	if x != nil {
+		return x.FollowUpId
+	}
+	return ""
 }
 
 func (x *TransactionDescription) GetDiagnostic() string {
@@ -1555,6 +1607,8 @@ type TransactionFilter struct {
 	WaitsFor            []WaitKind `protobuf:"varint,8,rep,packed,name=waits_for,json=waitsFor,proto3,enum=reprise.v1.WaitKind" json:"waits_for,omitempty"`
 	// Home groups.
 	Groups []uint32 `protobuf:"varint,9,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// Transactions that are open after their deadline.
+	Overdue bool `protobuf:"varint,20,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// Open transactions from before format version 4 that hold the lock of a map entry, and have read another value
 	// than its committed one. Every group must have format version 4, because earlier releases ignore this field.
 	HasWrongRead  bool `protobuf:"varint,10,opt,name=has_wrong_read,json=hasWrongRead,proto3" json:"has_wrong_read,omitempty"`
@@ -1653,6 +1707,13 @@ func (x *TransactionFilter) GetGroups() []uint32 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *TransactionFilter) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
 }
 
 func (x *TransactionFilter) GetHasWrongRead() bool {
@@ -2218,7 +2279,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x1breprise/v1/inspection.proto\x12\n" +
 	"reprise.v1\x1a\x14reprise/v1/api.proto\",\n" +
 	"\x1aDescribeTransactionRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xf9\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa4\x03\n" +
 	"\x12TransactionSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.reprise.v1.TransactionStateR\x06status\x12\x14\n" +
@@ -2233,13 +2294,23 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\t \x01(\tR\terrorCode\x121\n" +
 	"\twaits_for\x18\n" +
-	" \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\"\x9c\a\n" +
+	" \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\x12\x1d\n" +
+	"\aoverdue\x18\x14 \x01(\bH\x00R\aoverdue\x88\x01\x01B\n" +
+	"\n" +
+	"\b_overdue\"\xe7\b\n" +
 	"\x16TransactionDescription\x128\n" +
 	"\asummary\x18\x01 \x01(\v2\x1e.reprise.v1.TransactionSummaryR\asummary\x126\n" +
 	"\x17observation_time_micros\x18\x02 \x01(\x03R\x15observationTimeMicros\x12+\n" +
 	"\x11deployment_paused\x18\x03 \x01(\bR\x10deploymentPaused\x123\n" +
 	"\x15cancellation_disabled\x18\x04 \x01(\bR\x14cancellationDisabled\x12G\n" +
-	" cancellation_request_time_micros\x18\x13 \x01(\x03R\x1dcancellationRequestTimeMicros\x12\x1e\n" +
+	" cancellation_request_time_micros\x18\x13 \x01(\x03R\x1dcancellationRequestTimeMicros\x12\x1f\n" +
+	"\vabort_waits\x18\x1e \x03(\tR\n" +
+	"abortWaits\x12\x1c\n" +
+	"\tprotected\x18  \x01(\bR\tprotected\x12<\n" +
+	"\rsent_requests\x18! \x03(\v2\x17.reprise.v1.SentRequestR\fsentRequests\x12*\n" +
+	"\x11follow_up_program\x18\" \x01(\tR\x0ffollowUpProgram\x12 \n" +
+	"\ffollow_up_id\x18# \x01(\tR\n" +
+	"followUpId\x12\x1e\n" +
 	"\n" +
 	"diagnostic\x18\x05 \x01(\tR\n" +
 	"diagnostic\x12)\n" +
@@ -2341,7 +2412,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1f\n" +
 	"\vtime_micros\x18\x03 \x01(\x03R\n" +
 	"timeMicros\x12\x1c\n" +
-	"\tscheduled\x18\x04 \x01(\bR\tscheduled\"\x9a\x03\n" +
+	"\tscheduled\x18\x04 \x01(\bR\tscheduled\"\xb4\x03\n" +
 	"\x11TransactionFilter\x128\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1c.reprise.v1.TransactionStateR\bstatuses\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2354,7 +2425,8 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x14started_after_micros\x18\x06 \x01(\x03R\x12startedAfterMicros\x122\n" +
 	"\x15started_before_micros\x18\a \x01(\x03R\x13startedBeforeMicros\x121\n" +
 	"\twaits_for\x18\b \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\x12\x16\n" +
-	"\x06groups\x18\t \x03(\rR\x06groups\x12$\n" +
+	"\x06groups\x18\t \x03(\rR\x06groups\x12\x18\n" +
+	"\aoverdue\x18\x14 \x01(\bR\aoverdue\x12$\n" +
 	"\x0ehas_wrong_read\x18\n" +
 	" \x01(\bR\fhasWrongRead\"\x85\x01\n" +
 	"\x17ListTransactionsRequest\x125\n" +
@@ -2467,52 +2539,54 @@ var file_reprise_v1_inspection_proto_goTypes = []any{
 	(*ExportCountersRequest)(nil),      // 24: reprise.v1.ExportCountersRequest
 	(*CounterBatch)(nil),               // 25: reprise.v1.CounterBatch
 	(*CounterValue)(nil),               // 26: reprise.v1.CounterValue
-	(*Payload)(nil),                    // 27: reprise.v1.Payload
+	(*SentRequest)(nil),                // 27: reprise.v1.SentRequest
+	(*Payload)(nil),                    // 28: reprise.v1.Payload
 }
 var file_reprise_v1_inspection_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.TransactionSummary.status:type_name -> reprise.v1.TransactionState
 	1,  // 1: reprise.v1.TransactionSummary.waits_for:type_name -> reprise.v1.WaitKind
 	4,  // 2: reprise.v1.TransactionDescription.summary:type_name -> reprise.v1.TransactionSummary
-	27, // 3: reprise.v1.TransactionDescription.input:type_name -> reprise.v1.Payload
-	27, // 4: reprise.v1.TransactionDescription.result:type_name -> reprise.v1.Payload
-	8,  // 5: reprise.v1.TransactionDescription.waits:type_name -> reprise.v1.TransactionWait
-	12, // 6: reprise.v1.TransactionDescription.choices:type_name -> reprise.v1.RecordedChoice
-	13, // 7: reprise.v1.TransactionDescription.participants:type_name -> reprise.v1.ParticipantDescription
-	15, // 8: reprise.v1.TransactionDescription.attestations:type_name -> reprise.v1.ReplicaAttestation
-	16, // 9: reprise.v1.TransactionDescription.timeline:type_name -> reprise.v1.TimelineEvent
-	7,  // 10: reprise.v1.ObjectKey.attributes:type_name -> reprise.v1.MessageAttribute
-	1,  // 11: reprise.v1.TransactionWait.kind:type_name -> reprise.v1.WaitKind
-	6,  // 12: reprise.v1.TransactionWait.keys:type_name -> reprise.v1.ObjectKey
-	9,  // 13: reprise.v1.TransactionWait.blockers:type_name -> reprise.v1.BlockingTransaction
-	10, // 14: reprise.v1.TransactionWait.unmatched_messages:type_name -> reprise.v1.UnmatchedMessage
-	11, // 15: reprise.v1.TransactionWait.fetch:type_name -> reprise.v1.FetchProgress
-	6,  // 16: reprise.v1.UnmatchedMessage.key:type_name -> reprise.v1.ObjectKey
-	27, // 17: reprise.v1.UnmatchedMessage.payload:type_name -> reprise.v1.Payload
-	27, // 18: reprise.v1.RecordedChoice.value:type_name -> reprise.v1.Payload
-	14, // 19: reprise.v1.ParticipantDescription.holds:type_name -> reprise.v1.GrantedHold
-	1,  // 20: reprise.v1.GrantedHold.kind:type_name -> reprise.v1.WaitKind
-	6,  // 21: reprise.v1.GrantedHold.key:type_name -> reprise.v1.ObjectKey
-	2,  // 22: reprise.v1.ReplicaAttestation.state:type_name -> reprise.v1.AttestationState
-	0,  // 23: reprise.v1.TransactionFilter.statuses:type_name -> reprise.v1.TransactionState
-	1,  // 24: reprise.v1.TransactionFilter.waits_for:type_name -> reprise.v1.WaitKind
-	17, // 25: reprise.v1.ListTransactionsRequest.filter:type_name -> reprise.v1.TransactionFilter
-	4,  // 26: reprise.v1.ListTransactionsResponse.transactions:type_name -> reprise.v1.TransactionSummary
-	20, // 27: reprise.v1.ListTransactionsResponse.unreachable_groups:type_name -> reprise.v1.UnreachableGroup
-	23, // 28: reprise.v1.ListReservationsResponse.keys:type_name -> reprise.v1.CounterReservations
-	26, // 29: reprise.v1.CounterBatch.values:type_name -> reprise.v1.CounterValue
-	3,  // 30: reprise.v1.InspectionService.DescribeTransaction:input_type -> reprise.v1.DescribeTransactionRequest
-	18, // 31: reprise.v1.InspectionService.ListTransactions:input_type -> reprise.v1.ListTransactionsRequest
-	21, // 32: reprise.v1.InspectionService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	24, // 33: reprise.v1.InspectionService.ExportCounters:input_type -> reprise.v1.ExportCountersRequest
-	5,  // 34: reprise.v1.InspectionService.DescribeTransaction:output_type -> reprise.v1.TransactionDescription
-	19, // 35: reprise.v1.InspectionService.ListTransactions:output_type -> reprise.v1.ListTransactionsResponse
-	22, // 36: reprise.v1.InspectionService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	25, // 37: reprise.v1.InspectionService.ExportCounters:output_type -> reprise.v1.CounterBatch
-	34, // [34:38] is the sub-list for method output_type
-	30, // [30:34] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	27, // 3: reprise.v1.TransactionDescription.sent_requests:type_name -> reprise.v1.SentRequest
+	28, // 4: reprise.v1.TransactionDescription.input:type_name -> reprise.v1.Payload
+	28, // 5: reprise.v1.TransactionDescription.result:type_name -> reprise.v1.Payload
+	8,  // 6: reprise.v1.TransactionDescription.waits:type_name -> reprise.v1.TransactionWait
+	12, // 7: reprise.v1.TransactionDescription.choices:type_name -> reprise.v1.RecordedChoice
+	13, // 8: reprise.v1.TransactionDescription.participants:type_name -> reprise.v1.ParticipantDescription
+	15, // 9: reprise.v1.TransactionDescription.attestations:type_name -> reprise.v1.ReplicaAttestation
+	16, // 10: reprise.v1.TransactionDescription.timeline:type_name -> reprise.v1.TimelineEvent
+	7,  // 11: reprise.v1.ObjectKey.attributes:type_name -> reprise.v1.MessageAttribute
+	1,  // 12: reprise.v1.TransactionWait.kind:type_name -> reprise.v1.WaitKind
+	6,  // 13: reprise.v1.TransactionWait.keys:type_name -> reprise.v1.ObjectKey
+	9,  // 14: reprise.v1.TransactionWait.blockers:type_name -> reprise.v1.BlockingTransaction
+	10, // 15: reprise.v1.TransactionWait.unmatched_messages:type_name -> reprise.v1.UnmatchedMessage
+	11, // 16: reprise.v1.TransactionWait.fetch:type_name -> reprise.v1.FetchProgress
+	6,  // 17: reprise.v1.UnmatchedMessage.key:type_name -> reprise.v1.ObjectKey
+	28, // 18: reprise.v1.UnmatchedMessage.payload:type_name -> reprise.v1.Payload
+	28, // 19: reprise.v1.RecordedChoice.value:type_name -> reprise.v1.Payload
+	14, // 20: reprise.v1.ParticipantDescription.holds:type_name -> reprise.v1.GrantedHold
+	1,  // 21: reprise.v1.GrantedHold.kind:type_name -> reprise.v1.WaitKind
+	6,  // 22: reprise.v1.GrantedHold.key:type_name -> reprise.v1.ObjectKey
+	2,  // 23: reprise.v1.ReplicaAttestation.state:type_name -> reprise.v1.AttestationState
+	0,  // 24: reprise.v1.TransactionFilter.statuses:type_name -> reprise.v1.TransactionState
+	1,  // 25: reprise.v1.TransactionFilter.waits_for:type_name -> reprise.v1.WaitKind
+	17, // 26: reprise.v1.ListTransactionsRequest.filter:type_name -> reprise.v1.TransactionFilter
+	4,  // 27: reprise.v1.ListTransactionsResponse.transactions:type_name -> reprise.v1.TransactionSummary
+	20, // 28: reprise.v1.ListTransactionsResponse.unreachable_groups:type_name -> reprise.v1.UnreachableGroup
+	23, // 29: reprise.v1.ListReservationsResponse.keys:type_name -> reprise.v1.CounterReservations
+	26, // 30: reprise.v1.CounterBatch.values:type_name -> reprise.v1.CounterValue
+	3,  // 31: reprise.v1.InspectionService.DescribeTransaction:input_type -> reprise.v1.DescribeTransactionRequest
+	18, // 32: reprise.v1.InspectionService.ListTransactions:input_type -> reprise.v1.ListTransactionsRequest
+	21, // 33: reprise.v1.InspectionService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	24, // 34: reprise.v1.InspectionService.ExportCounters:input_type -> reprise.v1.ExportCountersRequest
+	5,  // 35: reprise.v1.InspectionService.DescribeTransaction:output_type -> reprise.v1.TransactionDescription
+	19, // 36: reprise.v1.InspectionService.ListTransactions:output_type -> reprise.v1.ListTransactionsResponse
+	22, // 37: reprise.v1.InspectionService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	25, // 38: reprise.v1.InspectionService.ExportCounters:output_type -> reprise.v1.CounterBatch
+	35, // [35:39] is the sub-list for method output_type
+	31, // [31:35] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_inspection_proto_init() }
@@ -2521,6 +2595,7 @@ func file_reprise_v1_inspection_proto_init() {
 		return
 	}
 	file_reprise_v1_api_proto_init()
+	file_reprise_v1_inspection_proto_msgTypes[1].OneofWrappers = []any{}
 	file_reprise_v1_inspection_proto_msgTypes[5].OneofWrappers = []any{}
 	file_reprise_v1_inspection_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -50,6 +50,13 @@ type descriptionPrinter struct {
 func (p descriptionPrinter) printAll() error {
 	p.printFields()
 	p.printWaits()
+	p.printSection("The abort waits for", p.AbortWaits)
+	var requests []string
+	for _, request := range p.SentRequests {
+		requests = append(requests, fmt.Sprintf("operation %d: %s", request.Operation,
+			formatSentRequest(request.Endpoint, request.IdempotencyKey, request.HasReply)))
+	}
+	p.printSection("Requests with effects", requests)
 	p.printSection("Diagnostic", strings.FieldsFunc(strings.ReplaceAll(p.Diagnostic, "\t", "    "), func(character rune) bool { return character == '\n' }))
 	p.printHolds()
 	var choices []string
@@ -128,8 +135,15 @@ func (p descriptionPrinter) printFields() {
 	if p.CancellationDisabled {
 		p.addField("Cancellation", "disabled by the program")
 	} else if p.CancellationRequestTimeMicros != 0 {
-		p.addField("Cancellation", "waiting since "+p.formatTime(p.CancellationRequestTimeMicros)+"; it suspends unsent requests")
+		p.addField("Cancellation", "pending since "+p.formatTime(p.CancellationRequestTimeMicros))
+	} else if p.Protected {
+		p.addField("Cancellation", "refused, because a request with effects may have been processed")
 	}
+	if summary.GetOverdue() {
+		p.addField("Overdue", "a request with effects keeps the transaction open after its deadline")
+	}
+	p.addField("On abort, starts", p.FollowUpProgram)
+	p.addField("Follow-up", p.FollowUpId)
 	if p.ReleasePending {
 		p.addField("Release", "not every participant had confirmed it when the abort was reported")
 	}

@@ -75,6 +75,7 @@ func newTransactionListCommand(flags *clusterFlags) *cobra.Command {
 	options.StringVar(&list.filter.Deployment, "deployment", "", "the deployment's `ID`, or a prefix of it")
 	options.StringVar(&list.filter.IdPrefix, "id-prefix", "", "the `PREFIX` of the transaction ID")
 	options.StringVar(&list.filter.ErrorCode, "error-code", "", "the `CODE` of the abort")
+	options.BoolVar(&list.filter.Overdue, "overdue", false, "only those that are open after their deadline")
 	options.DurationVar(&list.olderThan, "older-than", 0, "the least time since the start, such as 90m or 48h")
 	options.DurationVar(&list.newerThan, "newer-than", 0, "the greatest time since the start")
 	options.UintSliceVar(&list.groups, "group", nil, "any of the home `GROUPS`")
@@ -85,9 +86,7 @@ func newTransactionListCommand(flags *clusterFlags) *cobra.Command {
 		"status": completeWords(stateNames...), "waits-for": completeWords(waitKindNames...),
 		"program": completeFromCluster(flags, listProgramNames), "deployment": completeFromCluster(flags, listDeploymentIDs),
 		"group": completeFromCluster(flags, listGroupNumbers), "id-prefix": completeFromCluster(flags, listTransactionIDs),
-		"error-code": completeWords(abortcode.Deadline, abortcode.Cancelled, abortcode.InsufficientFunds, abortcode.Overflow, abortcode.ReplayMismatch,
-			abortcode.ProgramError, abortcode.InvalidArgument, abortcode.LimitExceeded, abortcode.Panic, abortcode.CPULimit,
-			abortcode.StackOverflow, abortcode.MemoryLimit, abortcode.WorkerCrash),
+		"error-code": completeWords(abortcode.BuiltIn...),
 	})
 	return command
 }

@@ -26,6 +26,11 @@ type transactionOutput struct {
 	ReleasePending bool          `json:"release_pending,omitempty"`
 	Held           bool          `json:"held,omitempty"`
 	Expired        bool          `json:"expired,omitempty"`
+
+	CancellationPending bool                 `json:"cancellation_pending,omitempty"`
+	Overdue             bool                 `json:"overdue,omitempty"`
+	SentRequests        []client.SentRequest `json:"sent_requests,omitempty"`
+	FollowUpID          string               `json:"follow_up_id,omitempty"`
 }
 
 func newTransactionOutput(t client.Transaction) transactionOutput {
@@ -34,6 +39,7 @@ func newTransactionOutput(t client.Transaction) transactionOutput {
 	}
 	return transactionOutput{
 		t.ID, t.Status, t.Group, t.Result, t.Timestamp, t.ErrorCode, t.ErrorMessage, t.ReleasePending, t.Held, t.Expired,
+		t.CancellationPending, t.Overdue, t.SentRequests, t.FollowUpID,
 	}
 }
 
@@ -56,11 +62,30 @@ func printTransactions(command *cobra.Command, flags *clusterFlags, hasHeader bo
 			table.addRow(t.ID, t.Status, t.ErrorCode+": "+getFirstLine(t.ErrorMessage))
 		case len(t.Result) > 0:
 			table.addRow(t.ID, t.Status, t.Result)
+		case t.CancellationPending:
+			table.addRow(t.ID, t.Status, "a cancellation is pending")
+		case t.Overdue:
+			table.addRow(t.ID, t.Status, "overdue after a request with effects")
 		default:
 			table.addRow(t.ID, t.Status, "-")
 		}
+		if !flags.printsJSON {
+			for _, request := range t.SentRequests {
+				table.addRow("", "", formatSentRequest(request.Endpoint, request.IdempotencyKey, request.HasReply))
+			}
+			if t.FollowUpID != "" {
+				table.addRow("", "", "follow-up: "+t.FollowUpID)
+			}
+		}
 	}
 	return table.flushRows()
+}
+
+func formatSentRequest(endpoint, idempotencyKey string, hasReply bool) string {
+	if hasReply {
+		return fmt.Sprintf("endpoint %s has processed the request with key %s", endpoint, idempotencyKey)
+	}
+	return fmt.Sprintf("endpoint %s may have processed the request with key %s", endpoint, idempotencyKey)
 }
 
 func getFirstLine(text string) string {

@@ -201,16 +201,29 @@ func parseAttributeFlags(texts []string) (map[string]string, error) {
 }
 
 func newCancelCommand(flags *clusterFlags) *cobra.Command {
+	return newAbortCommand(flags, "cancel ID", `Abort a transaction with the code "cancelled", unless earlier inputs complete it or it may have paid`,
+		(*client.Client).Cancel, "Cancelled transaction %q.")
+}
+
+func newTerminateCommand(flags *clusterFlags) *cobra.Command {
+	return newAbortCommand(flags, "terminate ID", `Abort a transaction at once with the code "terminated", whatever it has sent`,
+		(*client.Client).Terminate, "Terminated transaction %q; 'reprise tx get' lists the requests that it may have sent.")
+}
+
+func newAbortCommand(
+	flags *clusterFlags, use, short string,
+	abort func(*client.Client, context.Context, string) (client.WriteResult, error), successFormat string,
+) *cobra.Command {
 	return &cobra.Command{
-		Use: "cancel ID", Short: "Abort an open transaction with the code \"cancelled\"", Args: cobra.ExactArgs(1),
+		Use: use, Short: short, Args: cobra.ExactArgs(1),
 		ValidArgsFunction: completeFirstArgument(flags, listTransactionIDs),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
-				result, err := cluster.Cancel(ctx, arguments[0])
+				result, err := abort(cluster, ctx, arguments[0])
 				if err != nil {
 					return err
 				}
-				return printWriteResult(command, flags, arguments[0], result, "Cancelled transaction %q.", "Transaction %q had already ended; 'reprise tx get' shows how.")
+				return printWriteResult(command, flags, arguments[0], result, successFormat, "Transaction %q had already ended; 'reprise tx get' shows how.")
 			})
 		},
 	}

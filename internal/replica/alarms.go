@@ -25,6 +25,8 @@ const (
 	alarmSignature
 	alarmStalled
 	alarmMemory
+	alarmHeld
+	alarmOverdue
 	alarmKindCount
 )
 
@@ -32,6 +34,7 @@ const (
 var AlarmKinds = [alarmKindCount]string{
 	"diverged", "dissent", "executor", "lost_state", "shard_map", "exclusion", "storage", "restore",
 	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature", "stalled", "memory",
+	"held", "overdue",
 }
 
 const (

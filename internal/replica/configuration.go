@@ -15,6 +15,8 @@ import (
 // the history, and hands leadership over if this node's topology file is unsuitable.
 type configurationManager struct {
 	environment
+	// clusterID is the one from which idempotency keys derive.
+	clusterID  string
 	machine    *stateMachine
 	history    *history.Store
 	statuses   *peerStatuses
@@ -37,10 +39,10 @@ type configurationHandover struct {
 
 // newConfigurationManager must be followed by setFile.
 func newConfigurationManager(
-	env environment, machine *stateMachine, store *history.Store, statuses *peerStatuses, leadership *leadership,
+	env environment, clusterID string, machine *stateMachine, store *history.Store, statuses *peerStatuses, leadership *leadership,
 ) *configurationManager {
 	return &configurationManager{
-		environment: env, machine: machine, history: store, statuses: statuses, leadership: leadership,
+		environment: env, clusterID: clusterID, machine: machine, history: store, statuses: statuses, leadership: leadership,
 	}
 }
 
@@ -61,7 +63,9 @@ func (c *configurationManager) setFile(
 	endpoints []*enginepb.EndpointDeclaration, settings topology.Settings, inlineSecretsHash uint32,
 ) {
 	c.prepareHandover() // A difference begins now, not at the last tick.
-	c.votes.file = newDigestedConfiguration(newFileConfiguration(endpoints, settings))
+	configuration := newFileConfiguration(endpoints, settings)
+	configuration.ClusterId = c.clusterID
+	c.votes.file = newDigestedConfiguration(configuration)
 	c.votes.inlineSecretsHash = inlineSecretsHash
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/consensus/transfer"
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
@@ -206,7 +207,7 @@ func (r *Replica) createComponents(env environment) {
 		return !r.replayCheck.isPending() && r.divergence.hasPeerHash(index, hash)
 	})
 	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
-	r.configuration = newConfigurationManager(env, r.machine, r.history, r.statuses, r.leadership)
+	r.configuration = newConfigurationManager(env, clusterid.GetOrigin(r.config.ClusterID), r.machine, r.history, r.statuses, r.leadership)
 	r.configuration.setFile(config.Endpoints, config.Settings, config.InlineSecretsHash)
 	r.handover = newHandoverPolicy(env, r.consensus, r.statuses, r.leadership)
 	r.lostState = newLostStateDetector(env, config.GroupCount, r.machine, r.peers, r.alarms, r.leadership)

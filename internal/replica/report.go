@@ -166,7 +166,15 @@ func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) 
 		l.addAlarm(alarmRestore, fmt.Sprintf("%d requests with uncertain idempotency keys wait for a decision; "+
 			"see 'reprise restore status'", count))
 	}
+	if count := state.GetOverdueTransactionCount(); count > 0 {
+		l.addAlarm(alarmOverdue, fmt.Sprintf("%d transactions are open after their deadlines, because a request with effects "+
+			"may have been processed; see 'reprise tx list --overdue'", count))
+	}
 	for _, deployment := range state.GetDeployments() {
+		if deployment.HeldTransactionCount > 0 {
+			l.addAlarm(alarmHeld, fmt.Sprintf("%d transactions of deployment %.6x are held; see 'reprise tx list --status held'",
+				deployment.HeldTransactionCount, deployment.Digest))
+		}
 		if !deployment.Paused {
 			continue
 		}

@@ -75,8 +75,10 @@ type HomeCopy struct {
 	Number     uint64
 	Deployment DeploymentCopy
 	Fetches    map[uint32]leader.FetchProgress
-	// CancellationRequestTime is zero unless Open has a cancellation request.
-	CancellationRequestTime int64
+	// These three fields belong to Open.
+	CancellationWaits engine.CancellationWaits
+	SentRequests      []*programpb.SentRequest
+	IsProtected       bool
 	// Finished has an outcome if the transaction has finished.
 	Finished history.Entry
 	// Attestations is nil, and Hash is not set, unless the program has ended.
@@ -95,7 +97,9 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 	if number, isOpen := i.machine.state.FindTransactionNumber(id); isOpen {
 		home.Open, home.Number = i.machine.state.CopyTransaction(number), number
 		home.Deployment = i.copyDeployments()[home.Open.Deployment]
-		home.CancellationRequestTime = i.machine.state.GetCancellationRequestTime(number)
+		t := i.machine.state.FindTransaction(number)
+		home.CancellationWaits, home.IsProtected = t.GetCancellationWaits(), t.IsProtected()
+		home.SentRequests = i.machine.state.ListSentRequests(t)
 		serving.InspectScheduler(home.addProgress, func() { done(home, nil) })
 		return
 	}

@@ -38,8 +38,8 @@ func newTransactionService(
 
 // TransactionStatus is the result of a look-up. It is zero for an unknown ID.
 type TransactionStatus struct {
-	IsOpen, IsHeld bool
-	// Diagnostic describes the panic of a held transaction. It need not be valid UTF-8.
+	IsOpen, IsHeld, IsCancellationPending, IsOverdue bool
+	// Diagnostic describes the cause of a hold. It need not be valid UTF-8.
 	Diagnostic string
 	// DeploymentID is set for a held transaction, and with includeAudit for every open one.
 	DeploymentID string
@@ -112,11 +112,13 @@ func (s *TransactionService) readStatuses(
 
 func describeOpenTransaction(state *engine.State, number uint64, includeDeployment bool) TransactionStatus {
 	status := TransactionStatus{IsOpen: true}
-	if !includeDeployment && !state.HasHeldTransactions() {
+	if !includeDeployment && !state.HasDelayedAborts() {
 		return status // The record need not be decoded.
 	}
 	reader := stateview.NewReader(state)
 	t, _ := reader.FindTransaction(number)
+	stored := state.FindTransaction(number)
+	status.IsCancellationPending, status.IsOverdue = stored.Cancellation.GetIsRequested(), stored.MissedDeadline != 0
 	if t.Status == stateview.Held {
 		status.IsHeld, status.Diagnostic = true, reader.CopyDiagnostic(number)
 	}

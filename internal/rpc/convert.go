@@ -14,11 +14,18 @@ func ToAPIError(err *request.Error) *reprisev1.Error {
 	if err == nil {
 		return nil
 	}
-	converted := &reprisev1.Error{Code: reprisev1.ErrorCode(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot}
-	if err.CausedAbort {
-		converted.CausedAbort = new(true)
+	return &reprisev1.Error{
+		Code: reprisev1.ErrorCode(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot, CausedAbort: ToOptionalFlag(err.CausedAbort),
+		CancellationPending: ToOptionalFlag(err.IsCancellationPending), BeganCancellation: ToOptionalFlag(err.BeganCancellation),
 	}
-	return converted
+}
+
+// ToOptionalFlag returns nil for false, so that JSON omits the field.
+func ToOptionalFlag(isSet bool) *bool {
+	if isSet {
+		return new(true)
+	}
+	return nil
 }
 
 // FromAPIError is the inverse of ToAPIError.
@@ -28,6 +35,7 @@ func FromAPIError(err *reprisev1.Error) *request.Error {
 	}
 	return &request.Error{
 		Code: request.Code(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot, CausedAbort: err.GetCausedAbort(),
+		IsCancellationPending: err.GetCancellationPending(), BeganCancellation: err.GetBeganCancellation(),
 	}
 }
 
@@ -63,10 +71,13 @@ func FromSubmitRequest(batch *reprisev1.SubmitRequest) []request.Write {
 	for _, cancellation := range batch.Cancellations {
 		writes = append(writes, request.Write{Kind: request.Cancellation, ID: cancellation.GetId()})
 	}
+	for _, termination := range batch.Terminations {
+		writes = append(writes, request.Write{Kind: request.Termination, ID: termination.GetId()})
+	}
 	return writes
 }
 
-const writeKindCount = request.Cancellation + 1
+const writeKindCount = request.Termination + 1
 
 func countByKind(writes []request.Write) (counts [writeKindCount]int) {
 	for index := range writes {
@@ -85,7 +96,9 @@ func newMessages[Message any](count int) []*Message {
 }
 
 func getResultsByKind(response *reprisev1.SubmitResponse) [writeKindCount][]*reprisev1.WriteResult {
-	return [...][]*reprisev1.WriteResult{response.Starts, response.Sends, response.Publications, response.Cancellations}
+	return [...][]*reprisev1.WriteResult{
+		response.Starts, response.Sends, response.Publications, response.Cancellations, response.Terminations,
+	}
 }
 
 // ToSubmitResponse returns the answer to a batch of writes. results has one element per write.
@@ -96,15 +109,23 @@ func ToSubmitResponse(writes []request.Write, results []request.WriteResult) *re
 		Sends:         newMessages[reprisev1.WriteResult](counts[request.Send]),
 		Publications:  newMessages[reprisev1.WriteResult](counts[request.Publication]),
 		Cancellations: newMessages[reprisev1.WriteResult](counts[request.Cancellation]),
+		Terminations:  newMessages[reprisev1.WriteResult](counts[request.Termination]),
 	}
 	remaining := getResultsByKind(response)
 	for index, result := range results {
 		kind := writes[index].Kind
 		message := remaining[kind][0]
 		remaining[kind] = remaining[kind][1:]
-		message.Duplicate, message.Expired, message.Error = result.Duplicate, result.Expired, ToAPIError(result.Error)
+		FillWriteResult(message, result)
 	}
 	return response
+}
+
+// FillWriteResult stores result in the empty message, and returns message.
+func FillWriteResult(message *reprisev1.WriteResult, result request.WriteResult) *reprisev1.WriteResult {
+	message.Duplicate, message.Expired, message.Error = result.Duplicate, result.Expired, ToAPIError(result.Error)
+	message.WasCancelled = ToOptionalFlag(result.WasCancelled)
+	return message
 }
 
 // FromSubmitResponse is the inverse of ToSubmitResponse. It fails if response lacks the result of a write.
@@ -119,6 +140,7 @@ func FromSubmitResponse(writes []request.Write, response *reprisev1.SubmitRespon
 		remaining[kind] = remaining[kind][1:]
 		results[index] = request.WriteResult{
 			Duplicate: message.GetDuplicate(), Expired: message.GetExpired(), Error: FromAPIError(message.GetError()),
+			WasCancelled: message.GetWasCancelled(),
 		}
 	}
 	return results, nil

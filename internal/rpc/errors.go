@@ -53,7 +53,7 @@ func EncodeError(err *reprisev1.Error) *connect.Error {
 	}
 	err = &reprisev1.Error{
 		Code: err.Code, Message: strings.ToValidUTF8(err.Message, "\ufffd"), LeaderSlot: err.LeaderSlot,
-		CausedAbort: err.CausedAbort,
+		CausedAbort: err.CausedAbort, CancellationPending: err.CancellationPending, BeganCancellation: err.BeganCancellation,
 	}
 	encoded := connect.NewError(code, err)
 	if detail, detailErr := connect.NewErrorDetail(err); detailErr == nil {

@@ -15,9 +15,6 @@ const (
 	NoForwardHeader = "Reprise-No-Forward"
 	// ClusterIDHeader holds the query-escaped ID of the cluster that the caller expects at the address.
 	ClusterIDHeader = "Reprise-Cluster-Id"
-	// CancellationRetryHeader, with any value, states that the caller reports a cancellation's FAILED_PRECONDITION even
-	// after an attempt with OUTCOME_UNKNOWN. The Go clients from before format version 4 do not.
-	CancellationRetryHeader = "Reprise-Cancellation-Retry"
 )
 
 const (
@@ -97,11 +94,6 @@ func (t *Transport) usesHTTP2(procedure string) bool {
 	}
 }
 
-// IsLegacyGoClient reports whether header has what every Go client sends with a write, but no CancellationRetryHeader.
-func IsLegacyGoClient(header http.Header) bool {
-	return header.Get(NoForwardHeader) != "" && header.Get(ClusterIDHeader) != "" && header.Get(CancellationRetryHeader) == ""
-}
-
 // httpClient implements connect.HTTPClient for the nodes of one cluster.
 type httpClient struct {
 	transport *Transport
@@ -123,7 +115,6 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 func (c httpClient) sendRequest(request *http.Request) (*http.Response, error) {
 	if !c.allowsForwarding {
 		request.Header.Set(NoForwardHeader, "1")
-		request.Header.Set(CancellationRetryHeader, "1")
 	}
 	if c.clusterID != "" {
 		request.Header.Set(ClusterIDHeader, url.QueryEscape(c.clusterID))

@@ -142,7 +142,7 @@ func (d *writeDecoder) decodeWrite(write *request.Write, kind request.WriteKind,
 		d.start = reprisev1.StartRequest{Input: &d.content}
 		err = d.start.UnmarshalVTUnsafe(encoded)
 		*write = FromStartRequest(&d.start)
-	case request.Cancellation:
+	case request.Cancellation, request.Termination:
 		d.cancellation = reprisev1.CancelRequest{}
 		err = d.cancellation.UnmarshalVTUnsafe(encoded)
 		*write = request.Write{Kind: kind, ID: d.cancellation.Id}

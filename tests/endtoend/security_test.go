@@ -118,6 +118,7 @@ func TestCarrierTokenIsConfinedOnEveryNode(t *testing.T) {
 			{servicePath + "Publish", `{"id":"a","name":"arrivals","key":["carrier-8","v"],"sender":"carrier-8"}`},
 			{servicePath + "Start", `{"id":"d","program":"deposit","input":{"account":"carrier-7","amount":1}}`},
 			{servicePath + "Cancel", `{"id":"carrier-8/c"}`},
+			{servicePath + "Terminate", `{"id":"carrier-7/c"}`},
 			{servicePath + "Wait", `{"id":"carrier-8/c"}`},
 			{servicePath + "Lookup", `{"ids":["carrier-7/c","carrier-8/c"]}`},
 			{servicePath + "Lookup", `{"ids":["carrier-7/c"],"include_audit":true}`},

@@ -45,6 +45,9 @@ const (
 	RepriseServicePublishProcedure = "/reprise.v1.RepriseService/Publish"
 	// RepriseServiceCancelProcedure is the fully-qualified name of the RepriseService's Cancel RPC.
 	RepriseServiceCancelProcedure = "/reprise.v1.RepriseService/Cancel"
+	// RepriseServiceTerminateProcedure is the fully-qualified name of the RepriseService's Terminate
+	// RPC.
+	RepriseServiceTerminateProcedure = "/reprise.v1.RepriseService/Terminate"
 	// RepriseServiceSubmitProcedure is the fully-qualified name of the RepriseService's Submit RPC.
 	RepriseServiceSubmitProcedure = "/reprise.v1.RepriseService/Submit"
 	// RepriseServiceWaitProcedure is the fully-qualified name of the RepriseService's Wait RPC.
@@ -91,8 +94,11 @@ type RepriseServiceClient interface {
 	Send(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
 	// Publishes a message on a topic key. A repeated ID has no second effect until one hour after the TTL.
 	Publish(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
-	// Aborts an open transaction with the code "cancelled".
+	// Lets an open transaction run on its earlier inputs, and aborts it with the code "cancelled" where it would wait or
+	// issue a request with effects. Success means that it has aborted.
 	Cancel(context.Context, *reprisev1.CancelRequest) (*reprisev1.WriteResult, error)
+	// Aborts an open transaction at once with the code "terminated", whatever it has sent or disabled.
+	Terminate(context.Context, *reprisev1.CancelRequest) (*reprisev1.WriteResult, error)
 	// Performs many independent writes. Each has its own result.
 	Submit(context.Context, *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error)
 	// Returns a transaction once it has finished, or its open state at the timeout.
@@ -142,6 +148,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("Cancel")),
 			connect.WithClientOptions(opts...),
 		),
+		terminate: connect.NewClient[reprisev1.CancelRequest, reprisev1.WriteResult](
+			httpClient,
+			baseURL+RepriseServiceTerminateProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("Terminate")),
+			connect.WithClientOptions(opts...),
+		),
 		submit: connect.NewClient[reprisev1.SubmitRequest, reprisev1.SubmitResponse](
 			httpClient,
 			baseURL+RepriseServiceSubmitProcedure,
@@ -187,6 +199,7 @@ type repriseServiceClient struct {
 	send           *connect.Client[reprisev1.MessageRequest, reprisev1.WriteResult]
 	publish        *connect.Client[reprisev1.MessageRequest, reprisev1.WriteResult]
 	cancel         *connect.Client[reprisev1.CancelRequest, reprisev1.WriteResult]
+	terminate      *connect.Client[reprisev1.CancelRequest, reprisev1.WriteResult]
 	submit         *connect.Client[reprisev1.SubmitRequest, reprisev1.SubmitResponse]
 	wait           *connect.Client[reprisev1.WaitRequest, reprisev1.Transaction]
 	lookup         *connect.Client[reprisev1.LookupRequest, reprisev1.LookupResponse]
@@ -225,6 +238,15 @@ func (c *repriseServiceClient) Publish(ctx context.Context, req *reprisev1.Messa
 // Cancel calls reprise.v1.RepriseService.Cancel.
 func (c *repriseServiceClient) Cancel(ctx context.Context, req *reprisev1.CancelRequest) (*reprisev1.WriteResult, error) {
 	response, err := c.cancel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Terminate calls reprise.v1.RepriseService.Terminate.
+func (c *repriseServiceClient) Terminate(ctx context.Context, req *reprisev1.CancelRequest) (*reprisev1.WriteResult, error) {
+	response, err := c.terminate.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -289,8 +311,11 @@ type RepriseServiceHandler interface {
 	Send(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
 	// Publishes a message on a topic key. A repeated ID has no second effect until one hour after the TTL.
 	Publish(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
-	// Aborts an open transaction with the code "cancelled".
+	// Lets an open transaction run on its earlier inputs, and aborts it with the code "cancelled" where it would wait or
+	// issue a request with effects. Success means that it has aborted.
 	Cancel(context.Context, *reprisev1.CancelRequest) (*reprisev1.WriteResult, error)
+	// Aborts an open transaction at once with the code "terminated", whatever it has sent or disabled.
+	Terminate(context.Context, *reprisev1.CancelRequest) (*reprisev1.WriteResult, error)
 	// Performs many independent writes. Each has its own result.
 	Submit(context.Context, *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error)
 	// Returns a transaction once it has finished, or its open state at the timeout.
@@ -334,6 +359,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		RepriseServiceCancelProcedure,
 		svc.Cancel,
 		connect.WithSchema(repriseServiceMethods.ByName("Cancel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceTerminateHandler := connect.NewUnaryHandlerSimple(
+		RepriseServiceTerminateProcedure,
+		svc.Terminate,
+		connect.WithSchema(repriseServiceMethods.ByName("Terminate")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repriseServiceSubmitHandler := connect.NewUnaryHandlerSimple(
@@ -382,6 +413,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServicePublishHandler.ServeHTTP(w, r)
 		case RepriseServiceCancelProcedure:
 			repriseServiceCancelHandler.ServeHTTP(w, r)
+		case RepriseServiceTerminateProcedure:
+			repriseServiceTerminateHandler.ServeHTTP(w, r)
 		case RepriseServiceSubmitProcedure:
 			repriseServiceSubmitHandler.ServeHTTP(w, r)
 		case RepriseServiceWaitProcedure:
@@ -417,6 +450,10 @@ func (UnimplementedRepriseServiceHandler) Publish(context.Context, *reprisev1.Me
 
 func (UnimplementedRepriseServiceHandler) Cancel(context.Context, *reprisev1.CancelRequest) (*reprisev1.WriteResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Cancel is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) Terminate(context.Context, *reprisev1.CancelRequest) (*reprisev1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Terminate is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) Submit(context.Context, *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {

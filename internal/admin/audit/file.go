@@ -51,6 +51,9 @@ type Outcome struct {
 	Timestamp       int64         `json:"timestamp,omitempty"`
 	Group           int           `json:"group"`
 	Attesters       []uint32      `json:"attesters"`
+
+	SentRequests []client.SentRequest `json:"sent_requests,omitempty"`
+	FollowUpID   string               `json:"follow_up_id,omitempty"`
 }
 
 // FormatStatus returns "committed", or "aborted:" and the error code.
@@ -88,6 +91,7 @@ func NewFile(clusterID string, transaction client.Transaction) (*File, error) {
 		Outcome: Outcome{
 			Status: transaction.Status, ErrorCode: transaction.ErrorCode, ErrorMessage: transaction.ErrorMessage,
 			StartTimeMicros: source.StartTimeMicros, Timestamp: transaction.Timestamp, Group: transaction.Group, Attesters: source.Attesters,
+			SentRequests: transaction.SentRequests, FollowUpID: transaction.FollowUpID,
 		},
 	}
 	record, completion, err := file.decodeFields()

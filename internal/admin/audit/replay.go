@@ -102,7 +102,7 @@ func (v *verification) allowsFailure(code string, unconsumedChoices []*programpb
 		return choice.Rejection == nil && (operation == nil || operation.Kind != choice.Kind || operation.Digest != choice.Digest)
 	}
 	return v.completion == nil && !slices.ContainsFunc(unconsumedChoices, lacksRequest) &&
-		slices.Contains([]string{code, abortcode.Cancelled, abortcode.Deadline}, v.file.Outcome.ErrorCode)
+		slices.Contains([]string{code, abortcode.Cancelled, abortcode.Terminated, abortcode.Deadline}, v.file.Outcome.ErrorCode)
 }
 
 // findOversizedStep repeats task, which has the whole record, as the cluster's last step. The limit on the size of a

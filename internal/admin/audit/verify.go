@@ -80,6 +80,7 @@ func Verify(file *File, execute Executor, trust Trust) ([]Check, error) {
 		return nil, err
 	}
 	v.checkSignatures()
+	v.checkSentRequests()
 	return v.checks, nil
 }
 
@@ -134,7 +135,7 @@ func formatElement(elements []string, index int) string {
 var clusterAbortCodes = []string{
 	abortcode.Deadline, abortcode.Cancelled, abortcode.Overflow, abortcode.ReplayMismatch, abortcode.InvalidArgument,
 	abortcode.LimitExceeded, abortcode.CPULimit, abortcode.MemoryLimit, abortcode.StackOverflow, abortcode.WorkerCrash,
-	abortcode.StartConflict,
+	abortcode.StartConflict, abortcode.Terminated,
 }
 
 func (v *verification) checkOutcome() {
@@ -147,6 +148,8 @@ func (v *verification) checkOutcome() {
 		v.addCheck("outcome", true, "the program aborted with %s", outcome.ErrorCode)
 	case outcome.Status == client.StatusAborted && slices.Contains(clusterAbortCodes, outcome.ErrorCode):
 		v.addCheck("outcome", true, "the cluster aborted with %s, which the hash does not cover", outcome.ErrorCode)
+	case outcome.Status == client.StatusAborted && outcome.ErrorCode == abortcode.Panic && v.completion == nil:
+		v.addCheck("outcome", true, "the cluster aborted with panic after a hold, which the hash does not cover")
 	default:
 		v.addCheck("outcome", false, "status is %q with error_code %q, but the program %s",
 			outcome.Status, outcome.ErrorCode, buildSummary(nil, &programpb.Record{}, v.completion).Ending)
@@ -234,6 +237,22 @@ func (v *verification) checkSignatures() {
 			v.addCheck("signature", false, "%s: no given key signed the reply %s for this request, transaction and cluster", subject, choice.Value)
 		default:
 			v.addCheck("signature", true, "%s: %s", subject, choice.Value)
+		}
+	}
+}
+
+// checkSentRequests requires that the replay issues each request that the outcome lists, with the same key.
+func (v *verification) checkSentRequests() {
+	for _, sent := range v.file.Outcome.SentRequests {
+		request := v.findOperation(&programpb.Choice{Operation: sent.Operation})
+		// A transaction that started without fetch IDs derives its keys from the operation.
+		hasKey := slices.ContainsFunc([]uint64{request.GetFetchId(), 0}, func(fetchID uint64) bool {
+			return sent.IdempotencyKey == signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, sent.Operation, fetchID)
+		})
+		if hasKey && request.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH && request.Endpoint == sent.Endpoint {
+			v.addCheck("request", true, "endpoint %s may have processed %s under the key %s", sent.Endpoint, request.Body, sent.IdempotencyKey)
+		} else {
+			v.addCheck("request", false, "the replay sends no request to endpoint %s under the key %s", sent.Endpoint, sent.IdempotencyKey)
 		}
 	}
 }

@@ -19,6 +19,7 @@ const (
 	Send       Action = "send"
 	Read       Action = "read"
 	Cancel     Action = "cancel"
+	Terminate  Action = "terminate"
 	Metrics    Action = "metrics"
 	Administer Action = "administer"
 )
@@ -40,6 +41,7 @@ var fieldsByAction = map[Action][]string{
 	Send:       {fieldSender, fieldChannel, fieldTopic, fieldKey},
 	Read:       {fieldID, fieldCounter, fieldMap, fieldKey},
 	Cancel:     {fieldID},
+	Terminate:  {fieldID},
 	Metrics:    nil,
 	Administer: nil,
 }
@@ -177,6 +179,11 @@ func (s Scopes) allowMessage(sender string, name fieldValue, key []string) bool 
 // AllowsCancellation reports whether the transaction id may be cancelled.
 func (s Scopes) AllowsCancellation(id string) bool {
 	return s.allowRequest(Cancel, fieldValue{fieldID, id})
+}
+
+// AllowsTermination reports whether the transaction id may be terminated.
+func (s Scopes) AllowsTermination(id string) bool {
+	return s.allowRequest(Terminate, fieldValue{fieldID, id})
 }
 
 // AllowsLookup reports whether the status and the result of the transaction id may be read.

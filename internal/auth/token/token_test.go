@@ -40,12 +40,12 @@ func TestInvalidScopesAreNamed(t *testing.T) {
 
 func TestScopesAllowOnlyWhatMatchesEveryLimit(t *testing.T) {
 	s := parseScopes(t, "start:program=settle,id=a/*", "send:sender=a,channel=proofs", "send:sender=a,topic=arrivals,key=a",
-		"read:id=a/*", "read:counter=accounts,key=a", "cancel:id=a/1")
+		"read:id=a/*", "read:counter=accounts,key=a", "cancel:id=a/1", "terminate:id=a/2")
 	unknownField := Scopes{{Action: Read, Limits: map[string]string{"region": "*"}}}
 	administer := parseScopes(t, "administer")
 	for index, isAllowed := range []bool{
 		s.AllowsStart("settle", "a/1"), s.AllowsSend("a", "proofs", nil), s.AllowsPublication("a", "arrivals", []string{"a", "v"}),
-		s.AllowsLookup("a/"), s.AllowsCounterRead("accounts", "a"), s.AllowsCancellation("a/1"),
+		s.AllowsLookup("a/"), s.AllowsCounterRead("accounts", "a"), s.AllowsCancellation("a/1"), s.AllowsTermination("a/2"),
 		administer.AllowsAll(Metrics), administer.AllowsSend("", "proofs", nil), parseScopes(t, "send:sender=*").AllowsPublication("", "t", nil),
 	} {
 		if !isAllowed {
@@ -56,6 +56,7 @@ func TestScopesAllowOnlyWhatMatchesEveryLimit(t *testing.T) {
 		s.AllowsStart("deposit", "a/1"), s.AllowsStart("settle", "b/1"), s.AllowsSend("ab", "proofs", nil), s.AllowsSend("", "proofs", nil),
 		s.AllowsSend("a", "arrivals", []string{"a"}), s.AllowsPublication("a", "proofs", nil), s.AllowsPublication("a", "arrivals", []string{"b", "a"}),
 		s.AllowsLookup("a"), s.AllowsCounterRead("accounts", "a/1"), s.AllowsMapRead("accounts", "a"), s.AllowsCancellation("a/10"),
+		s.AllowsTermination("a/1"), s.AllowsCancellation("a/2"),
 		s.AllowsAll(Read), s.AllowsAll(Administer), unknownField.AllowsLookup("a"), parseScopes(t, "read").AllowsAll(Metrics),
 	} {
 		if isAllowed {

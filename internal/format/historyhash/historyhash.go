@@ -35,6 +35,9 @@ func HashOutcomeDetails(hash uint64, outcome *historypb.Outcome, audit []byte) u
 	if outcome.ReleasePending {
 		hash++
 	}
+	if len(outcome.AbortDetails) > 0 {
+		hash = xxh3.HashSeed(outcome.AbortDetails, hash)
+	}
 	return hash
 }
 

@@ -91,6 +91,10 @@ func FormatOperation(operation *programpb.Operation) string {
 		return "the time"
 	case programpb.OperationKind_OPERATION_KIND_RANDOM:
 		return "a random seed"
+	case programpb.OperationKind_OPERATION_KIND_START_ON_ABORT:
+		return fmt.Sprintf("the follow-up %s on %s", operation.Endpoint, FormatPayload(operation.Body))
+	case programpb.OperationKind_OPERATION_KIND_PARENT_ABORT:
+		return "the abort of its parent"
 	}
 	return operation.Kind.String()
 }
@@ -176,6 +180,13 @@ func FormatChoice(choice *programpb.Choice) string {
 		return text + ", " + time.UnixMicro(choice.Number).UTC().Format(time.RFC3339Nano)
 	case programpb.OperationKind_OPERATION_KIND_RANDOM:
 		return fmt.Sprintf("%s, %x", text, choice.Value)
+	case programpb.OperationKind_OPERATION_KIND_PARENT_ABORT:
+		var abort programpb.Abort
+		if len(choice.Value) == 0 || abort.UnmarshalVTUnsafe(choice.Value) != nil {
+			return text + ", none"
+		}
+		return fmt.Sprintf("%s, transaction %q aborted with %s after %d requests with effects",
+			text, abort.TransactionId, abort.ErrorCode, len(abort.SentRequests))
 	}
 	return text
 }

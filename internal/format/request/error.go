@@ -40,6 +40,10 @@ type Error struct {
 	LeaderSlot *uint32
 	// CausedAbort, with OutcomeUnknown, means that this cancellation has aborted its transaction.
 	CausedAbort bool
+	// IsCancellationPending, with OutcomeUnknown, means that this cancellation is durable and undecided.
+	IsCancellationPending bool
+	// BeganCancellation, with IsCancellationPending, means that no earlier attempt had requested it.
+	BeganCancellation bool
 }
 
 // NewError returns an Error with the given code and a formatted message.

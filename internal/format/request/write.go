@@ -16,12 +16,16 @@ const (
 	Send
 	Publication
 	Cancellation
+	Termination
 )
 
-// Write is one start, send, publication or cancellation. A batch is a []Write, and its results are a []WriteResult
-// with the same indexes. proto/reprise/v1/api.proto documents the defaults that zero values select.
+// IsAbort reports whether k is Cancellation or Termination.
+func (k WriteKind) IsAbort() bool { return k == Cancellation || k == Termination }
+
+// Write is one start, send, publication, cancellation or termination. A batch is a []Write, and its results are a
+// []WriteResult with the same indexes. proto/reprise/v1/api.proto documents the defaults that zero values select.
 type Write struct {
-	// ID identifies the transaction or the message. A cancellation has only ID, Kind and NeedsFinalResult.
+	// ID identifies the transaction or the message. A cancellation or a termination has only ID and Kind.
 	ID string
 	// Name is the program, channel or topic.
 	Name string
@@ -37,9 +41,6 @@ type Write struct {
 	Consumers  uint32
 
 	Kind WriteKind
-	// NeedsFinalResult is set for a cancellation whose client reports any refusal after an OutcomeUnknown as
-	// OutcomeUnknown. It is not encoded.
-	NeedsFinalResult bool
 }
 
 // IsMessage reports whether w is a send or a publication.
@@ -67,4 +68,6 @@ type WriteResult struct {
 	Duplicate bool
 	// Expired means that the first use of a duplicate ID is past the retention period.
 	Expired bool
+	// WasCancelled, with Duplicate, means that a cancellation has ended the transaction.
+	WasCancelled bool
 }

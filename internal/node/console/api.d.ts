@@ -71,6 +71,7 @@ interface DeploymentStatus {
   groups: { group: number; state: string }[];
 }
 interface TransactionSummary {
+  overdue?: boolean;
   id: string;
   status: string;
   group: number;
@@ -93,6 +94,11 @@ interface TransactionDescription {
   deployment_paused: boolean;
   cancellation_disabled: boolean;
   cancellation_request_time_micros?: Int64;
+  abort_waits: string[];
+  protected: boolean;
+  sent_requests: { operation: number; endpoint: string; idempotency_key: string; has_reply: boolean }[];
+  follow_up_program?: string;
+  follow_up_id?: string;
   diagnostic?: string;
   input?: unknown;
   result?: unknown;

@@ -25,9 +25,7 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 	case t != nil:
 		description.Summary = summarizeOpen(group, t, hex.EncodeToString(home.Deployment.Digest), home.Deployment.TakesNoSteps)
 		description.DeploymentPaused, description.CancellationDisabled = home.Deployment.Paused, t.CancellationDisabled
-		if !t.CancellationDisabled && t.Phase != enginepb.Phase_PHASE_ABORTING {
-			description.CancellationRequestTimeMicros = home.CancellationRequestTime
-		}
+		addAbortState(description, home)
 		description.Diagnostic, description.ErrorMessage = toValidText(t.Ending.GetDiagnostic()), toValidText(t.Ending.GetFailure().GetMessage())
 		description.Result = apipayload.New(t.Ending.GetResult())
 		visitWaits(t, home.Deployment.TakesNoSteps, func(kind reprisev1.WaitKind, pending *enginepb.PendingOperation) {
@@ -41,6 +39,8 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		description.Summary = summarizeFinished(group, outcome, audit, home.Finished.Time)
 		description.Result, description.ErrorMessage = apipayload.New(outcome.Result), toValidText(outcome.ErrorMessage)
 		description.Timestamp, description.ReleasePending, description.DetailsExpired = outcome.Timestamp, outcome.ReleasePending, audit == nil
+		details := rpc.DecodeAbortDetails(outcome)
+		description.SentRequests, description.FollowUpId = details.GetSentRequests(), details.GetFollowUpId()
 		input, record, completion = audit.GetInput(), audit.GetRecord(), audit.GetCompletion()
 	default:
 		return nil, reprisev1.NewError(rpc.NotFound, "no transaction has the ID %q", id)
@@ -58,6 +58,26 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		return nil, reprisev1.NewError(rpc.Internal, "the record or the completion of transaction %q does not decode: %v", id, err)
 	}
 	return &reprisev1.InspectHomeResponse{Description: description, Number: home.Number}, nil
+}
+
+// addAbortState describes what delays an abort of an open transaction, and what would follow it.
+func addAbortState(description *reprisev1.TransactionDescription, home *replica.HomeCopy) {
+	t, waits := home.Open, home.CancellationWaits
+	if t.Cancellation.GetIsRequested() {
+		description.CancellationRequestTimeMicros = t.Cancellation.StartTime
+	}
+	description.Protected = home.IsProtected && t.Phase != enginepb.Phase_PHASE_ABORTING
+	description.SentRequests = rpc.ToAPISentRequests(home.SentRequests)
+	description.FollowUpProgram, description.FollowUpId = t.FollowUp.GetProgram(), t.FollowUp.GetId()
+	if len(waits.UncheckedGroups) > 0 {
+		description.AbortWaits = append(description.AbortWaits, "the check for earlier inputs in "+programtext.FormatGroups(waits.UncheckedGroups))
+	}
+	if waits.NeedsStep {
+		description.AbortWaits = append(description.AbortWaits, "the step on earlier inputs")
+	}
+	for _, id := range waits.Operations {
+		description.AbortWaits = append(description.AbortWaits, fmt.Sprint("the answer to operation ", id))
+	}
 }
 
 func toValidText(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
@@ -147,7 +167,7 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	}
 	switch ending := home.Open.Ending; kind {
 	case reprisev1.WaitKind_WAIT_KIND_MIGRATION:
-		wait.Description = "a migration to a fixed deployment, because its program panicked"
+		wait.Description = "a migration to a fixed deployment, because it is held"
 	case reprisev1.WaitKind_WAIT_KIND_RELEASE:
 		wait.Description, wait.Groups, wait.TimeoutTimeMicros = "the release of its holds in "+programtext.FormatGroups(ending.Awaited), ending.Awaited, ending.ReleaseTimeoutTime
 	case reprisev1.WaitKind_WAIT_KIND_VERDICT:

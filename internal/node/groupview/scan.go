@@ -1,6 +1,7 @@
 package groupview
 
 import (
+	"cmp"
 	"encoding/hex"
 	"math"
 	"slices"
@@ -28,7 +29,8 @@ const (
 func summarizeOpen(group int, t *enginepb.Transaction, deployment string, isPaused bool) *reprisev1.TransactionSummary {
 	summary := &reprisev1.TransactionSummary{
 		Id: t.Id, Status: stateOpen, Group: uint32(group), Program: t.Program, Deployment: deployment,
-		StartTimeMicros: t.StartTime, DeadlineMicros: t.StartTime + t.Duration, ErrorCode: t.Ending.GetFailure().GetCode(),
+		StartTimeMicros: t.StartTime, DeadlineMicros: cmp.Or(t.MissedDeadline, t.StartTime+t.Duration), ErrorCode: t.Ending.GetFailure().GetCode(),
+		Overdue: rpc.ToOptionalFlag(t.MissedDeadline != 0),
 	}
 	if t.Phase == enginepb.Phase_PHASE_HELD {
 		summary.Status = stateHeld
@@ -106,6 +108,7 @@ func (s *Scan) matchesSummary(summary *reprisev1.TransactionSummary) bool {
 	return s.matchesOutcome(summary.Id, summary.Status, summary.ErrorCode) &&
 		(filter.GetProgram() == "" || filter.GetProgram() == summary.Program) &&
 		strings.HasPrefix(summary.Deployment, strings.ToLower(filter.GetDeployment())) &&
+		(!filter.GetOverdue() || summary.GetOverdue()) &&
 		startTime >= filter.GetStartedAfterMicros() &&
 		(filter.GetStartedBeforeMicros() == 0 || (startTime != 0 && startTime <= filter.GetStartedBeforeMicros())) &&
 		(len(filter.GetWaitsFor()) == 0 || slices.ContainsFunc(summary.WaitsFor, func(kind reprisev1.WaitKind) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 )
 
@@ -33,6 +34,8 @@ func convertTransactionStatus(group int, id string, status replica.TransactionSt
 	if status.IsOpen {
 		transaction.Status = reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN
 	}
+	transaction.CancellationPending = rpc.ToOptionalFlag(status.IsCancellationPending)
+	transaction.Overdue = rpc.ToOptionalFlag(status.IsOverdue)
 	if status.IsHeld {
 		transaction.Held, transaction.Diagnostic = new(true), strings.ToValidUTF8(status.Diagnostic, "\ufffd")
 	}
@@ -75,7 +78,7 @@ func fillTransaction(transaction *reprisev1.Transaction, outcome *historypb.Outc
 	}
 	transaction.Result, transaction.Timestamp = apipayload.New(outcome.Result), outcome.Timestamp
 	transaction.ErrorCode, transaction.ErrorMessage = outcome.ErrorCode, outcome.ErrorMessage
-	transaction.ReleasePending = outcome.ReleasePending
+	transaction.ReleasePending, transaction.Abort = outcome.ReleasePending, rpc.DecodeAbortDetails(outcome)
 	if audit != nil {
 		transaction.Audit = convertAudit(outcome, audit)
 	} else if replica.MayBeExpired(outcome) {

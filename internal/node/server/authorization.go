@@ -31,6 +31,11 @@ func (c *caller) checkWrite(write *request.Write) *reprisev1.Error {
 			return nil
 		}
 		return c.newDenial("cancelling transaction %q", payload.Abbreviate(write.ID))
+	case request.Termination:
+		if c.scopes.AllowsTermination(write.ID) {
+			return nil
+		}
+		return c.newDenial("terminating transaction %q", payload.Abbreviate(write.ID))
 	case request.Publication:
 		kind, isAllowed = "topic", token.Scopes.AllowsPublication
 	}

@@ -30,7 +30,7 @@ var publicMessages = map[string]string{
 // engineCodes are the other codes with which a transaction can abort although its program has not returned an error.
 var engineCodes = []string{
 	abortcode.Deadline, abortcode.Cancelled, abortcode.Overflow, abortcode.InvalidArgument, abortcode.StartConflict,
-	abortcode.LimitExceeded, abortcode.CPULimit, abortcode.StackOverflow, abortcode.MemoryLimit,
+	abortcode.LimitExceeded, abortcode.CPULimit, abortcode.StackOverflow, abortcode.MemoryLimit, abortcode.Terminated,
 }
 
 const validationPanicMarker = "decoding or Validate panicked"

@@ -79,7 +79,7 @@ func TestJSONCalls(t *testing.T) {
 	requireResponse("Read", `{"keys":[{"counter":"accounts","key":""}]}`, `{"values":[{"amount":0,"group":0}],"timestamp":4611686018427387905}`)
 	requireResponse("Submit", `{"starts":[{"id":""},{"id":"c-2","program":"settle"}],"cancellations":[{"id":"c-1"}]}`,
 		`{"starts":[{"duplicate":false,"error":{"code":"invalid_argument","message":"id: must not be empty"}},{"duplicate":false}],`+
-			`"sends":[],"publications":[],"cancellations":[{"duplicate":true}]}`)
+			`"sends":[],"publications":[],"cancellations":[{"duplicate":true}],"terminations":[]}`)
 	requireResponse("AdminService/Deploy", `{"executable":"YQ=="}`,
 		`{"id":"ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb","programs":["settle"]}`)
 	if _, body := postJSON(t, group.Nodes[0], "GetTopology", ""); !strings.HasPrefix(body, `{"cluster_id":"test cluster","groups":[{"addresses":["`+group.Nodes[0].Address) {

@@ -20,6 +20,7 @@ var accessByProcedure = map[string]access{
 	reprisev1connect.RepriseServiceStartProcedure:          accessScoped,
 	reprisev1connect.RepriseServiceSendProcedure:           accessScoped,
 	reprisev1connect.RepriseServicePublishProcedure:        accessScoped,
+	reprisev1connect.RepriseServiceTerminateProcedure:      accessScoped,
 	reprisev1connect.RepriseServiceCancelProcedure:         accessScoped,
 	reprisev1connect.RepriseServiceSubmitProcedure:         accessScoped,
 	reprisev1connect.RepriseServiceLookupProcedure:         accessScoped,

@@ -3,8 +3,6 @@ package server
 import (
 	"context"
 
-	"connectrpc.com/connect"
-
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -13,7 +11,7 @@ import (
 
 // submitBatch is the handler of Submit. It replaces the generated one, whose request has several allocations per write.
 func (s *service) submitBatch(ctx context.Context, batch *submission) (*reprisev1.SubmitResponse, error) {
-	const fields = "starts, sends, publications and cancellations"
+	const fields = "starts, sends, publications, cancellations and terminations"
 	if err := validation.CheckBatchSize(fields, len(batch.WriteBatch)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
@@ -44,16 +42,10 @@ func (s *service) performWrites(ctx context.Context, batch *submission) ([]reque
 			err = validation.CheckWrite(&writes[index])
 		}
 		results[index].Error = rpc.FromAPIError(err)
-		writes[index].NeedsFinalResult = writes[index].Kind == request.Cancellation && isLegacyGoClient(ctx)
 	}
 	s.selectRouter(ctx).Submit(ctx, writes, results)
 	origin.filterWriteResults(results)
 	return results, nil
-}
-
-func isLegacyGoClient(ctx context.Context) bool {
-	call, isCall := connect.CallInfoForHandlerContext(ctx)
-	return isCall && rpc.IsLegacyGoClient(call.RequestHeader())
 }
 
 func (s *service) Start(ctx context.Context, start *reprisev1.StartRequest) (*reprisev1.WriteResult, error) {
@@ -72,6 +64,10 @@ func (s *service) Cancel(ctx context.Context, cancellation *reprisev1.CancelRequ
 	return s.performWrite(ctx, request.Write{Kind: request.Cancellation, ID: cancellation.Id})
 }
 
+func (s *service) Terminate(ctx context.Context, termination *reprisev1.CancelRequest) (*reprisev1.WriteResult, error) {
+	return s.performWrite(ctx, request.Write{Kind: request.Termination, ID: termination.Id})
+}
+
 // performWrite is performWrites for a single write, whose error becomes that of the call.
 func (s *service) performWrite(ctx context.Context, write request.Write) (*reprisev1.WriteResult, error) {
 	results, err := s.performWrites(ctx, &submission{WriteBatch: rpc.WriteBatch{write}})
@@ -82,5 +78,5 @@ func (s *service) performWrite(ctx context.Context, write request.Write) (*repri
 	if result.Error != nil {
 		return nil, EncodeError(result.Error)
 	}
-	return &reprisev1.WriteResult{Duplicate: result.Duplicate, Expired: result.Expired}, nil
+	return rpc.FillWriteResult(&reprisev1.WriteResult{}, result), nil
 }

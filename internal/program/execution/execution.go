@@ -91,6 +91,8 @@ type Execution struct {
 
 	cancellationDisabled bool
 	holdOnPanic          bool
+	// hasFetched is set once a FETCH has been issued.
+	hasFetched, allowsAbort bool
 
 	result       []byte
 	errorCode    string

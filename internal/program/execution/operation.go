@@ -63,6 +63,7 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	e.operations = append(e.operations, operation{digest: digest, fetchID: request.FetchId, waiter: waiter, kind: request.Kind})
 	e.operations[id].hasOneAnswer = hasOneAnswer(request)
 	e.pendingCount++
+	e.hasFetched = e.hasFetched || request.Kind == programpb.OperationKind_OPERATION_KIND_FETCH
 	if e.requestLog != nil {
 		e.requestLog.retainRequest(uint32(id), w.scratch)
 	}

@@ -11,13 +11,21 @@ type Program struct {
 	name string
 	// run decodes the input, calls the function and ends the execution.
 	run func(e *Execution, input []byte)
+	// validateInput returns the error with which run would reject input.
+	validateInput func(input []byte, arena *payload.StringArena) error
 }
 
 // NewProgram returns the program that calls function. It panics if name is invalid.
 func NewProgram[Input, Result any](name string, function func(*Execution, Input) (Result, error)) Program {
 	requireName(name)
 	inputCodec, resultCodec := NewCodec[Input](), NewCodec[Result]()
-	return Program{name: name, run: func(e *Execution, encodedInput []byte) {
+	validateInput := func(encodedInput []byte, arena *payload.StringArena) error {
+		if err := inputCodec.CheckNullNumbers(encodedInput); err != nil {
+			return err
+		}
+		return inputCodec.Decode(encodedInput, payload.StrictPayload, new(Input), arena)
+	}
+	return Program{name: name, validateInput: validateInput, run: func(e *Execution, encodedInput []byte) {
 		if e.hasNewInput {
 			if err := inputCodec.CheckNullNumbers(encodedInput); err != nil {
 				e.rejectInput(err.Error())

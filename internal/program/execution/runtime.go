@@ -17,7 +17,6 @@ import (
 // except by goroutines that are locked to a thread, which cannot resume pooled coroutines.
 // Its goroutines end when it is garbage collected.
 type Runtime struct {
-	programs map[string]Program
 	registry *registry
 	// mutex guards workspace and result. It is a pointer because the cleanup locks it too.
 	mutex     *sync.Mutex
@@ -29,13 +28,13 @@ type Runtime struct {
 // It panics if two of them have the same name.
 func NewRuntime(programs ...Program) *Runtime {
 	mutex := &sync.Mutex{}
-	r := &Runtime{programs: map[string]Program{}, registry: processRegistry, mutex: mutex, workspace: &workspace{}}
+	r := &Runtime{registry: processRegistry, mutex: mutex, workspace: &workspace{programs: map[string]Program{}}}
 	for _, program := range programs {
 		requireName(program.name)
-		if _, found := r.programs[program.name]; found {
+		if _, found := r.workspace.programs[program.name]; found {
 			panic(fmt.Sprintf("reprise: two programs have the name %q", program.name))
 		}
-		r.programs[program.name] = program
+		r.workspace.programs[program.name] = program
 	}
 	runtime.AddCleanup(r, func(w *workspace) {
 		mutex.Lock()
@@ -58,7 +57,7 @@ func (r *Runtime) SetDeclarations(declarers []Declarer) {
 func (r *Runtime) GetManifest() *programpb.Manifest {
 	return &programpb.Manifest{
 		ProtocolVersion: protocol.Version,
-		Programs:        slices.Sorted(maps.Keys(r.programs)),
+		Programs:        slices.Sorted(maps.Keys(r.workspace.programs)),
 		Channels:        r.registry.listNames(keyspace.Channel),
 		Topics:          r.registry.listNames(keyspace.Topic),
 		Counters:        r.registry.listNames(keyspace.Counter),
@@ -123,7 +122,7 @@ func (r *Runtime) executeTask(task *programpb.Task, emit func(*programpb.TaskRes
 }
 
 func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult) {
-	program, found := r.programs[task.Name]
+	program, found := r.workspace.programs[task.Name]
 	if !found {
 		result.Rejection = truncateMessage(fmt.Sprintf("program: %q is not among the deployment's programs %q", task.Name, r.GetManifest().Programs))
 		return

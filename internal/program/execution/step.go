@@ -14,6 +14,7 @@ import (
 
 // workspace is the reusable memory of a Runtime. Its buffers belong to the task in progress.
 type workspace struct {
+	programs   map[string]Program
 	coroutines coroutinePool
 	cache      executionCache
 	// shortExecution serves every task whose record is too short for the cache.
@@ -84,7 +85,7 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 	w := e.workspace
 	step := &w.stepFields
 	*step = programpb.Step{CancellationDisabled: e.cancellationDisabled, Diagnostic: e.diagnostic}
-	step.Rejections = e.rejections.listUnmarked()
+	step.Rejections, step.ForbidsAbort = e.rejections.listUnmarked(), e.hasFetched && !e.allowsAbort
 	newlyCancelledIDs := e.cancelledIDs[min(int(task.KnownCancellationCount), len(e.cancelledIDs)):]
 	switch e.state {
 	case stateSuspended:

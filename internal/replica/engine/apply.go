@@ -11,7 +11,7 @@ import (
 // the next Apply. A listed transaction may have moved on later in the same entry. If it has suspended, the list has
 // its state as of that suspension.
 type Result struct {
-	// Cancellations has one status per cancellation of the entry.
+	// Cancellations has one status per cancellation of the entry, and then one per termination.
 	Cancellations []CancelStatus
 	// Runnable lists transactions whose record grew, or whose step was void, and that have taken no step since.
 	Runnable []*Transaction
@@ -44,19 +44,6 @@ type Result struct {
 	// Such commands are void.
 	OwnershipError error
 }
-
-// CancelStatus is the result of a cancellation.
-type CancelStatus uint8
-
-// The results of a cancellation.
-const (
-	// CancelAccepted means that the transaction is aborted.
-	CancelAccepted CancelStatus = iota
-	// CancelNotOpen means that the transaction has ended or does not exist.
-	CancelNotOpen
-	// CancelDisabled means that the program has disabled cancellation.
-	CancelDisabled
-)
 
 // Fetch is a pending fetch operation.
 type Fetch struct {
@@ -106,9 +93,8 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// Messages, chunks, wake-ups and fetch replies extend choice records. They precede the steps, because the leader
 	// executes a step on the predicted record, and a step is void unless that is the present record.
 	applyPrefetched(s, entry.Messages, s.PrefetchMatches, s.acceptClientMessage)
-	applyEach(s, entry.ExemptFetches, s.exemptFetch)
-	applyEach(s, entry.CancellationRequests, s.requestCancellation)
-	applyEach(s, entry.Cancellations, s.cancelTransaction)
+	s.applyCancellations(entry.Cancellations)
+	applyEach(s, entry.Terminations, s.terminateTransaction)
 	applyEach(s, entry.Chunks, s.receiveChunk)
 	s.continueWakeUps(int(entry.WakeBudget))
 	s.continueScans()
@@ -122,7 +108,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// An update can release a claim, and a claim is void while the previous one exists.
 	applyEach(s, entry.FetchUpdates, s.applyFetchUpdate)
 	applyEach(s, entry.FetchClaims, s.applyFetchClaim)
-	// Decisions follow cancellations, so a cancellation wins against a decision in the same entry. Replay requests
+	// Decisions follow terminations, so a termination wins against a decision in the same entry. Replay requests
 	// follow decisions, so a decided transaction is not replayed again.
 	applyPrefetched(s, entry.Decisions, s.prefetchDecisions, s.applyDecision)
 	applyEach(s, entry.ReplayRequests, s.requestReplay)

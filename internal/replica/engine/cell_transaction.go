@@ -35,7 +35,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil ||
 		t.HasUncertainKeys || t.FirstRestoredChoice != 0 || len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil ||
-		len(t.EffectRequests)+len(t.ParentAbort) > 0
+		len(t.SentRequests)+len(t.ParentAbort) > 0
 	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
@@ -64,7 +64,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
 			HasUncertainKeys: t.HasUncertainKeys, FirstRestoredChoice: t.FirstRestoredChoice, CancelledFetches: t.CancelledFetches,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
-			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, EffectRequests: t.EffectRequests,
+			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests,
 			MissedDeadline: t.MissedDeadline, FollowUp: t.FollowUp, ParentAbort: t.ParentAbort,
 		})
 	}
@@ -98,7 +98,7 @@ func (t *Transaction) decodeCell(content []byte) {
 	}
 	if flags&transactionHasExtension != 0 {
 		extension := readMessage[enginepb.Transaction](r)
-		t.ForbidsAbort, t.Cancellation, t.EffectRequests = extension.ForbidsAbort, extension.Cancellation, extension.EffectRequests
+		t.ForbidsAbort, t.Cancellation, t.SentRequests = extension.ForbidsAbort, extension.Cancellation, extension.SentRequests
 		t.MissedDeadline, t.FollowUp, t.ParentAbort = extension.MissedDeadline, extension.FollowUp, extension.ParentAbort
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
 		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
@@ -16,10 +17,7 @@ const releaseTimeout = 3 * time.Second
 // finishTransaction starts the two conditions of a commit, which proceed concurrently: the replicas replay the
 // record, and the other participants prepare.
 func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
-	if step.isCompletionMalformed {
-		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a completion that does not decode")
-		return
-	}
+	s.deleteCancellation(t)
 	for len(t.Pending) > 0 {
 		s.cancelOperation(t, t.Pending[0].Id)
 	}
@@ -31,6 +29,9 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 		return
 	}
 
+	if t.IsProtected() {
+		t.Ending.CancelledOperations = slices.Clone(step.cancelledOperations)
+	}
 	s.addParentDeployment(t, step.effects)
 	t.addParticipant(s.group)
 	var ownerBuffer [8]int
@@ -96,16 +97,20 @@ func (s *State) applyDecision(decision *enginepb.Decision) {
 		s.abortTransaction(t, failure.Code, message)
 		return
 	}
+	if t.Ending.HoldCause != nil {
+		s.failCommit(t, t.Ending.HoldCause)
+		return
+	}
 	s.commitIfReady(t)
 }
 
 func (s *State) handlePrepared(source int, message *groupMessage) {
 	t := s.expireOrModifyTransaction(message.transaction)
-	if t == nil {
+	if t == nil || t.IsHeld() {
 		return
 	}
 	if message.failure != nil {
-		s.abortTransaction(t, message.failure.Code, message.failure.Message)
+		s.failCommit(t, message.failure)
 		return
 	}
 	t.removeAwaited(source)
@@ -127,7 +132,7 @@ func (s *State) commitIfReady(t *Transaction) {
 		return
 	}
 	if failure := s.checkEffects(&t.local, t.local.effects); failure != nil {
-		s.abortTransaction(t, failure.Code, failure.Message)
+		s.failCommit(t, failure)
 		return
 	}
 	if t.hasWithdrawnPositions() {
@@ -157,12 +162,16 @@ func (s *State) commitIfReady(t *Transaction) {
 // that a client that sees it can reserve the same funds.
 func (s *State) abortTransaction(t *Transaction, code, message string) {
 	for len(t.Pending) > 0 {
+		t.abandonRequest(t.Pending[0])
 		s.removePending(t, t.Pending[0])
 	}
+	s.deleteCancellation(t)
 	s.deleteAllDeadlines(t)
 	if t.IsHeld() {
 		s.GetDeployment(t.Deployment).HeldTransactionCount--
-		message += "; the transaction was held after " + t.Ending.Diagnostic
+		if !strings.HasSuffix(t.Ending.Diagnostic, message) {
+			message += "; the transaction was held after " + t.Ending.Diagnostic
+		}
 	}
 	if t.Ending == nil {
 		t.Ending = t.resetEnding()
@@ -174,6 +183,9 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	t.Ending.ReleaseTimeoutTime = s.root.Time + releaseTimeout.Microseconds()
 	s.timers.Insert(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
 	s.sendOutcome(t, s.newGroupMessage(kindAbort, t.Number))
+	if t.FollowUp != nil {
+		s.startFollowUp(t)
+	}
 	s.releaseAborted(t)
 }
 
@@ -213,7 +225,7 @@ func (s *State) reportAbort(t *Transaction) {
 	s.timers.Delete(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
 	outcome := s.scratch.outcomes.allocateElement()
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
-	outcome.ReleasePending = len(t.Ending.Awaited) > 0
+	outcome.ReleasePending, outcome.AbortDetails = len(t.Ending.Awaited) > 0, s.encodeAbortDetails(t)
 	s.recordOutcome(t, outcome)
 }
 
@@ -231,7 +243,6 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	s.result.Block.Outcomes = append(s.result.Block.Outcomes, outcome)
 	s.result.Block.Audits = append(s.result.Block.Audits, s.blockBuilder.addOutcome(outcome, audit))
 	s.result.Ended = append(s.result.Ended, t.Number)
-	s.deleteCancellationRequest(t.Number)
 	s.indexes.startDays.updateCount(t, -1)
 	s.transactions.deleteRecord(t)
 	s.ended.addTransaction(t)

@@ -26,17 +26,22 @@ func (s *State) extendDefaultDeadline(t *Transaction, pending *enginepb.PendingO
 		return
 	}
 	if extendedDeadline > t.getDeadline() {
-		extension := &enginepb.DeadlineExtension{Sequence: s.takeSequence(), PreviousDeadline: t.getDeadline()}
-		t.DeadlineExtensions = append(t.DeadlineExtensions, extension)
-		s.indexes.extensions.addExtension(t.Number, extension)
-		s.deleteDeadline(t)
-		t.Duration = extendedDeadline - t.StartTime
-		s.indexes.deadlines.Insert(t.getDeadlineEvent())
+		s.moveDeadline(t, extendedDeadline)
 	}
 	s.deleteMonotonicTimer(deadline)
 	if delay := max(deadlineDelay, timeoutDelay+limits.DefaultDeadline.Microseconds()); delay < t.getDeadline()-s.root.Time {
 		s.insertMonotonicTimer(deadline, delay)
 	}
+}
+
+// moveDeadline replaces the deadline of t by a later one.
+func (s *State) moveDeadline(t *Transaction, deadline int64) {
+	extension := &enginepb.DeadlineExtension{Sequence: s.takeSequence(), PreviousDeadline: t.getDeadline()}
+	t.DeadlineExtensions = append(t.DeadlineExtensions, extension)
+	s.indexes.extensions.addExtension(t.Number, extension)
+	s.deleteDeadline(t)
+	t.Duration = deadline - t.StartTime
+	s.indexes.deadlines.Insert(t.getDeadlineEvent())
 }
 
 // getTimerDelay returns the time until an ordinary timer or its monotonic timer is due, if the log time does not jump.

@@ -125,12 +125,12 @@ func TestAbortIsReportedWhenParticipantIsUnreachable(t *testing.T) {
 	}
 	c.isCutOff[owner] = true
 	c.startContract("c-1", "shipper", "", 0)
-	c.next[home].Cancellations = []string{"c-1"}
+	c.next[home].Terminations = []string{"c-1"}
 	c.runUntilIdle()
 	c.requireOutcome("c-1", "")
 	c.time += releaseTimeout.Microseconds()
 	c.runUntilIdle()
-	c.requireOutcome("c-1", "cancelled")
+	c.requireOutcome("c-1", "terminated")
 	c.isCutOff[owner] = false
 	c.runUntilIdle()
 	c.requireNoLeak()

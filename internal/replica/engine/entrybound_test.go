@@ -105,7 +105,7 @@ func TestManyWaitersGetALargeValueThatPrecedesTheirTimeout(t *testing.T) {
 				c.startWithOperations(c.findKey(number, 0), wait)
 			}
 			c.runUntilIdle()
-			c.next[owner].Cancellations = []string{holderID}
+			c.next[owner].Terminations = []string{holderID}
 			if kind != keyspace.Map {
 				c.next[owner].Messages = []*enginepb.Message{
 					{Content: &enginepb.MessageContent{Address: address, Payload: largeValue}, Consumers: waiterCount},
@@ -138,7 +138,7 @@ func TestManySharedWaitersGetALockThatWasFreeBeforeTheirTimeout(t *testing.T) {
 		c.startTransaction(lastID, "lock", waitInput{Keys: []string{key}, Timeout: time.Second}, 0)
 		c.runUntilIdle()
 		c.requireBoundedEntries(2*budget+2, func(s *State) int { return s.lockWaiters.GetCount() })
-		c.next[owner].Cancellations = []string{holderID}
+		c.next[owner].Terminations = []string{holderID}
 		c.runRound()
 		c.time += 2 * second
 		c.advanceTime(time.Second)
@@ -150,7 +150,7 @@ func TestManySharedWaitersGetALockThatWasFreeBeforeTheirTimeout(t *testing.T) {
 	}
 }
 
-func TestCancellationsOfLargeRecordsHaveBoundedBlocks(t *testing.T) {
+func TestTerminationsOfLargeRecordsHaveBoundedBlocks(t *testing.T) {
 	const transactionCount = 150
 	for owner := range 2 {
 		c := newOrderingCluster(t, 2)
@@ -162,10 +162,10 @@ func TestCancellationsOfLargeRecordsHaveBoundedBlocks(t *testing.T) {
 		}
 		c.runUntilIdle()
 		c.requireBoundedOutput()
-		c.next[0].Cancellations = ids
+		c.next[0].Terminations = ids
 		c.runUntilIdle()
 		for _, id := range ids {
-			c.requireOutcome(id, abortcode.Cancelled)
+			c.requireOutcome(id, abortcode.Terminated)
 		}
 		c.requireNoLeak()
 	}
@@ -173,7 +173,7 @@ func TestCancellationsOfLargeRecordsHaveBoundedBlocks(t *testing.T) {
 
 func TestLargeParticipationsEndInSeparateEntries(t *testing.T) {
 	const transactionCount, lockCount = 10, 50
-	for _, expected := range []string{"committed", abortcode.Cancelled} {
+	for _, expected := range []string{"committed", abortcode.Terminated} {
 		c := newOrderingCluster(t, 2)
 		c.states[1].workBudget, c.withholdDecisions = lockCount/2, true
 		c.completeWith()
@@ -185,8 +185,8 @@ func TestLargeParticipationsEndInSeparateEntries(t *testing.T) {
 		c.requireBoundedEntries(2*lockCount, func(s *State) int { return s.lockHolders.GetCount() })
 		for number := range transactionCount {
 			id, entry := c.findKey(number, 0), c.next[0]
-			if expected == abortcode.Cancelled {
-				entry.Cancellations = append(entry.Cancellations, id)
+			if expected == abortcode.Terminated {
+				entry.Terminations = append(entry.Terminations, id)
 			}
 			number, _ := c.states[0].FindTransactionNumber(id)
 			entry.Decisions = append(entry.Decisions, &enginepb.Decision{Transaction: number, Attesters: 0b111})

@@ -26,7 +26,7 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 	s.markUncertainKey(t, pending, issued)
 	if pending.Fetch != nil {
 		pending.Fetch.DecodesReply = issued.decodesReply
-		pending.Fetch.IsExemptFromSuspension = s.followsEarlierMessage(t, pending)
+		pending.Fetch.IsReadOnly = s.isReadOnly(pending.Endpoint)
 		if s.isIdempotent(pending.Endpoint) && !s.IsRequestHeld(t, pending) {
 			pending.Fetch.FirstSendTime = s.getSendTime() // The first attempt then needs no claim.
 		}
@@ -40,6 +40,12 @@ func (s *State) getSendTime() int64 { return max(1, s.root.Time) }
 func (s *State) isIdempotent(endpoint string) bool {
 	return slices.ContainsFunc(s.GetConfiguration().GetEndpoints(), func(declared *enginepb.EndpointDeclaration) bool {
 		return declared.Name == endpoint && declared.Idempotent
+	})
+}
+
+func (s *State) isReadOnly(endpoint string) bool {
+	return slices.ContainsFunc(s.GetConfiguration().GetEndpoints(), func(declared *enginepb.EndpointDeclaration) bool {
+		return declared.Name == endpoint && declared.ReadOnly
 	})
 }
 
@@ -76,7 +82,6 @@ func (s *State) internEndpoint(name []byte) string {
 func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
 	if t := s.expireOrModifyTransaction(reply.Transaction); t != nil {
 		s.setBodyRule(t, reply.Choice)
-		s.observeCompetingChoice(t)
 		s.recordAnswer(noGroup, t, reply.Choice)
 	}
 }
@@ -98,7 +103,7 @@ func (s *State) applyFetchMismatch(decision *enginepb.Decision) {
 // claimFetch permits attempts. The claim is exclusive to its proposer unless the endpoint is idempotent.
 func (s *State) claimFetch(claim *enginepb.FetchClaim) {
 	t, pending := s.expireOrModifyPending(claim.Transaction, claim.Operation)
-	if pending == nil || pending.Claimed {
+	if pending == nil || pending.Claimed || !t.permitsClaim(pending) {
 		return
 	}
 	if s.IsRequestHeld(t, pending) {
@@ -198,6 +203,7 @@ func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
 	if pending.Fetch == nil {
 		pending.Fetch = &enginepb.FetchState{FirstSendTime: s.getSendTime(), PrecedesRelease: s.checksKeys(t)}
 	}
+	s.scheduleReview(t)
 	state := pending.Fetch
 	state.UnverifiedReply = cmp.Or(update.UnverifiedReply, state.UnverifiedReply)
 	state.RetryTime = cmp.Or(update.RetryTime, state.RetryTime)

@@ -24,34 +24,7 @@ func IsFetchBlocked(pending *enginepb.PendingOperation) bool {
 	return IsFetch(pending) && !pending.Claimed
 }
 
-// HasAttemptInFlight reports whether a request with effects is claimed.
-func (t *Transaction) HasAttemptInFlight() bool {
-	return slices.ContainsFunc(t.Pending, (*enginepb.PendingOperation).GetClaimed)
-}
-
 // HasUnresolvedRequest reports whether IsUnresolved holds for a pending operation.
 func (t *Transaction) HasUnresolvedRequest() bool {
 	return slices.ContainsFunc(t.Pending, IsUnresolved)
-}
-
-// MayHaveEffects reports whether the service may have processed an attempt with effects that has ended.
-func (t *Transaction) MayHaveEffects() bool {
-	return len(t.SentRequests) > 0 || slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
-		return pending.Fetch.GetMayBeProcessed()
-	})
-}
-
-// ListSentRequests returns every request with effects that may have been processed, including the unresolved ones.
-func (t *Transaction) ListSentRequests() []*enginepb.SentRequest {
-	requests := slices.Clip(t.SentRequests)
-	for _, pending := range t.Pending {
-		if IsUnresolved(pending) {
-			requests = append(requests, newSentRequest(pending))
-		}
-	}
-	return requests
-}
-
-func newSentRequest(pending *enginepb.PendingOperation) *enginepb.SentRequest {
-	return &enginepb.SentRequest{Operation: pending.Id, FetchId: pending.FetchId, Endpoint: pending.Endpoint}
 }

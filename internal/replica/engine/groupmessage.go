@@ -56,7 +56,6 @@ const (
 
 	kindConfirmGrant = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT
 	kindCheckCycle   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE
-	kindReportFence  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_FENCE
 	kindLockTimeout  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT
 	kindResumed      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RESUMED
 )

@@ -222,9 +222,15 @@ func (c *cluster) requireNoLeak() {
 	for _, interval := range []int64{month, month, second} {
 		c.time += interval
 		c.runUntilIdle()
+		// The cancellation that a deadline begins may have to repeat its checks.
+		for count := 0; count < 100 && slices.ContainsFunc(c.states, (*State).HasDelayedAborts); count++ {
+			c.time += maxCheckInterval.Microseconds()
+			c.runUntilIdle()
+		}
 	}
 	for group, state := range c.states {
 		state.flushRecords()
+		state.transactions.scanRecords(func(t *Transaction) { c.Errorf("group %d has the open transaction %v", group, t) })
 		for index, container := range state.listContainers() {
 			if container.GetHash() != 0 {
 				c.Errorf("group %d: container %d is not empty", group, index)

@@ -105,6 +105,6 @@ func (s *State) hasDelayedRequest(t *Transaction) bool {
 	return slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
 		// A fetch that was issued without a configuration has no FetchState.
 		precedesRelease := IsFetch(pending) && (pending.Fetch == nil || pending.Fetch.PrecedesRelease)
-		return precedesRelease && s.hasUncertainKey(t, pending) && s.isIdempotent(pending.Endpoint) && !s.isSuspendedFetch(t, pending)
+		return precedesRelease && s.hasUncertainKey(t, pending) && s.isIdempotent(pending.Endpoint)
 	})
 }

@@ -23,12 +23,6 @@ func (s *State) CopyTransaction(number uint64) *enginepb.Transaction {
 	return copied
 }
 
-// GetCancellationRequestTime returns the time of the cancellation request of an open transaction, or zero.
-func (s *State) GetCancellationRequestTime(number uint64) int64 {
-	request, _ := s.findRequestItem(number)
-	return int64(request.Rank)
-}
-
 // ScannedTransaction is an encoded enginepb.Transaction, with the value of ScanCursor.Next that leads to it.
 type ScannedTransaction struct {
 	Timer   memory.Item

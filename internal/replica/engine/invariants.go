@@ -69,13 +69,23 @@ func (c *invariantChecker) requireTimer(timer memory.Item) {
 
 func (c *invariantChecker) checkTransactions() {
 	s, openCounts, heldCounts := c.actual, map[uint32]uint64{}, map[uint32]uint64{}
+	var cancellationCount, overdueCount uint64
 	s.transactions.scanRecords(func(t *Transaction) {
+		if t.Cancellation != nil {
+			cancellationCount++
+		}
+		if t.MissedDeadline != 0 && t.Phase != phaseAborting {
+			overdueCount++
+		}
 		openCounts[t.Deployment]++
 		if t.IsHeld() {
 			heldCounts[t.Deployment]++
 		}
 		c.checkTransaction(t)
 	})
+	c.requireCondition(cancellationCount == s.root.CancellationCount && overdueCount == s.root.OverdueTransactionCount,
+		"%d cancellations and %d overdue transactions are counted, expected %d and %d",
+		s.root.CancellationCount, s.root.OverdueTransactionCount, cancellationCount, overdueCount)
 	idCount, transactionCount := s.indexes.transactionNumbers.GetCount(), s.transactions.cells.GetCount()
 	c.requireCondition(idCount == transactionCount, "%d IDs are open, but %d transactions", idCount, transactionCount)
 	reservedCounts := s.countReservedStarts()
@@ -102,6 +112,8 @@ func (c *invariantChecker) checkTransaction(t *Transaction) {
 	}
 	c.requireCondition(len(t.Pending) == 0 || t.CanMigrate(),
 		"transaction %q has %d pending operations in %v", t.Id, len(t.Pending), t.Phase)
+	c.requireCondition(t.Cancellation == nil || t.CanMigrate() && (t.Runnable || !t.Cancellation.HasWork),
+		"transaction %q has a cancellation in %v with runnable=%t", t.Id, t.Phase, t.Runnable)
 	work, hasWork := c.actual.leaderWork.SeekKey(workTransaction, t.Number)
 	c.requireCondition((hasWork && work.Rank == t.Number) == t.stored.needsLeader,
 		"the leader's work contradicts transaction %q with needsLeader=%t", t.Id, t.stored.needsLeader)

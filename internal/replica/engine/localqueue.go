@@ -10,6 +10,9 @@ import "github.com/gendry-freight/reprise/internal/format/pb/programpb"
 type localQueue struct {
 	answers  []localAnswer
 	messages []*groupMessage
+	// reviews holds the transaction numbers from scheduleReview. They stay queued while defersReviews is set.
+	reviews       []uint64
+	defersReviews bool
 }
 
 type localAnswer struct {
@@ -17,11 +20,26 @@ type localAnswer struct {
 	choice      *programpb.Choice
 	answerTime  int64
 	// flags is the operation ID of an ANSWER.
-	flags uint32
+	flags    uint32
+	sequence uint64
 }
 
-// drainLocalQueue records every queued answer before it handles a message, so EXPIRED never overtakes an answer.
+// drainLocalQueue reviews a transaction only while no answer and no message is queued.
 func (s *State) drainLocalQueue() {
+	q := &s.localQueue
+	s.deliverLocalMessages()
+	if q.defersReviews {
+		return
+	}
+	for i := 0; i < len(q.reviews); i++ {
+		s.reviewTransaction(s.transactions.modifyRecord(q.reviews[i]))
+		s.deliverLocalMessages()
+	}
+	q.reviews = q.reviews[:0]
+}
+
+// deliverLocalMessages records every queued answer before it handles a message, so EXPIRED never overtakes an answer.
+func (s *State) deliverLocalMessages() {
 	q := &s.localQueue
 	s.recordLocalAnswers()
 	for i := 0; i < len(q.messages); i++ {
@@ -36,7 +54,7 @@ func (s *State) recordLocalAnswers() {
 	for i := 0; i < len(q.answers); i++ {
 		answer := q.answers[i]
 		s.recordTimedAnswer(s.group, s.expireTransaction(answer.transaction), answer.choice, answer.answerTime,
-			answer.flags)
+			answer.flags, answer.sequence)
 	}
 	q.answers = q.answers[:0]
 }

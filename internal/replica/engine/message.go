@@ -251,7 +251,7 @@ func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, case
 		}
 		s.holdMessage(h, m)
 	}
-	s.answerHold(p, h, choice, answerTime, s.observeGrantedMessage(p, m))
+	s.answerHold(p, h, choice, answerTime, s.getAnswerSequence(p, m))
 }
 
 // holdMessage counts h as a consumer of m. If h is the only one, it takes the message over, and the caller's

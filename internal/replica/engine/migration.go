@@ -110,6 +110,11 @@ func (t *Transaction) CheckReplay(
 	switch {
 	case extendCancellationHash(0, knownIDs) != t.CancellationHash:
 		return nil, fmt.Sprintf("the program cancels the operations %v, but had cancelled others", knownIDs)
+	case len(t.Ending.GetAwaited()) > 0:
+		return nil, "its failed commit is not yet undone in " + programtext.FormatGroups(t.Ending.Awaited)
+	case t.Ending.GetHasReturned() && (len(step.Completion) == 0 ||
+		slices.ContainsFunc(t.Ending.CancelledOperations, func(id uint32) bool { return !slices.Contains(cancelledIDs, id) })):
+		return nil, "the program does not end where it had ended before its commit failed"
 	case !t.IsSuspended():
 	case len(step.Completion) > 0:
 		return nil, "the program ends where it was waiting"
@@ -121,7 +126,7 @@ func (t *Transaction) CheckReplay(
 	}
 	return &enginepb.Migration{
 		Transaction: t.Number, Source: t.Deployment, Target: target, RecordHash: t.HashRecord(t.Record),
-		NeedsStep: !t.IsSuspended(), CancellationDisabled: step.CancellationDisabled,
+		NeedsStep: !t.IsSuspended(), CancellationDisabled: step.CancellationDisabled, ForbidsAbort: step.ForbidsAbort,
 	}, ""
 }
 
@@ -165,13 +170,16 @@ func hasArguments(operation *programpb.Operation) bool {
 func (s *State) migrateTransaction(migration *enginepb.Migration) {
 	t, target := s.expireOrModifyTransaction(migration.Transaction), s.GetDeployment(migration.Target)
 	if t == nil || target == nil || !t.CanMigrate() || t.Deployment != migration.Source ||
-		t.HashRecord(t.Record) != migration.RecordHash {
+		t.HashRecord(t.Record) != migration.RecordHash || len(t.Ending.GetAwaited()) > 0 {
 		return
 	}
 	source := s.GetDeployment(t.Deployment)
 	if t.IsHeld() {
 		source.HeldTransactionCount--
 		t.Phase, t.Ending, t.Runnable = phaseRunning, nil, true
+		if t.Cancellation != nil {
+			t.Cancellation.HasWork = true
+		}
 	}
 	s.releaseRejections(t)
 	source.OpenTransactionCount--
@@ -181,7 +189,9 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 	s.indexes.startDays.updateCount(t, 1)
 	t.Runnable = t.Runnable || migration.NeedsStep
 	s.observeRestoredMigration(t)
-	if t.Runnable {
+	t.ForbidsAbort = migration.ForbidsAbort
+	s.scheduleReview(t)
+	if t.IsRunnable() {
 		s.reportRunnable(t)
 	}
 }

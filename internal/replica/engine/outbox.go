@@ -154,8 +154,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.handleOutcome(source, message)
 	case kindAnswer:
 		t := s.expireOrModifyTransaction(message.transaction)
-		s.checkLateMessage(t, source, message.startTime)
-		s.recordTimedAnswer(source, t, message.choice, message.timestamp, message.operationID)
+		s.recordTimedAnswer(source, t, message.choice, message.timestamp, message.operationID, message.sequence)
 	case kindPrepared:
 		s.handlePrepared(source, message)
 	case kindAborted:
@@ -167,9 +166,6 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindPublication:
 		s.handlePublication(source, message.topic)
 	case kindExpire:
-		if message.transaction == barrierTransaction && message.operationID == reportingBarrier {
-			s.reportFences(source)
-		}
 		s.handleExpire(transaction, message)
 	case kindExpired:
 		s.handleExpired(source, message.transaction, message.operationID, message.timestamp)
@@ -179,8 +175,14 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.handleHolderProbe(message.transaction, message.operationID, message.probe)
 	case kindCheckCycle:
 		s.checkCycle(message.probe)
-	case kindReportFence:
-		s.handleFenceReport(source, message)
+	case kindCheck:
+		s.handleCheck(source, message)
+	case kindChecked:
+		s.handleChecked(source, message)
+	case kindUnprepare:
+		s.handleUnprepare(transaction)
+	case kindUnprepared:
+		s.handleUnprepared(source, message.transaction)
 	case kindQueryWaitDepth:
 		s.handleWaitDepthQuery(transaction, message.operationID, message.timestamp)
 	case kindWaitDepth:

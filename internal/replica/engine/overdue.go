@@ -140,6 +140,6 @@ func (s *State) mayHaveHeldRequests() bool {
 func (s *State) mayBeDelayedByHold(t *Transaction, isPastDeadline bool) bool {
 	return s.mayHaveHeldRequests() &&
 		(t.Runnable || len(t.Pending) == 0 || slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
-			return IsFetch(pending) && !s.isSuspendedFetch(t, pending) || isPastDeadline && pending.Kind == operationLock
+			return IsFetch(pending) || isPastDeadline && pending.Kind == operationLock
 		}))
 }

@@ -58,23 +58,20 @@ func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 }
 
 // answerHold passes the choice for a hold to its transaction. answerTime is from getAnswerTime, or zero.
-// acceptTime is from observeGrantedMessage, or zero.
-func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime, acceptTime int64) {
+// sequence is from getAnswerSequence, or zero.
+func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime int64, sequence uint64) {
 	p.record.modified, choice.Operation = true, h.id
 	isDeferred := !s.takeAnswerBytes(p, choice)
 	var flags uint32
 	if h.message != 0 {
 		flags = uint32(encodeFlag(tentativeAnswer, h.needsConfirmation()) | encodeFlag(withdrawableAnswer, h.isWithdrawable()))
 	}
-	if h.kind == operationLock && h.position == 0 {
-		flags |= uncontendedAnswer
-	}
 	if p.transaction != nil && !isDeferred {
-		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime, flags})
+		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime, flags, sequence})
 		return
 	}
 	message := s.newGroupMessage(kindAnswer, p.number)
-	message.choice, message.timestamp, message.operationID, message.startTime = choice, answerTime, flags, acceptTime
+	message.choice, message.timestamp, message.operationID, message.sequence = choice, answerTime, flags, sequence
 	if isDeferred {
 		s.deferAnswer(p.home, message)
 	} else {

@@ -67,8 +67,12 @@ func (s *State) issueOperation(t *Transaction, issued *operation) {
 	case operationRandom:
 		seed := sha256.Sum256(fmt.Appendf(slices.Clone(s.randomSeed), "/%d/%d", t.Number, pending.Id))
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Value: seed[:]})
+	case operationStartOnAbort:
+		s.setFollowUp(t, pending, issued)
+	case operationParentAbort:
+		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Value: t.ParentAbort})
 	default:
-		s.abortTransaction(t, abortcode.InvalidArgument,
+		s.failTransaction(t, abortcode.InvalidArgument,
 			fmt.Sprintf("operation %d has the unknown kind %d", issued.id, issued.kind))
 	}
 }
@@ -155,6 +159,7 @@ func (s *State) cancelOperation(t *Transaction, id uint32) {
 		if pending.FetchId != 0 {
 			t.CancelledFetches = append(t.CancelledFetches, &enginepb.PendingOperation{Id: id, FetchId: pending.FetchId})
 		}
+		t.abandonRequest(pending)
 		s.removePending(t, pending)
 	}
 	s.sendReleases(t, id, groups, noGroup)
@@ -201,16 +206,19 @@ func (s *State) recordAnswer(source int, t *Transaction, choice *programpb.Choic
 	}
 }
 
-// extendRecord appends encoded choices to the record of t, or aborts t if the record would exceed its limit.
+// extendRecord appends encoded choices to the record of t, or fails t if the record would exceed its limit.
 func (s *State) extendRecord(t *Transaction, encoded []byte) {
 	size := len(t.Record) + len(encoded)
 	if size > limits.MaxRecordBytes {
 		if s.compactRecord(t, encoded) {
 			return
 		}
-		s.abortTransaction(t, abortcode.LimitExceeded,
+		s.failTransaction(t, abortcode.LimitExceeded,
 			fmt.Sprintf("the choice record has %d bytes; the limit MaxRecordBytes is %d", size, limits.MaxRecordBytes))
-		return
+		// The excess keeps a held transaction from continuing without this answer.
+		if !t.IsHeld() || size > maxUncheckedRecordBytes {
+			return
+		}
 	}
 	s.appendToRecord(t, encoded)
 }
@@ -226,6 +234,7 @@ func (s *State) appendToRecord(t *Transaction, encoded []byte) {
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
 	s.observeRestoredChoice(t)
+	s.observeChoice(t, pending, choice)
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
 	if s.mayDeferRecordLimit(t, choice, len(s.encodeBuffer)) {
 		s.appendToRecord(t, s.encodeBuffer)

@@ -99,13 +99,18 @@ func (s *State) endParticipation(p *remoteParticipation, committed bool) {
 	s.releaseHolds(&p.participation, committed)
 	s.removePrepare(&p.participation)
 	s.participations.deleteRecord(p)
-	for address := range p.visitPreparedAddresses {
-		s.accounts.getAccount(address).removePrepared(p.prepareTimestamp)
-		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
-	}
+	s.unmarkPrepared(&p.participation)
 	if p.prepareTimestamp == 0 && s.mayCoverWaiters() {
 		for address := range p.visitAffectedAddresses {
 			s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
 		}
+	}
+}
+
+// unmarkPrepared resumes the reads and reservations that wait for the outcome of p.
+func (s *State) unmarkPrepared(p *participation) {
+	for address := range p.visitPreparedAddresses {
+		s.accounts.getAccount(address).removePrepared(p.prepareTimestamp)
+		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
 	}
 }

@@ -72,6 +72,10 @@ func (g stepGenerator) drawOperation(id uint32) *programpb.Operation {
 	case operationLock:
 		operation.Address, operation.Exclusive, operation.Timeout = g.drawAddress(keyspace.Map), g.IntN(2) == 0,
 			g.drawDuration()
+	case operationRandom:
+		if g.IntN(8) == 0 {
+			operation.Kind, operation.Amount = operationStartOnAbort, g.drawDuration()
+		}
 	case operationRead:
 		operation.Address = g.drawAddress(keyspace.Counter, keyspace.Map)
 	case operationFetch:
@@ -110,6 +114,7 @@ func (g stepGenerator) drawEffect() *programpb.Effect {
 
 func (g stepGenerator) drawStep(operationCount uint32) []byte {
 	step := &programpb.Step{CancellationDisabled: g.IntN(10) == 0, Held: g.IntN(100) == 0, Diagnostic: g.drawText()}
+	step.ForbidsAbort = g.IntN(2) == 0
 	for range g.drawCount() {
 		step.Operations = append(step.Operations, g.drawOperation(operationCount))
 		operationCount++
@@ -188,7 +193,31 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 		finishRound(c)
 	}
 	clear(c.isCutOff)
+	// After a request with effects, no deadline ends the wait for a start check.
+	c.applyEntry = func(state *State, encoded []byte) *Result {
+		result, next := applyEncoded(state, encoded), c.next[state.group]
+		for _, sequence := range state.ListStartChecks() {
+			next.StartChecks = append(next.StartChecks, &enginepb.StartCheck{Sequence: sequence, FailureCode: "refused"})
+		}
+		return result
+	}
 	c.runUntilIdle()
+	for group, state := range c.states {
+		state.flushRecords()
+		state.transactions.scanRecords(func(t *Transaction) {
+			// Its default deadline may not end it.
+			if t.HasDefaultDeadline {
+				c.next[group].Terminations = append(c.next[group].Terminations, strings.Clone(t.Id))
+			}
+		})
+		slices.Sort(c.next[group].Terminations)
+	}
+	c.executeStep = func(t *Transaction) []byte {
+		if len(t.ParentAbort) > 0 { // Otherwise a chain of follow-ups could outlast the test.
+			return wire.Encode(&programpb.Step{Completion: wire.Encode(&programpb.Completion{Result: []byte("r")})})
+		}
+		return generator.drawStep(t.OperationCount)
+	}
 	for group, entry := range c.next {
 		_, entry.ResolvedScheduledStarts = c.states[group].ListLeaderWork()
 	}

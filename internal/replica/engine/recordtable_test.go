@@ -34,7 +34,7 @@ func TestLargeRecordIsDecodedOncePerEntry(t *testing.T) {
 	c.runUntilIdle()
 	state := c.states[0]
 	state.beginEntry()
-	applyEach(state, slices.Repeat([]string{"id"}, 100), state.cancelTransaction)
+	applyEach(state, slices.Repeat([]string{"id"}, 100), state.terminateTransaction)
 	if decodedCount := state.transactions.createdCount; decodedCount != 1 {
 		t.Errorf("100 cancellations have decoded the record %d times, expected once", decodedCount)
 	}

@@ -132,13 +132,16 @@ func (s *State) sendBarriers(itemTime int64) {
 	}
 }
 
+// requestBarrier applies an element of Entry.barrier_groups.
+func (s *State) requestBarrier(group uint32) {
+	if int(group) != s.group && int(group) < s.groupCount && s.root.Streams[group].PendingBarrierTime == 0 {
+		s.sendBarrier(int(group))
+	}
+}
+
 func (s *State) sendBarrier(group int) {
 	s.root.Streams[group].PendingBarrierTime = s.root.Time
-	var operationID uint32
-	if s.cancellationRequests.GetCount() > 0 {
-		operationID = reportingBarrier
-	}
-	s.sendOperationMessage(group, kindExpire, barrierTransaction, operationID)
+	s.sendOperationMessage(group, kindExpire, barrierTransaction, 0)
 }
 
 func (s *State) handleBarrier(source int) {

@@ -30,6 +30,9 @@ func (x *extensionIndex) removeExtensions(t *Transaction) {
 func (s *State) deleteAllDeadlines(t *Transaction) {
 	s.deleteDeadline(t)
 	s.indexes.extensions.removeExtensions(t)
+	if t.MissedDeadline != 0 {
+		s.root.OverdueTransactionCount--
+	}
 }
 
 // seekScanPosition returns the next present or previous deadline of the scan, as a timer.

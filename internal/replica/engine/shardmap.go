@@ -74,7 +74,7 @@ func (s *State) removeForeignCommands(entry *enginepb.Entry) {
 		return s.recordViolation(s.checkGroupExists(a.Group))
 	})
 	// A cancellation stays, because each one has a status in the result. It finds no open transaction.
-	for _, id := range entry.Cancellations {
+	for _, id := range slices.Concat(entry.Cancellations, entry.Terminations) {
 		s.recordViolation(s.shardMap.CheckHome(id, s.group))
 	}
 }

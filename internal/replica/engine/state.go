@@ -97,8 +97,6 @@ type State struct {
 	undecidedAmounts memory.Set
 	// prepare_barrier.go describes prepares.
 	prepares memory.Set
-	// cancellation_request.go describes cancellationRequests.
-	cancellationRequests memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
 	routes map[route]uint32
@@ -171,7 +169,7 @@ func (s *State) listSets() []*memory.Set {
 		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
 		&s.retained, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.keyFlags,
-		&s.undecidedWaiters, &s.lockIntervals, &s.undecidedAmounts, &s.prepares, &s.cancellationRequests,
+		&s.undecidedWaiters, &s.lockIntervals, &s.undecidedAmounts, &s.prepares,
 		&s.withdrawableGrants, &s.waitingHolders,
 	}
 }

@@ -33,15 +33,8 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen {
 		return 0
 	}
-	t := s.createTransaction(s.takeSequence())
-	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
-	t.MayHaveRunInSource = start.MayHaveRunInSource
-	t.StartDigest = start.StartDigest
-	t.StartTime, t.HasDefaultDeadline = s.root.Time, start.Duration <= 0
-	t.Duration = s.addMargin(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, 0, t.Number)
-	s.indexes.addTransaction(t)
+	t := s.openTransaction(start)
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
-		deployment.OpenTransactionCount++
 		// A failure of paused code must not end the transaction. InvalidArgument is the leader's refusal of the start.
 		failure := start.Step.Failure
 		if s.isPaused(deployment) && (failure == nil || failure.Code != abortcode.InvalidArgument) {
@@ -55,18 +48,19 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 	return t.Number
 }
 
-func (s *State) cancelTransaction(id string) {
-	status := CancelNotOpen
-	if number, isOpen := s.FindTransactionNumber(id); isOpen {
-		s.deleteCancellationRequest(number)
-		if t := s.expireOrModifyTransaction(number); t != nil && t.CancellationDisabled {
-			status = CancelDisabled
-		} else if t != nil {
-			status = CancelAccepted
-			s.abortCancelled(t)
-		}
+// openTransaction creates the transaction of start, without a step.
+func (s *State) openTransaction(start *enginepb.Start) *Transaction {
+	t := s.createTransaction(s.takeSequence())
+	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
+	t.MayHaveRunInSource = start.MayHaveRunInSource
+	t.StartDigest = start.StartDigest
+	t.StartTime, t.HasDefaultDeadline = s.root.Time, start.Duration <= 0
+	t.Duration = s.addMargin(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, 0, t.Number)
+	s.indexes.addTransaction(t)
+	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
+		deployment.OpenTransactionCount++
 	}
-	s.result.Cancellations = append(s.result.Cancellations, status)
+	return t
 }
 
 func (s *State) applySteps(steps []*enginepb.Step) {
@@ -103,6 +97,9 @@ func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
 
 // advanceTransaction applies a step that ran on the transaction's present record.
 func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *decodedStep) {
+	if t.Cancellation != nil && !s.admitStep(t, step) {
+		return
+	}
 	t.Runnable = false
 	s.acceptedStepCount++
 	if t.DeadlockCheck != nil {
@@ -112,26 +109,25 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.result.Runnable[t.runnableIndex] = nil // endEntry closes the gap.
 	}
 	if failure != nil {
-		s.abortTransaction(t, failure.Code, failure.Message)
+		s.failTransaction(t, failure.Code, failure.Message)
 		return
 	}
-	if step.isMalformed {
-		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a step that does not decode")
+	if step.isMalformed || step.isCompletionMalformed {
+		s.failTransaction(t, abortcode.WorkerCrash, "the worker returned a step that does not decode")
 		return
 	}
 	if !step.hasValidAddresses() {
-		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a step with an invalid or repeated address")
+		s.failTransaction(t, abortcode.WorkerCrash, "the worker returned a step with an invalid or repeated address")
 		return
 	}
-	if s.mayDependOnSuspension(t, step) {
-		s.abortCancelled(t)
-		return
-	}
+	t.ForbidsAbort = step.forbidsAbort
 	t.CancellationDisabled = t.CancellationDisabled || step.cancellationDisabled
 	if step.held {
-		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: string(step.diagnostic)}
-		s.GetDeployment(t.Deployment).HeldTransactionCount++
-		s.result.LastHeld = t
+		s.holdTransaction(t, nil, string(step.diagnostic))
+		return
+	}
+	if cause := step.getFailure(); cause != nil && t.mustHoldOnFailure() {
+		s.holdTransaction(t, cause, string(step.diagnostic))
 		return
 	}
 	if t.OperationCount == 0 {
@@ -159,6 +155,10 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.finishTransaction(t, step)
 		return
 	}
+	if t.Cancellation != nil {
+		s.awaitStepOperations(t, step)
+	}
+	s.scheduleReview(t)
 	t.OperationCount += uint32(len(step.operations))
 	t.CancellationCount += uint32(len(step.cancelledOperations))
 	t.CancellationHash = extendCancellationHash(t.CancellationHash, step.cancelledOperations)

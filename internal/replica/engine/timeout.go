@@ -92,7 +92,7 @@ func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 }
 
 // recordTimedAnswer is recordAnswer with a result of getAnswerTime, and with the flags of an ANSWER.
-func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.Choice, answerTime int64, flags uint32) {
+func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.Choice, answerTime int64, flags uint32, sequence uint64) {
 	if t != nil && answerTime != 0 {
 		timeoutTime := s.getTimeoutTime(t, t.FindPending(choice.Operation))
 		// The event has certainly preceded the arrival of its answer, whatever the owner's clock says.
@@ -107,15 +107,9 @@ func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.
 			return // The timeout releases the grant at the latest.
 		}
 	}
-	needsConfirmation := flags&^uncontendedAnswer != 0 && t != nil && t.FindPending(choice.Operation) != nil
+	needsConfirmation := flags != 0 && t != nil && t.FindPending(choice.Operation) != nil
 	isFirstChoice := needsConfirmation && !t.Runnable && t.Phase == phaseRunning
-	if t != nil && flags&uncontendedAnswer == 0 && s.awaitsCancellation(t) &&
-		t.FindPending(choice.Operation).GetKind() == operationLock {
-		if s.cancelAtContendedLock(source, t) {
-			return
-		}
-		s.observeCompetingChoice(t)
-	}
+	s.observeGrant(t, source, choice, sequence)
 	s.recordAnswer(source, t, choice)
 	if !needsConfirmation || t.Phase == phaseAborting {
 		return
@@ -180,7 +174,7 @@ func (s *State) saveOperationTimer(t *Transaction, pending *enginepb.PendingOper
 func (s *State) expireOperation(number uint64, operationID uint32) {
 	t, pending := s.expireOrModifyPending(number, operationID)
 	switch {
-	case pending == nil, s.postponeTimeout(t, pending), s.cancelAtTimeout(t, pending):
+	case pending == nil, s.postponeTimeout(t, pending):
 	case IsFetch(pending):
 		s.expireFetch(t, pending)
 	case len(pending.Groups) == 0:

@@ -30,6 +30,8 @@ const (
 
 	timerResumedLockWait timerKind = 70 // The LOCK_TIMEOUT message for a transaction's wait, after a restore.
 
+	timerCheck timerKind = 80 // The repetition of a check of a cancellation.
+
 	// The remaining kinds are continuations.
 	timerOutcome           timerKind = 7  // The local part of a transaction's commit or abort.
 	timerBlockedWaiters    timerKind = 8  // The answers to reservations and reads after a prepared transaction has ended.
@@ -148,11 +150,13 @@ func (s *State) fireTimer(timer memory.Item) {
 	s.deleteTimer(timer)
 	switch subject := timer.Value; timerKind(timer.Rank >> 32) {
 	case timerDeadline:
-		if t := s.expireOrModifyTransaction(subject); t != nil {
+		if t := s.expireOrModifyTransaction(subject); t != nil && t.MissedDeadline == 0 {
 			s.failAssertion("the deadline %d of transaction %d has fired early", t.getDeadline(), subject)
 		}
 	case timerOperation:
 		s.expireOperation(subject, uint32(timer.Rank))
+	case timerCheck:
+		s.repeatCheck(subject, uint32(timer.Rank))
 	case timerRelease:
 		t := s.transactions.modifyRecord(subject)
 		s.usedWork += s.getAuditWork(t)

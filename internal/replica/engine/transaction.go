@@ -1,12 +1,10 @@
 package engine
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -80,7 +78,9 @@ func (t *Transaction) resetEnding() *enginepb.Ending {
 }
 
 // IsRunnable reports whether the transaction waits for a step.
-func (t *Transaction) IsRunnable() bool { return !t.deleted && t.Phase == phaseRunning && t.Runnable }
+func (t *Transaction) IsRunnable() bool {
+	return !t.deleted && t.Phase == phaseRunning && t.Runnable && t.permitsStep()
+}
 
 // IsSuspended reports whether the transaction waits for the answer to an operation.
 func (t *Transaction) IsSuspended() bool { return !t.deleted && t.Phase == phaseRunning && !t.Runnable }
@@ -154,8 +154,8 @@ func (t *Transaction) addParticipant(group int) {
 // must not modify it.
 func (s *State) FindTransaction(number uint64) *Transaction { return s.transactions.findRecord(number) }
 
-// expireOrModifyTransaction returns a transaction that may still commit for writing, or nil. It aborts one whose
-// deadline has passed, so that the outcome does not depend on a backlog of timers.
+// expireOrModifyTransaction returns a transaction that may still commit for writing, or nil. It handles a
+// deadline that has passed, so that the outcome does not depend on a backlog of timers.
 func (s *State) expireOrModifyTransaction(number uint64) *Transaction {
 	return s.expireTransaction(s.transactions.modifyRecord(number))
 }
@@ -169,12 +169,10 @@ func (s *State) expireTransaction(t *Transaction) *Transaction {
 		s.removeDeadlineMargin(t)
 	}
 	if s.getExpiryTime() >= t.getDeadline() {
-		if s.hasSuspendedFetch(t) {
-			s.abortCancelled(t)
+		s.passDeadline(t)
+		if t.Phase == phaseAborting {
 			return nil
 		}
-		s.abortTransaction(t, abortcode.Deadline, fmt.Sprintf("the deadline of %d ms has passed", t.Duration/1000))
-		return nil
 	}
 	return t
 }

@@ -20,7 +20,8 @@ const (
 	// partReceipts is kept for the retention period, and until the receipts have expired. An item has digest,
 	// expiry_time and content_digest.
 	partReceipts
-	// partResults is kept for the retention period. An item has result, error_message and release_pending.
+	// partResults is kept for the retention period. An item has result, error_message, release_pending, and
+	// abort_details unless that is empty.
 	partResults
 	// partAudits is kept for the retention period. An item is an encoded Audit, with id and result as its references.
 	partAudits

@@ -83,6 +83,9 @@ func (b *pageBuilder) addOutcome(_ int, outcome *historypb.Outcome) bool {
 	} else {
 		row.AddNumber(0)
 	}
+	if len(outcome.AbortDetails) > 0 {
+		row.AddField(outcome.AbortDetails, columnar.Random)
+	}
 	row.EndRow()
 	return true
 }

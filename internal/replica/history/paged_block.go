@@ -117,6 +117,9 @@ func (b pagedBlock) readOutcome(ranges *outcomeRanges, index int, outcome *histo
 		outcome.Result = append([]byte(nil), b.readField(&row)...)
 		outcome.ErrorMessage = string(b.readField(&row))
 		outcome.ReleasePending = row.ReadNumber() != 0
+		if row.HasField() {
+			outcome.AbortDetails = slices.Clone(b.readField(&row))
+		}
 	}
 }
 

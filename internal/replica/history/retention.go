@@ -82,7 +82,7 @@ func (s *Store) getResultCutoff() int64 {
 
 // removeDetails leaves the fields of a tombstone.
 func removeDetails(outcome *historypb.Outcome) {
-	outcome.Result, outcome.ErrorMessage, outcome.ReleasePending = nil, "", false
+	outcome.Result, outcome.ErrorMessage, outcome.ReleasePending, outcome.AbortDetails = nil, "", false, nil
 }
 
 // startRetention stays below the first gap and the legacy blocks, so the pages for those are ahead of its cursor.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -56,8 +55,6 @@ type admissionConfig struct {
 	measureLoad       func(writeBacklog) overloadStatus
 	// checkCongestion returns the refusal of a start with the given first step, or nil.
 	checkCongestion func(firstStep *enginepb.Step) *request.Error
-	// gateCancellation is cancellationGate.addCancellation.
-	gateCancellation func(id string, onRequest func() time.Duration, done func(isAdmitted, endsRequest bool))
 }
 
 // admission decides which writes enter the log, and answers them. This file follows a message through the stages:
@@ -104,8 +101,8 @@ type admission struct {
 
 // proposedWrites holds the writes of one entry. Each list is parallel to the entry's field of the same name.
 type proposedWrites struct {
-	entry                           *enginepb.Entry
-	starts, messages, cancellations []*write
+	entry                                         *enginepb.Entry
+	starts, messages, cancellations, terminations []*write
 }
 
 func newAdmission(config admissionConfig) *admission {
@@ -294,9 +291,10 @@ func (a *admission) handleApplied(proposed *enginepb.Entry, applied *stateview.A
 	if a.batches.Len() == 0 {
 		a.lastBatch = nil
 	}
-	if len(applied.Cancellations) != len(batch.cancellations) {
+	cancellations := slices.Concat(batch.cancellations, batch.terminations)
+	if len(applied.Cancellations) != len(cancellations) {
 		panic(fmt.Sprintf("leader: an entry with %d cancellations has %d results",
-			len(batch.cancellations), len(applied.Cancellations)))
+			len(cancellations), len(applied.Cancellations)))
 	}
 	for _, w := range batch.starts {
 		a.finishWrite(w)
@@ -304,7 +302,7 @@ func (a *admission) handleApplied(proposed *enginepb.Entry, applied *stateview.A
 	for _, w := range batch.messages {
 		a.finishWrite(w)
 	}
-	for i, w := range batch.cancellations {
+	for i, w := range cancellations {
 		a.handleAppliedCancellation(w, applied.Cancellations[i])
 	}
 	a.queryAborts()

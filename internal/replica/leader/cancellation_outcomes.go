@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 const (
+	// maxCancellationDelay bounds the time for which an applied cancellation delays the answer to its batch.
+	maxCancellationDelay = 500 * time.Millisecond
 	// maxExemptAbortWaiters is the number of waiters that do not count as unfinished writes in the load check.
 	maxExemptAbortWaiters = 1 << 18
 	// A query for more than maxUnthrottledWaiters delays the next by queryIntervalPerWaiter for each. Otherwise the
@@ -22,8 +25,8 @@ const (
 	maxExtendedAbortWaiters = 8
 )
 
-// abortWaiters holds the cancellations whose aborted transactions stay open until their participants have released.
-// An earlier answer would let the client see the transaction as open, or its funds as reserved. After
+// abortWaiters holds the pending cancellations, and those whose aborted transactions wait for their participants.
+// An earlier success would let the client see the transaction as open, or its funds as reserved. After
 // maxCancellationDelay the client is asked to retry, because the other writes of its batch wait for the same response.
 type abortWaiters struct {
 	// waiters is in order of deadline, except for the extendedCount ones with isExtended.
@@ -47,7 +50,7 @@ type abortWaiter struct {
 func (a *admission) awaitAbortReport(w *write) {
 	a.aborts.count++
 	waiter := abortWaiter{cancellation: w, deadline: a.loop.Now() + maxCancellationDelay}
-	if !w.isDuplicate && w.request != nil && len(w.request.writes) == 1 && a.aborts.extendedCount < maxExtendedAbortWaiters {
+	if w.cancelStatus == engine.CancelAccepted && len(w.request.writes) == 1 && a.aborts.extendedCount < maxExtendedAbortWaiters {
 		waiter.deadline, waiter.isExtended = a.loop.Now()+extendedAbortWait, true
 		a.aborts.extendedCount++
 	}
@@ -76,14 +79,20 @@ func (a *admission) queryAborts() {
 	if len(waiters) > maxUnthrottledWaiters {
 		a.aborts.nextQueryTime = now + min(time.Duration(len(waiters))*queryIntervalPerWaiter, maxCancellationDelay)
 	}
+	results := make([]stateview.Cancellation, len(waiters))
 	for i, waiter := range waiters {
-		ids[i] = waiter.cancellation.cancelledID
+		ids[i], results[i].Status = waiter.cancellation.cancelledID, waiter.cancellation.cancelStatus
 	}
-	queryOpenTransactions(a.link, ids, func(isOpen []bool) {
+	queryState(a.link, func(copier *stateview.Copier) []stateview.Cancellation {
+		for i, id := range ids {
+			results[i] = copier.GetReader().GetCancellation(id, results[i].Status)
+		}
+		return results
+	}, func(results []stateview.Cancellation) {
 		newWaiters := a.aborts.waiters
 		a.aborts.waiters, a.aborts.isQuerying = nil, false
 		for i, waiter := range waiters {
-			a.continueAbortWaiter(waiter, isOpen[i])
+			a.continueAbortWaiter(waiter, results[i])
 		}
 		a.aborts.waiters = append(a.aborts.waiters, newWaiters...)
 		if len(newWaiters) > 0 {
@@ -92,35 +101,32 @@ func (a *admission) queryAborts() {
 	})
 }
 
-func queryOpenTransactions(link stateLink, ids []string, done func(isOpen []bool)) {
-	queryState(link, func(copier *stateview.Copier) []bool {
-		isOpen := make([]bool, len(ids))
-		for i, id := range ids {
-			_, isOpen[i] = copier.GetState().FindTransactionNumber(id)
-		}
-		return isOpen
-	}, done)
-}
-
-func (a *admission) continueAbortWaiter(waiter abortWaiter, isOpen bool) {
+func (a *admission) continueAbortWaiter(waiter abortWaiter, result stateview.Cancellation) {
 	w := waiter.cancellation
-	if isOpen && a.loop.Now() < waiter.deadline {
+	w.cancelStatus = result.Status
+	awaitsOutcome := w.awaitsOutcome(result.IsOpen)
+	if awaitsOutcome && a.loop.Now() < waiter.deadline {
 		a.aborts.waiters = append(a.aborts.waiters, waiter)
 		return
-	}
-	if isOpen {
-		code := request.OutcomeUnknown
-		if w.isDuplicate {
-			code = request.Overloaded // This attempt had no effect.
-		}
-		w.isDuplicate, w.refusal = false, request.NewError(code,
-			"the abort of transaction %q is not reported after %v; retry with the same ID",
-			w.cancelledID, maxCancellationDelay)
-		w.refusal.CausedAbort = code == request.OutcomeUnknown
 	}
 	if waiter.isExtended {
 		a.aborts.extendedCount--
 	}
 	a.aborts.count--
+	switch {
+	case !awaitsOutcome:
+		a.answerCancellation(w)
+		return
+	case w.cancelStatus.IsUndecided():
+		w.refusal = a.newPendingError(w)
+	default:
+		code := request.OutcomeUnknown
+		if w.cancelStatus == engine.CancelNotOpen {
+			code = request.Overloaded // This attempt had no effect.
+		}
+		w.refusal = request.NewError(code,
+			"the abort of transaction %q is not reported after %v; retry with the same ID", w.cancelledID, maxCancellationDelay)
+		w.refusal.CausedAbort = code == request.OutcomeUnknown
+	}
 	a.finishWrite(w)
 }

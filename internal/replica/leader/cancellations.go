@@ -1,23 +1,17 @@
 package leader
 
 import (
-	"time"
-
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// A cancellation is proposed once it has passed the cancellationGate. Its ID is looked up in the history only if Apply
-// finds no open transaction.
+// The leader only logs a cancellation or a termination, and reports what Apply decides. It looks the ID up in the
+// history only if the transaction is not open.
 
 // maxEntryCancellations bounds the work of an entry: Apply decodes the whole record of each cancelled transaction.
 const maxEntryCancellations = 64
-
-// maxFinalResultDelay replaces maxCancellationDelay for an attempt with NeedsFinalResult that has logged the request.
-// Together with extendedAbortWait, it is below the 10 s for which those clients wait.
-const maxFinalResultDelay = 4 * time.Second
 
 // admitCancellation lets w wait for an admitted start with the same ID, so that w cannot overtake that start.
 func (a *admission) admitCancellation(w *write) {
@@ -25,58 +19,44 @@ func (a *admission) admitCancellation(w *write) {
 		start.successors = append(start.successors, w)
 		return
 	}
-	onRequest := func() time.Duration {
-		w.isProposed = true
-		if w.source.NeedsFinalResult {
-			return maxFinalResultDelay
-		}
-		return maxCancellationDelay
-	}
-	a.gateCancellation(w.cancelledID, onRequest, func(isAdmitted, endsRequest bool) {
-		if isAdmitted {
-			w.endsRequest = endsRequest
-			a.proposeCancellation(w)
-			return
-		}
-		w.refusal = request.NewError(request.Overloaded,
-			"transaction %q in group %d has unfinished work that precedes this cancellation; retry with the same ID",
-			w.cancelledID, a.self.Group)
-		if w.isProposed {
-			w.refusal = request.NewError(request.OutcomeUnknown,
-				"the cancellation of transaction %q in group %d waits for earlier work; retry with the same ID for its result",
-				w.cancelledID, a.self.Group)
-			w.refusal.LeaderSlot = new(uint32(a.self.Slot))
-		}
-		a.finishWrite(w)
-	})
-}
-
-func (a *admission) proposeCancellation(w *write) {
-	if len(a.proposals.getOpenEntry().GetCancellations()) >= maxEntryCancellations {
+	if open := a.proposals.getOpenEntry(); len(open.GetCancellations())+len(open.GetTerminations()) >= maxEntryCancellations {
 		a.proposals.sealEntry()
 	}
 	batch := a.reserveCommand(w, len(w.cancelledID))
-	batch.entry.Cancellations = append(batch.entry.Cancellations, w.cancelledID)
-	batch.cancellations = append(batch.cancellations, w)
+	if w.source.Kind == request.Termination {
+		batch.entry.Terminations, batch.terminations = append(batch.entry.Terminations, w.cancelledID), append(batch.terminations, w)
+	} else {
+		batch.entry.Cancellations, batch.cancellations = append(batch.entry.Cancellations, w.cancelledID), append(batch.cancellations, w)
+	}
 }
 
+// handleAppliedCancellation takes the result of w as of its own entry. While w waits, it keeps isProposed, so that the end
+// of the term reports an unknown outcome.
 func (a *admission) handleAppliedCancellation(w *write, result stateview.Cancellation) {
-	if w.request == nil {
-		return // The gate has completed a logged request.
-	}
-	if result.IsOpen && result.Status != engine.CancelDisabled {
-		// w keeps isProposed, so that the end of the term reports an unknown outcome.
-		w.isDuplicate = result.Status == engine.CancelNotOpen && (!w.endsRequest || !result.WasCancelled)
+	w.cancelStatus = result.Status
+	if w.awaitsOutcome(result.IsOpen) {
 		a.awaitAbortReport(w)
-		return
+	} else {
+		a.answerCancellation(w)
 	}
-	w.isProposed = false
-	switch result.Status {
+}
+
+func (w *write) awaitsOutcome(isOpen bool) bool {
+	return isOpen && w.cancelStatus != engine.CancelDisabled && w.cancelStatus != engine.CancelProtected
+}
+
+// answerCancellation is called once w is refused, or its transaction is not open.
+func (a *admission) answerCancellation(w *write) {
+	switch w.cancelStatus {
 	case engine.CancelDisabled:
 		w.rejection = request.NewError(request.FailedPrecondition,
 			"the program of transaction %q has disabled cancellation", w.cancelledID)
-	case engine.CancelNotOpen:
-		w.checkCount = 1
+	case engine.CancelProtected:
+		w.rejection = request.NewError(request.FailedPrecondition,
+			"transaction %q has sent a request that may have been processed, and its program does not allow an abort; "+
+				"Terminate overrides that", w.cancelledID)
+	case engine.CancelNotOpen, engine.CancelPending, engine.CancelJoined:
+		w.isProposed, w.checkCount = w.cancelStatus == engine.CancelPending, 1
 		a.transactionLookups = append(a.transactionLookups, w)
 		return
 	case engine.CancelAccepted:
@@ -94,19 +74,34 @@ func (w *write) checkCancelledID(usage idUsage) {
 
 // handleLateCancellation completes the look-up of a cancellation whose transaction is in the history.
 func (a *admission) handleLateCancellation(w *write, errorCode string) {
-	w.isDuplicate, w.endsRequest = errorCode != "", w.endsRequest && errorCode == abortcode.Cancelled
-	if errorCode == "" {
-		w.rejection = request.NewError(request.FailedPrecondition,
-			"transaction %q has already committed", w.cancelledID)
+	switch {
+	case errorCode == "":
+		w.rejection = request.NewError(request.FailedPrecondition, "transaction %q has already committed", w.cancelledID)
+	case errorCode == abortcode.Cancelled && w.cancelStatus == engine.CancelPending:
+		w.cancelStatus = engine.CancelAccepted
+	default:
+		w.isDuplicate, w.result.WasCancelled = true, errorCode == abortcode.Cancelled
 	}
 	a.completeCheck(w)
 }
 
 // finishCancellation is called after the look-up of w.
 func (a *admission) finishCancellation(w *write) {
-	if !w.isDuplicate && w.refusal == nil && w.rejection == nil {
+	switch {
+	case w.isDuplicate || w.rejection != nil || w.cancelStatus == engine.CancelAccepted:
+	case w.cancelStatus == engine.CancelPending:
+		w.refusal = a.newPendingError(w) // The look-up has failed, but w may have taken effect.
+	case w.refusal == nil:
 		w.rejection = request.NewError(request.NotFound, "id: no transaction has the ID %q", w.cancelledID)
 	}
-	w.isDuplicate = w.isDuplicate && !w.endsRequest
 	a.finishWrite(w)
+}
+
+// newPendingError names this leader, so that a router does not look for another one.
+func (a *admission) newPendingError(w *write) *request.Error {
+	err := request.NewError(request.OutcomeUnknown,
+		"the cancellation of transaction %q is pending; 'reprise tx describe' shows why, and a retry gets its result", w.cancelledID)
+	err.LeaderSlot, err.IsCancellationPending = new(uint32(a.self.Slot)), true
+	err.BeganCancellation = w.cancelStatus == engine.CancelPending
+	return err
 }

@@ -98,7 +98,7 @@ func (l *Leader) logHeldTransaction(result *engine.Result) {
 	reader := l.copier.GetReader()
 	if t, exists := reader.FindLastHeld(result); exists && l.config.Stage.Now() >= l.nextHoldLogTime {
 		l.nextHoldLogTime = l.config.Stage.Now() + holdLogInterval
-		l.config.Logger.Warn("transaction is held after a panic", "id", strings.Clone(t.ID),
+		l.config.Logger.Warn("transaction is held", "id", strings.Clone(t.ID),
 			"program", strings.Clone(t.Program), "diagnostic", reader.CopyDiagnostic(t.Number))
 	}
 }

@@ -32,7 +32,7 @@ type fetchRetry struct {
 	// hasInternalCause is set if the endpoint has not failed: the next attempt confirms a final refusal from a shared
 	// connection, or replaces a revoked one.
 	hasInternalCause bool
-	// awaitsDecision is set while applyRequestPolicy postpones the job, unless isSuspendedIndefinitely holds.
+	// awaitsDecision is set while applyRequestPolicy postpones the job.
 	awaitsDecision bool
 	// unverifiedReply, unless nil, does not match the value checkedKeys of Endpoint.PublicKeys.
 	unverifiedReply *platform.FetchResult
@@ -106,7 +106,6 @@ func (f *fetchScheduler) takeOverRetry(job *fetchJob) {
 	}
 	if retryTime := job.RetryTime; retryTime != 0 {
 		f.ensureRetry(job).earliestTime = f.loop.Now() + time.Duration(retryTime-f.clock.GetTime())*time.Microsecond
-		job.suspension.hasUncheckedInheritedFailure = true
 	}
 }
 

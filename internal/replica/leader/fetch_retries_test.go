@@ -2,7 +2,6 @@ package leader
 
 import (
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -40,7 +39,7 @@ func newSchedulerWithJob() (*fetchScheduler, *fetchJob, *singleTimerLoop) {
 			loop: loop, term: newTerm(loop), fetcher: idempotentFetcher{},
 			state: &stateview.Summary{}, logger: slog.New(slog.DiscardHandler),
 		},
-		configuration: &enginepb.Configuration{}, suspendedClaims: map[string]time.Duration{},
+		configuration: &enginepb.Configuration{},
 	}
 	return f, &fetchJob{queue: f.ensureQueue("bank")}, loop
 }
@@ -65,23 +64,5 @@ func TestEndedJobDoesNotWaitForRetryAfter(t *testing.T) {
 	loop.fireTimer()
 	if !f.hasBacklog() {
 		t.Errorf("the ended job is not in the backlog after %v", loop.now)
-	}
-}
-
-func TestSuspendedRequestIsNotCountedAsHeld(t *testing.T) {
-	for _, c := range []struct {
-		suspensionEndTime time.Duration
-		isExempt          bool
-		expectedCount     int
-	}{{0, false, 1}, {claimSuspension, false, 1}, {math.MaxInt64, true, 1}, {math.MaxInt64, false, 0}} {
-		f, job, _ := newSchedulerWithJob()
-		job.IsHeld, job.IsExemptFromSuspension = true, c.isExempt
-		endpoint := f.getEndpoint(job.queue.name)
-		f.startFetch(job, &endpoint)
-		f.suspendClaims(job.Transaction.ID, c.suspensionEndTime)
-		f.startFetch(job, &endpoint)
-		if count := f.countHeldRequests(); count != c.expectedCount {
-			t.Errorf("%+v: countHeldRequests returns %d", c, count)
-		}
 	}
 }

@@ -22,9 +22,7 @@ func (f *fetchScheduler) applyRequestPolicy(job *fetchJob) {
 		job.clearAwaitsDecision()
 		f.proposeClaim(job) // The claim ends the hold, and starts the timeout.
 	default:
-		if f.isSuspendedIndefinitely(job) {
-			job.clearAwaitsDecision() // No decision would let it be sent.
-		} else if retry := f.ensureRetry(job); !retry.awaitsDecision {
+		if retry := f.ensureRetry(job); !retry.awaitsDecision {
 			retry.awaitsDecision = true
 			job.queue.heldCount++
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
@@ -72,12 +71,6 @@ type fetchScheduler struct {
 	lastClaimEndTime time.Duration
 	// isDraining is set by beginDrain, and isClaimingPaused by Leader.PauseClaims.
 	isDraining, isClaimingPaused bool
-	// suspendedClaims has the end time of each suspendClaims, by transaction ID.
-	suspendedClaims map[string]time.Duration
-	// suspendedJobs waits for cancellationGate.checkSuspendedJobs.
-	suspendedJobs fifo.Queue[*fetchJob]
-	// uncheckedRetries waits for cancellationGate.queueRetryChecks.
-	uncheckedRetries fifo.Queue[*fetchJob]
 	// drainCallbacks wait until continueDrain passes them to an entry.
 	drainCallbacks []func(isApplied bool)
 }
@@ -127,10 +120,6 @@ type fetchJob struct {
 	attempt *fetchAttempt
 	// isSent is set once this Leader has started an attempt.
 	isSent bool
-	// messagePhase is the result of getMessagePhase, which sets isRecordScanned.
-	messagePhase    engine.MessagePhase
-	isRecordScanned bool
-	suspension      jobSuspension
 	// ownsClaim is set while the operation has an exclusive claim of this Leader.
 	ownsClaim bool
 	// hasUnknownHistory is set if an earlier leader has left the operation without a FetchState.
@@ -148,7 +137,7 @@ type fetchJob struct {
 
 // newFetchScheduler creates its FetchGate from gate, whose StartJob and EndJob it sets.
 func newFetchScheduler(config fetchConfig, gate attestation.FetchGateConfig[*fetchJob]) *fetchScheduler {
-	f := &fetchScheduler{fetchConfig: config, suspendedClaims: map[string]time.Duration{}}
+	f := &fetchScheduler{fetchConfig: config}
 	gate.StartJob, gate.EndJob = func(job *fetchJob) { job.queue.fresh.Push(job) }, f.endJob
 	f.gate = attestation.NewFetchGate(gate)
 	f.updateConfiguration()
@@ -371,38 +360,12 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 		f.proposeUnknownOutcome(job, fmt.Sprintf(
 			"an earlier attempt may have been processed, and the service remembers its key only for %v",
 			endpoint.KeyRetention))
-	case f.isSuspended(job, endpoint):
-		f.queueSuspensionCheck(job)
-		f.suspendJob(job)
-	case f.needsRetryCheck(job):
-		f.uncheckedRetries.Push(job)
 	case !endpoint.Idempotent && !job.ownsClaim, job.HasState && job.FirstSendTime == 0:
 		f.proposeClaim(job)
 	default:
 		f.sendAttempt(job, endpoint)
 	}
 }
-
-func (f *fetchScheduler) suspendJob(job *fetchJob) {
-	f.term.scheduleCallback(suspendedClaimInterval, func() { job.queue.backlog.Push(job) })
-}
-
-// getMessagePhase returns the phase of the job's copy of the record, which lacks what other branches have received
-// since the job was created. A compacted job has no copy, and depends on cancellationGate.updateMessagePhases.
-func (j *fetchJob) getMessagePhase() engine.MessagePhase {
-	if !j.isRecordScanned {
-		j.messagePhase, j.isRecordScanned = max(j.messagePhase, engine.GetMessagePhase(j.Transaction.Record)), true
-	}
-	return j.messagePhase
-}
-
-// suspendClaims delays the requests of the transaction with id until endTime or resumeClaims, except idempotent ones
-// for which isExempt holds.
-func (f *fetchScheduler) suspendClaims(id string, endTime time.Duration) {
-	f.suspendedClaims[strings.Clone(id)] = endTime
-}
-
-func (f *fetchScheduler) resumeClaims(id string) { delete(f.suspendedClaims, id) }
 
 // addUnloggedAttempts accounts for the attempts to an idempotent endpoint of which the log has no trace.
 func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {

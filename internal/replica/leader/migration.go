@@ -121,7 +121,7 @@ func (m *migrator) runChunk(c *migrationChunk, refusal *request.Error) {
 	}
 	cursor := cmp.Or(c.cursor, new(m.state.BeginScan()))
 	hasSources := slices.ContainsFunc(m.state.GetDeployments(), func(source *enginepb.Deployment) bool {
-		return source != c.target && source.OpenTransactionCount > 0
+		return source != c.target && source.OpenTransactionCount > 0 || source.HeldTransactionCount > 0
 	})
 	if hasSources {
 		isComplete := m.scanTransactions(c, cursor)
@@ -137,7 +137,7 @@ func (m *migrator) scanTransactions(c *migrationChunk, cursor *engine.ScanCursor
 	var transactionCount, byteCount int
 	return m.reader.ContinueScan(cursor, maxChunkTimers, func(t stateview.Transaction) bool {
 		switch {
-		case t.Deployment == c.target.Number || !t.CanMigrate():
+		case t.Deployment == c.target.Number && t.Status != stateview.Held || !t.CanMigrate():
 		case !slices.Contains(c.target.Manifest.Programs, t.Program):
 			c.result.OtherProgramCount++
 		default:
@@ -153,7 +153,7 @@ func (m *migrator) scanTransactions(c *migrationChunk, cursor *engine.ScanCursor
 // replayTransaction makes the next attempt, unless the previous one has succeeded or none is left.
 func (m *migrator) replayTransaction(c *migrationChunk, number uint64, attemptCount int) {
 	switch t, isOpen := m.reader.FindTransaction(number); {
-	case isOpen && t.Deployment == c.target.Number:
+	case isOpen && t.Deployment == c.target.Number && (attemptCount > 0 || t.Status != stateview.Held):
 		c.result.MigratedCount++
 		m.finishTransaction(c)
 	case !isOpen || !t.CanMigrate():

@@ -32,7 +32,10 @@ func (l *Leader) raiseClock(timestamp int64) {
 
 // SendBarrier proposes a chunk for group that changes no data.
 func (l *Leader) SendBarrier(group int) {
-	l.postToScheduler(func(s *scheduler) { s.cancellations.proposeBarrier(uint32(group)) })
+	l.postToScheduler(func(s *scheduler) {
+		entry := s.proposals.reserveEntry(0)
+		entry.BarrierGroups = append(entry.BarrierGroups, uint32(group))
+	})
 }
 
 // ProposeEntry proposes an entry, even if it has no command. done gets true once it is applied, or false if the term

@@ -22,15 +22,12 @@ type inheritedWork struct {
 	firstSlice stateview.BacklogSlice
 	// startChecks and scheduledStarts hold sequences.
 	startChecks, scheduledStarts []uint64
-	// cancellationRequests holds transaction IDs.
-	cancellationRequests []string
 }
 
 func copyInheritedWork(copier *stateview.Copier) inheritedWork {
 	state := copier.GetState()
 	return inheritedWork{
 		copier.CopyBacklog(0, resumptionsPerTick), state.ListStartChecks(), state.ListScheduledStarts(),
-		state.ListCancellationRequests(),
 	}
 }
 

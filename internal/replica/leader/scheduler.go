@@ -71,7 +71,6 @@ type scheduler struct {
 	fetches       *fetchScheduler
 	chunks        *chunkPacer
 	streams       *streamManager
-	cancellations *cancellationGate
 	load          *loadMeter
 	admission     *admission
 	resumer       *resumer
@@ -104,9 +103,6 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 	s.createEntryComponents(c, initial.history)
 	s.monitors = s.newProgressMonitors()
 
-	for _, id := range initial.work.cancellationRequests {
-		s.cancellations.addRequest(id)
-	}
 	s.resumer.takeOverWork(&initial.work, stage.Now())
 	s.handleTick()
 	return s
@@ -142,11 +138,6 @@ func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 		groupCount: c.GroupCount, loop: s.stage, state: s.state, link: s.link, peers: s.peers, outputs: s.outputs,
 		chunks: s.chunks,
 	})
-	s.cancellations = &cancellationGate{cancellationGateConfig: cancellationGateConfig{
-		group: c.Self.Group, getNow: s.stage.Now, state: s.state, link: s.link, steps: s.steps, fetches: s.fetches,
-		chunks: s.chunks, proposals: s.proposals, term: s.term, getTime: s.clock.GetTime,
-		completeRequest: func(id string) { s.admission.proposeCancellation(&write{cancelledID: id}) },
-	}}
 }
 
 // createEntryComponents creates the components that decide, by the load, what else enters the log.
@@ -164,7 +155,6 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		outputs: s.outputs, proposals: s.proposals, steps: s.steps, lookahead: s.lookahead,
 		getTime: s.clock.GetTime, predictWakeBudget: s.predictWakeBudget,
 		measureLoad: s.measureLoad, checkCongestion: s.congestion.checkStart,
-		gateCancellation: s.cancellations.addCancellation,
 	})
 	s.resumer = newResumer(resumerConfig{
 		link: s.link, startSlice: s.startSlice, admitChildStarts: s.admission.admitChildStarts,
@@ -240,7 +230,6 @@ func (s *scheduler) submitRequest(r *Request, done func([]request.WriteResult, *
 			}
 		})
 	})
-	s.cancellations.flushQueries()
 }
 
 // NewUnconfirmedError replaces an answer that was still waiting for its confirmation when the term of node ended.
@@ -333,7 +322,6 @@ func (s *scheduler) handleTick() {
 	s.fetches.removeEndedJobs()
 	s.streams.handleTick(now)
 	s.steps.handleTick()
-	s.cancellations.handleTick()
 	s.admission.handleTick()
 	s.resumer.handleTick(now)
 	for _, monitor := range s.monitors {

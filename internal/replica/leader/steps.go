@@ -348,16 +348,6 @@ func (s *stepScheduler) isBlocked(t *stateview.Transaction) bool {
 	return exists && !t.IsPartial && step.deployment == t.Deployment && step.recordHash == t.HashRecord()
 }
 
-// isStalled reports whether a transaction's next step waits for slow code of its program, or for a congested group.
-func (s *stepScheduler) isStalled(number uint64, deployment uint32, program string) bool {
-	if run := s.findRun(number); run != nil {
-		return run.class == taskqueue.ClassSlowStep ||
-			run.isSlow && s.getProgramLoad(deployment, program, run.class).SlowCount > 0
-	}
-	_, isBlocked := s.blockedSteps[number]
-	return isBlocked || s.slowNumbers[number]
-}
-
 // handleTick rotates blocked, so that it drops ended transactions and resumes the others at a bounded rate.
 func (s *stepScheduler) handleTick() {
 	numbers := popNumbers(&s.blocked, blockedChecksPerTick)

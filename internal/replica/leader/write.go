@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // messageDigest identifies a message by its address, sender and ID.
@@ -37,8 +38,8 @@ type write struct {
 	start       *enginepb.Start
 	message     *enginepb.Message
 	cancelledID string
-	// endsRequest is set for the attempt that ends a cancellation request, which Apply may have completed before.
-	endsRequest bool
+	// cancelStatus is the latest result of an applied cancellation or termination.
+	cancelStatus engine.CancelStatus
 
 	// idHash is the hash of the transaction ID or of digest, for the maps of admission.
 	idHash uint64
@@ -115,7 +116,7 @@ func NewRequest(writes []request.Write) *Request {
 			fillMessage(w.message, source)
 			w.digest, w.contentDigest = deduplication.HashMessageID(w.message.Content), deduplication.HashMessage(w.message)
 			w.message.Digest, w.message.ContentDigest = w.digest[:], w.contentDigest
-		case request.Cancellation:
+		case request.Cancellation, request.Termination:
 			w.cancelledID = source.ID
 		}
 		w.setIDHash()

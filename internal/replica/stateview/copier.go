@@ -2,13 +2,11 @@ package stateview
 
 import (
 	"slices"
-
 	"strings"
 	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -46,8 +44,6 @@ type AppliedEntry struct {
 type Cancellation struct {
 	Status engine.CancelStatus
 	IsOpen bool
-	// WasCancelled is set if the open transaction had already aborted with abortcode.Cancelled.
-	WasCancelled bool
 }
 
 // Copier copies parts of the state for the scheduling stage, during one term.
@@ -106,11 +102,8 @@ func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, resul
 		RandomSeed: c.buffers.Clone(entry.RandomSeed), Replays: make([]Transaction, len(result.Replays)),
 		ClaimedFetches: ListFetchKeys(result.Claimed), EndedFetches: ListFetchKeys(result.EndedFetches),
 	}
-	for i, status := range result.Cancellations {
-		number, isOpen := c.state.FindTransactionNumber(entry.Cancellations[i])
-		wasCancelled := isOpen && status == engine.CancelNotOpen &&
-			c.state.FindTransaction(number).Ending.GetFailure().GetCode() == abortcode.Cancelled
-		applied.Cancellations = append(applied.Cancellations, Cancellation{status, isOpen, wasCancelled})
+	for i, id := range slices.Concat(entry.Cancellations, entry.Terminations)[:len(result.Cancellations)] {
+		applied.Cancellations = append(applied.Cancellations, c.reader.GetCancellation(id, result.Cancellations[i]))
 	}
 	for position, t := range c.reader.ViewReplays(result) {
 		c.detachTransaction(&t)

@@ -47,8 +47,7 @@ func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOper
 		HasState: state != nil, FirstSendTime: state.GetFirstSendTime(), RetryTime: state.GetRetryTime(),
 		UnverifiedReply: state.GetUnverifiedReply(), SourceSendTime: r.state.GetSourceSendTime(t.Number),
 		FetchID: operation.FetchId, DecodesReply: decodesReply,
-		IsHeld: r.state.IsRequestHeld(t, operation), TimeoutTime: operation.TimeoutTime,
-		IsCancellationDisabled: t.CancellationDisabled, IsExemptFromSuspension: state.GetIsExemptFromSuspension(),
+		IsHeld: r.state.IsRequestHeld(t, operation),
 	}
 }
 
@@ -58,6 +57,22 @@ func (r Reader) FindTransaction(number uint64) (view Transaction, isOpen bool) {
 		return viewTransaction(t), true
 	}
 	return Transaction{}, false
+}
+
+// GetCancellation returns the present result of a cancellation or termination of id, whose last result was status.
+func (r Reader) GetCancellation(id string, status engine.CancelStatus) Cancellation {
+	_, isOpen := r.state.FindTransactionNumber(id)
+	if !isOpen || !status.IsUndecided() {
+		return Cancellation{status, isOpen}
+	}
+	switch present, _ := r.state.GetCancelStatus(id); {
+	case status == engine.CancelJoined && present == engine.CancelPending:
+	case status == engine.CancelJoined && present == engine.CancelAccepted:
+		status = engine.CancelNotOpen
+	default:
+		status = present
+	}
+	return Cancellation{status, isOpen}
 }
 
 // FindFetch returns the pending fetch with the given key.
@@ -92,7 +107,7 @@ func (r Reader) ListLoggedFetches(number uint64) (fetches []*programpb.LoggedFet
 	return fetches
 }
 
-// CopyDiagnostic returns the description of the panic of the held transaction with the given number.
+// CopyDiagnostic returns the cause of the hold of the transaction with the given number.
 func (r Reader) CopyDiagnostic(number uint64) string {
 	return strings.Clone(r.state.FindTransaction(number).Ending.Diagnostic)
 }

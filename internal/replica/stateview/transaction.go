@@ -106,11 +106,6 @@ type Fetch struct {
 	SourceSendTime int64
 	// IsHeld is engine.State.IsRequestHeld.
 	IsHeld bool
-	// TimeoutTime is the operation's, and IsCancellationDisabled the transaction's.
-	TimeoutTime            int64
-	IsCancellationDisabled bool
-	// IsExemptFromSuspension is that of the FetchState.
-	IsExemptFromSuspension bool
 }
 
 // GetKey returns the key of the operation.

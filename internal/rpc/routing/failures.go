@@ -11,32 +11,37 @@ import (
 // proves that the ID belongs to another write; a cancellation may also end in FAILED_PRECONDITION, which proves that
 // no attempt has aborted or can abort the transaction. Any other refusal says nothing about the earlier attempt.
 type WriteFailures struct {
-	mayHaveApplied bool
-	causedAbort    bool
-	lastErr        *request.Error
+	mayHaveApplied                bool
+	causedAbort                   bool
+	wasPending, beganCancellation bool
+	lastErr                       *request.Error
 }
 
 // RecordFailure records that an attempt failed with err.
 func (f *WriteFailures) RecordFailure(err *request.Error) {
 	f.mayHaveApplied = f.mayHaveApplied || !err.Code.IsRefusal()
 	f.causedAbort = f.causedAbort || err.CausedAbort
+	f.wasPending = f.wasPending || err.IsCancellationPending
+	f.beganCancellation = f.beganCancellation || err.BeganCancellation
 	f.lastErr = err
 }
 
-// IsDuplicate returns result.Duplicate, unless an earlier attempt of this cancellation has caused the abort.
+// IsDuplicate returns result.Duplicate, unless an earlier attempt of this cancellation has caused the abort, at once
+// or after it was pending.
 func (f *WriteFailures) IsDuplicate(result request.WriteResult) bool {
-	return result.Duplicate && !f.causedAbort
+	return result.Duplicate && !f.causedAbort && !(f.beganCancellation && result.WasCancelled)
 }
 
 // GetFinalError returns the error to report when no further attempt on group will be made.
 func (f *WriteFailures) GetFinalError(kind request.WriteKind, group int) *request.Error {
 	switch code := f.lastErr.GetCode(); {
-	case code == request.Conflict, code == request.FailedPrecondition && kind == request.Cancellation:
+	case code == request.Conflict, code == request.FailedPrecondition && kind.IsAbort():
 		return f.lastErr
 	case f.mayHaveApplied:
 		err := request.NewError(request.OutcomeUnknown,
 			"the write may have taken effect in group %d; retry with the same ID: %s", group, f.lastErr.Message)
-		err.CausedAbort = f.causedAbort
+		err.CausedAbort, err.IsCancellationPending = f.causedAbort, f.wasPending && !f.causedAbort
+		err.BeganCancellation = err.IsCancellationPending && f.beganCancellation
 		return err
 	case f.lastErr == nil:
 		return request.NewError(request.Unavailable, "the write was not sent to group %d", group)

@@ -43,7 +43,7 @@ type mergedBatch struct {
 // SubmitWrites implements Node. A write may still be sent, within MaxBatchDelay, after ctx has ended.
 func (n *mergingNode) SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
 	// The answer to a cancellation waits for other groups, and would delay those of unrelated callers.
-	if len(writes) != 1 || writes[0].Kind == request.Cancellation {
+	if len(writes) != 1 || writes[0].Kind.IsAbort() {
 		return n.Node.SubmitWrites(ctx, writes)
 	}
 	batch, index := n.addWrite(&writes[0])

@@ -77,7 +77,7 @@ func (r *Router) submitWithRetries(
 	ctx context.Context, batch *groupBatch, writes []request.Write, results []request.WriteResult,
 ) {
 	// A leader refuses a cancellation that has to wait, so that it does not delay its batch. A single one delays nothing.
-	retriesOverload := len(writes) == 1 && writes[0].Kind == request.Cancellation
+	retriesOverload := len(writes) == 1 && writes[0].Kind.IsAbort()
 	submitPending := func(ctx context.Context, node Node, _ *attempt) (retryErr error) {
 		attemptResults, err := node.SubmitWrites(ctx, batch.selectPending(writes))
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -25,13 +26,16 @@ func NewError(field, format string, arguments ...any) *reprisev1.Error {
 func CheckWrite(write *request.Write) *reprisev1.Error {
 	switch {
 	case write.Kind == request.Start:
+		if err := keyspace.CheckStartID(write.ID); err != nil {
+			return cmp.Or(CheckID(write.ID), NewError("id", "%v", err))
+		}
 		return cmp.Or(
 			CheckID(write.ID),
 			checkRequiredText("program", write.Name, limits.MaxNameBytes),
 			checkPayload("input", write.Payload),
 			checkDuration("deadline_ms", write.DurationMs, limits.MaxDuration),
 		)
-	case write.Kind == request.Cancellation:
+	case write.Kind.IsAbort():
 		return CheckID(write.ID)
 	case write.Kind == request.Publication && write.Consumers != 0:
 		return NewError("consumers", "must be 0 for a publication, got %d", write.Consumers)

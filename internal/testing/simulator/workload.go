@@ -197,7 +197,17 @@ func (w *workload) startFundsChain() {
 
 func (w *workload) startScript() {
 	input, deadline := w.drawScript(0)
-	w.startTransaction(w.newID("script"), script.ProgramName, input, deadline)
+	id := w.newID("script")
+	if w.drawChance(0.25) {
+		// Only an operator ends the hold that may follow a request.
+		input.ForbidsAbort = true
+		w.Start(id, script.ProgramName, input, deadline).OnResult = func(*reprisev1.WriteResult) {
+			w.Schedule(4*w.drawDelay(), func() { w.Terminate(id) })
+		}
+	} else if w.drawChance(0.25) {
+		input.FollowUp = &script.Script{Instructions: w.drawInstructions(maxScriptDepth, false)}
+	}
+	w.startTransaction(id, script.ProgramName, input, deadline)
 }
 
 func (w *workload) drawMessage(name string, source script.Source) *reprisev1.MessageRequest {

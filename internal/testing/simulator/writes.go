@@ -62,6 +62,13 @@ func (c *Cluster) Cancel(id string) *Write {
 	})
 }
 
+// Terminate terminates a transaction.
+func (c *Cluster) Terminate(id string) *Write {
+	return c.submitWrite(keyspace.GetHome(id, len(c.groups)), 4, func(r *reprisev1.SubmitRequest) {
+		r.Terminations = append(r.Terminations, &reprisev1.CancelRequest{Id: id})
+	})
+}
+
 // WaitForResult runs until a write has its result, and returns it.
 func (c *Cluster) WaitForResult(write *Write) *reprisev1.WriteResult {
 	c.WaitUntil("a write has a result", func() bool { return write.Result != nil })

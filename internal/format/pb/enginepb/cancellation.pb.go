@@ -35,7 +35,7 @@ type Cancellation struct {
 	HasWork bool `protobuf:"varint,4,opt,name=has_work,json=hasWork,proto3" json:"has_work,omitempty"`
 	// A step would have issued a request with effects, so no further step runs.
 	IsStopped bool `protobuf:"varint,5,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
-	// The operations that are not known to be blocked, in ascending order of id.
+	// The waits that are not known to be blocked, in ascending order of id.
 	Awaited       []*AwaitedOperation `protobuf:"bytes,6,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	Cuts          []*GroupCut         `protobuf:"bytes,7,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -124,13 +124,14 @@ func (x *Cancellation) GetCuts() []*GroupCut {
 type AwaitedOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// For a SELECT or a LOCK: the groups that have not yet reported it as blocked.
+	// The groups that have not yet reported it as blocked. Without any, its timeout is due.
 	UncheckedGroups []uint32 `protobuf:"varint,2,rep,packed,name=unchecked_groups,json=uncheckedGroups,proto3" json:"unchecked_groups,omitempty"`
-	IsSelect        bool     `protobuf:"varint,3,opt,name=is_select,json=isSelect,proto3" json:"is_select,omitempty"`
+	// It waits for a message or a publication.
+	IsSelect bool `protobuf:"varint,3,opt,name=is_select,json=isSelect,proto3" json:"is_select,omitempty"`
 	// The SELECT has the timeout 0, so no answer is late.
 	IsPoll bool `protobuf:"varint,4,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
-	// The encoded cases of the home group's hold, if any of them is on a topic.
-	HomeCases     []byte `protobuf:"bytes,5,opt,name=home_cases,json=homeCases,proto3" json:"home_cases,omitempty"`
+	// Empty unless a case is on a topic: the encoded cases, which include all of that kind.
+	Cases         []byte `protobuf:"bytes,5,opt,name=cases,proto3" json:"cases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,9 +194,9 @@ func (x *AwaitedOperation) GetIsPoll() bool {
 	return false
 }
 
-func (x *AwaitedOperation) GetHomeCases() []byte {
+func (x *AwaitedOperation) GetCases() []byte {
 	if x != nil {
-		return x.HomeCases
+		return x.Cases
 	}
 	return nil
 }
@@ -348,14 +349,13 @@ const file_reprise_engine_v1_cancellation_proto_rawDesc = "" +
 	"\n" +
 	"is_stopped\x18\x05 \x01(\bR\tisStopped\x12=\n" +
 	"\aawaited\x18\x06 \x03(\v2#.reprise.engine.v1.AwaitedOperationR\aawaited\x12/\n" +
-	"\x04cuts\x18\a \x03(\v2\x1b.reprise.engine.v1.GroupCutR\x04cuts\"\xa2\x01\n" +
+	"\x04cuts\x18\a \x03(\v2\x1b.reprise.engine.v1.GroupCutR\x04cuts\"\x99\x01\n" +
 	"\x10AwaitedOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x10unchecked_groups\x18\x02 \x03(\rR\x0funcheckedGroups\x12\x1b\n" +
 	"\tis_select\x18\x03 \x01(\bR\bisSelect\x12\x17\n" +
-	"\ais_poll\x18\x04 \x01(\bR\x06isPoll\x12\x1d\n" +
-	"\n" +
-	"home_cases\x18\x05 \x01(\fR\thomeCases\"\x83\x01\n" +
+	"\ais_poll\x18\x04 \x01(\bR\x06isPoll\x12\x14\n" +
+	"\x05cases\x18\x05 \x01(\fR\x05cases\"\x83\x01\n" +
 	"\bGroupCut\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +

@@ -145,10 +145,10 @@ func (m *AwaitedOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.HomeCases) > 0 {
-		i -= len(m.HomeCases)
-		copy(dAtA[i:], m.HomeCases)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HomeCases)))
+	if len(m.Cases) > 0 {
+		i -= len(m.Cases)
+		copy(dAtA[i:], m.Cases)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cases)))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -370,7 +370,7 @@ func (m *AwaitedOperation) SizeVT() (n int) {
 	if m.IsPoll {
 		n += 2
 	}
-	l = len(m.HomeCases)
+	l = len(m.Cases)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -803,7 +803,7 @@ func (m *AwaitedOperation) UnmarshalVT(dAtA []byte) error {
 			m.IsPoll = bool(v != 0)
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HomeCases", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Cases", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -830,9 +830,9 @@ func (m *AwaitedOperation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.HomeCases = append(m.HomeCases[:0], dAtA[iNdEx:postIndex]...)
-			if m.HomeCases == nil {
-				m.HomeCases = []byte{}
+			m.Cases = append(m.Cases[:0], dAtA[iNdEx:postIndex]...)
+			if m.Cases == nil {
+				m.Cases = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -1493,7 +1493,7 @@ func (m *AwaitedOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsPoll = bool(v != 0)
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HomeCases", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Cases", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1520,7 +1520,7 @@ func (m *AwaitedOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.HomeCases = dAtA[iNdEx:postIndex]
+			m.Cases = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

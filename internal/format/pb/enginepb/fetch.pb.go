@@ -102,8 +102,6 @@ type FetchState struct {
 	Hold *RequestHold `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Operation.decodes_reply. From format version 4.
 	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
-	// A waiting cancellation does not suspend the request if its endpoint is idempotent. From format version 4.
-	IsExemptFromSuspension bool `protobuf:"varint,14,opt,name=is_exempt_from_suspension,json=isExemptFromSuspension,proto3" json:"is_exempt_from_suspension,omitempty"`
 	// The fetch was in a backup, or was issued while the policy of a restore was to hold. From format version 4.
 	PrecedesRelease bool `protobuf:"varint,15,opt,name=precedes_release,json=precedesRelease,proto3" json:"precedes_release,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -196,13 +194,6 @@ func (x *FetchState) GetDecodesReply() bool {
 	return false
 }
 
-func (x *FetchState) GetIsExemptFromSuspension() bool {
-	if x != nil {
-		return x.IsExemptFromSuspension
-	}
-	return false
-}
-
 func (x *FetchState) GetPrecedesRelease() bool {
 	if x != nil {
 		return x.PrecedesRelease
@@ -281,8 +272,6 @@ type FetchUpdate struct {
 	RetryTime       int64            `protobuf:"varint,4,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
 	// No attempt was processed, and none is in flight.
 	ReleasesClaim bool `protobuf:"varint,5,opt,name=releases_claim,json=releasesClaim,proto3" json:"releases_claim,omitempty"`
-	// For a pending cancellation: no attempt is in flight, and the next one would be a retry or cannot be sent.
-	IsBlocked     bool `protobuf:"varint,20,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,13 +341,6 @@ func (x *FetchUpdate) GetReleasesClaim() bool {
 	return false
 }
 
-func (x *FetchUpdate) GetIsBlocked() bool {
-	if x != nil {
-		return x.IsBlocked
-	}
-	return false
-}
-
 // RequestHold says why a request that may have been processed waits for an operator.
 type RequestHold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -422,77 +404,6 @@ func (x *RequestHold) GetIsFromRestore() bool {
 	return false
 }
 
-// SentRequest is a request with effects that the service has processed, or may have.
-type SentRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// With the cluster ID and the transaction ID, these two determine the idempotency key.
-	Operation uint32 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
-	FetchId   uint64 `protobuf:"fixed64,2,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
-	Endpoint  string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	// The record has a successful reply to it.
-	HasReply      bool `protobuf:"varint,4,opt,name=has_reply,json=hasReply,proto3" json:"has_reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SentRequest) Reset() {
-	*x = SentRequest{}
-	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SentRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SentRequest) ProtoMessage() {}
-
-func (x *SentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SentRequest.ProtoReflect.Descriptor instead.
-func (*SentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *SentRequest) GetOperation() uint32 {
-	if x != nil {
-		return x.Operation
-	}
-	return 0
-}
-
-func (x *SentRequest) GetFetchId() uint64 {
-	if x != nil {
-		return x.FetchId
-	}
-	return 0
-}
-
-func (x *SentRequest) GetEndpoint() string {
-	if x != nil {
-		return x.Endpoint
-	}
-	return ""
-}
-
-func (x *SentRequest) GetHasReply() bool {
-	if x != nil {
-		return x.HasReply
-	}
-	return false
-}
-
 // FetchResolution is an operator's answer to a pending fetch.
 type FetchResolution struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -509,7 +420,7 @@ type FetchResolution struct {
 
 func (x *FetchResolution) Reset() {
 	*x = FetchResolution{}
-	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +432,7 @@ func (x *FetchResolution) String() string {
 func (*FetchResolution) ProtoMessage() {}
 
 func (x *FetchResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +445,7 @@ func (x *FetchResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResolution.ProtoReflect.Descriptor instead.
 func (*FetchResolution) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FetchResolution) GetTransactionId() string {
@@ -576,7 +487,7 @@ var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xe3\x03\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xa8\x03\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
@@ -589,34 +500,26 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
 	"has_failed\x18\x06 \x01(\bR\thasFailed\x122\n" +
 	"\x04hold\x18\a \x01(\v2\x1e.reprise.engine.v1.RequestHoldR\x04hold\x12(\n" +
-	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x129\n" +
-	"\x19is_exempt_from_suspension\x18\x0e \x01(\bR\x16isExemptFromSuspension\x12)\n" +
+	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12)\n" +
 	"\x10precedes_release\x18\x0f \x01(\bR\x0fprecedesReleaseB\x10\n" +
 	"\x0e_decodes_reply\"d\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x81\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xe2\x01\n" +
 	"\vFetchUpdate\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12M\n" +
 	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
 	"retry_time\x18\x04 \x01(\x03R\tretryTime\x12%\n" +
-	"\x0ereleases_claim\x18\x05 \x01(\bR\rreleasesClaim\x12\x1d\n" +
-	"\n" +
-	"is_blocked\x18\x14 \x01(\bR\tisBlocked\"n\n" +
+	"\x0ereleases_claim\x18\x05 \x01(\bR\rreleasesClaim\"n\n" +
 	"\vRequestHold\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12&\n" +
-	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\"\x7f\n" +
-	"\vSentRequest\x12\x1c\n" +
-	"\toperation\x18\x01 \x01(\rR\toperation\x12\x19\n" +
-	"\bfetch_id\x18\x02 \x01(\x06R\afetchId\x12\x1a\n" +
-	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12\x1b\n" +
-	"\thas_reply\x18\x04 \x01(\bR\bhasReply\"\xc5\x01\n" +
+	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\"\xc5\x01\n" +
 	"\x0fFetchResolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12;\n" +
@@ -643,15 +546,14 @@ func file_reprise_engine_v1_fetch_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_fetch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_engine_v1_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_reprise_engine_v1_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_engine_v1_fetch_proto_goTypes = []any{
 	(ResolutionAction)(0),   // 0: reprise.engine.v1.ResolutionAction
 	(*FetchState)(nil),      // 1: reprise.engine.v1.FetchState
 	(*UnverifiedReply)(nil), // 2: reprise.engine.v1.UnverifiedReply
 	(*FetchUpdate)(nil),     // 3: reprise.engine.v1.FetchUpdate
 	(*RequestHold)(nil),     // 4: reprise.engine.v1.RequestHold
-	(*SentRequest)(nil),     // 5: reprise.engine.v1.SentRequest
-	(*FetchResolution)(nil), // 6: reprise.engine.v1.FetchResolution
+	(*FetchResolution)(nil), // 5: reprise.engine.v1.FetchResolution
 }
 var file_reprise_engine_v1_fetch_proto_depIdxs = []int32{
 	2, // 0: reprise.engine.v1.FetchState.unverified_reply:type_name -> reprise.engine.v1.UnverifiedReply
@@ -677,7 +579,7 @@ func file_reprise_engine_v1_fetch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_fetch_proto_rawDesc), len(file_reprise_engine_v1_fetch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -166,7 +166,8 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT GroupMessageKind = 18
 	// Like RELEASE, but the transaction is not granted the same message again until a RELEASE follows.
 	GroupMessageKind_GROUP_MESSAGE_KIND_REJECT GroupMessageKind = 19
-	// A pending cancellation asks the owner of a key whether the wait operation_id is blocked.
+	// A pending cancellation asks the owner of a key whether a wait is blocked. The operation of a CHECK has its ID and
+	// AwaitedOperation.cases.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CHECK   GroupMessageKind = 80
 	GroupMessageKind_GROUP_MESSAGE_KIND_CHECKED GroupMessageKind = 81
 	// A transaction is held after a failure at its commit. The participant discards its effects, and keeps its holds.
@@ -185,9 +186,6 @@ const (
 	// To the owner of a granted message whose wait can no longer be cancelled. A timestamp of 1 means that it still
 	// can be, after a pause or a hold, and only ends the deferral of timeouts.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_RECEIPT GroupMessageKind = 63
-	// Precedes the answer to a barrier that asks for it: a wait of the transaction may match a prepared channel message,
-	// whose age is timestamp.
-	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_FENCE GroupMessageKind = 35
 	// To the owner of a lock, once the timers of a restored home group run. timestamp is the Hold.timeout_time of the wait
 	// operation_id.
 	GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT GroupMessageKind = 70
@@ -228,7 +226,6 @@ var (
 		61: "GROUP_MESSAGE_KIND_WAIT_DEPTH",
 		62: "GROUP_MESSAGE_KIND_HOLDER_DEPTH",
 		63: "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
-		35: "GROUP_MESSAGE_KIND_REPORT_FENCE",
 		70: "GROUP_MESSAGE_KIND_LOCK_TIMEOUT",
 		71: "GROUP_MESSAGE_KIND_RESUMED",
 	}
@@ -263,7 +260,6 @@ var (
 		"GROUP_MESSAGE_KIND_WAIT_DEPTH":       61,
 		"GROUP_MESSAGE_KIND_HOLDER_DEPTH":     62,
 		"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT":  63,
-		"GROUP_MESSAGE_KIND_REPORT_FENCE":     35,
 		"GROUP_MESSAGE_KIND_LOCK_TIMEOUT":     70,
 		"GROUP_MESSAGE_KIND_RESUMED":          71,
 	}
@@ -351,10 +347,6 @@ type Entry struct {
 	FetchAttesters uint32 `protobuf:"varint,35,opt,name=fetch_attesters,json=fetchAttesters,proto3" json:"fetch_attesters,omitempty"`
 	// The groups that are sent a barrier, unless one is unanswered. From format version 4.
 	BarrierGroups []uint32 `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
-	// The IDs of transactions whose cancellation waits for earlier work. From format version 4.
-	CancellationRequests []string `protobuf:"bytes,75,rep,name=cancellation_requests,json=cancellationRequests,proto3" json:"cancellation_requests,omitempty"`
-	// The idempotent fetches of those transactions that are in flight. From format version 4.
-	ExemptFetches []*FetchClaim `protobuf:"bytes,76,rep,name=exempt_fetches,json=exemptFetches,proto3" json:"exempt_fetches,omitempty"`
 	// From format version 4.
 	MessageRepair *MessageRepair `protobuf:"bytes,71,opt,name=message_repair,json=messageRepair,proto3" json:"message_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -639,20 +631,6 @@ func (x *Entry) GetFetchAttesters() uint32 {
 func (x *Entry) GetBarrierGroups() []uint32 {
 	if x != nil {
 		return x.BarrierGroups
-	}
-	return nil
-}
-
-func (x *Entry) GetCancellationRequests() []string {
-	if x != nil {
-		return x.CancellationRequests
-	}
-	return nil
-}
-
-func (x *Entry) GetExemptFetches() []*FetchClaim {
-	if x != nil {
-		return x.ExemptFetches
 	}
 	return nil
 }
@@ -2586,7 +2564,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa3\x0f\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa8\x0e\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2634,9 +2612,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\vaudited_ids\x18\x1c \x03(\tR\n" +
 	"auditedIds\x12'\n" +
 	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\x12%\n" +
-	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x123\n" +
-	"\x15cancellation_requests\x18K \x03(\tR\x14cancellationRequests\x12D\n" +
-	"\x0eexempt_fetches\x18L \x03(\v2\x1d.reprise.engine.v1.FetchClaimR\rexemptFetches\x12G\n" +
+	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x12G\n" +
 	"\x0emessage_repair\x18G \x01(\v2 .reprise.engine.v1.MessageRepairR\rmessageRepair\"q\n" +
 	"\rMessageRepair\x12\x1c\n" +
 	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12!\n" +
@@ -2819,7 +2795,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x85\t\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe0\b\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2852,7 +2828,6 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1dGROUP_MESSAGE_KIND_WAIT_DEPTH\x10=\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_HOLDER_DEPTH\x10>\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12#\n" +
-	"\x1fGROUP_MESSAGE_KIND_REPORT_FENCE\x10#\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_LOCK_TIMEOUT\x10F\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_RESUMED\x10GB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
@@ -2928,37 +2903,36 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	29, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
 	30, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
 	31, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	25, // 17: reprise.engine.v1.Entry.exempt_fetches:type_name -> reprise.engine.v1.FetchClaim
-	4,  // 18: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
-	0,  // 19: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	7,  // 20: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	0,  // 21: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	32, // 22: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	1,  // 23: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	26, // 24: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	14, // 25: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	33, // 26: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	17, // 27: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	2,  // 28: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	34, // 29: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	35, // 30: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	36, // 31: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	37, // 32: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	23, // 33: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	22, // 34: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	18, // 35: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	21, // 36: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	20, // 37: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	19, // 38: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
-	20, // 39: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
-	14, // 40: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	36, // 41: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	23, // 42: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	4,  // 17: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
+	0,  // 18: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	7,  // 19: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	0,  // 20: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	32, // 21: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	1,  // 22: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	26, // 23: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	14, // 24: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	33, // 25: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	17, // 26: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	2,  // 27: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	34, // 28: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	35, // 29: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	36, // 30: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	37, // 31: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	23, // 32: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	22, // 33: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	18, // 34: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	21, // 35: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	20, // 36: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	19, // 37: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
+	20, // 38: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
+	14, // 39: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	36, // 40: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	23, // 41: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }

@@ -71,31 +71,6 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
-	if len(m.ExemptFetches) > 0 {
-		for iNdEx := len(m.ExemptFetches) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ExemptFetches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0xe2
-		}
-	}
-	if len(m.CancellationRequests) > 0 {
-		for iNdEx := len(m.CancellationRequests) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.CancellationRequests[iNdEx])
-			copy(dAtA[i:], m.CancellationRequests[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CancellationRequests[iNdEx])))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0xda
-		}
-	}
 	if m.MessageRepair != nil {
 		size, err := m.MessageRepair.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2308,12 +2283,7 @@ func (m *Entry) ResetVT() {
 		}
 		f16 := m.Migrations[:0]
 		f17 := m.BarrierGroups[:0]
-		f18 := m.CancellationRequests[:0]
-		for _, mm := range m.ExemptFetches {
-			mm.Reset()
-		}
-		f19 := m.ExemptFetches[:0]
-		f20 := m.Terminations[:0]
+		f18 := m.Terminations[:0]
 		m.Reset()
 		m.DeploymentChanges = f0
 		m.Acknowledgments = f1
@@ -2333,9 +2303,7 @@ func (m *Entry) ResetVT() {
 		m.AuditedIds = f15
 		m.Migrations = f16
 		m.BarrierGroups = f17
-		m.CancellationRequests = f18
-		m.ExemptFetches = f19
-		m.Terminations = f20
+		m.Terminations = f18
 	}
 }
 func (m *Entry) ReturnToVTPool() {
@@ -2518,18 +2486,6 @@ func (m *Entry) SizeVT() (n int) {
 	if m.MessageRepair != nil {
 		l = m.MessageRepair.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.CancellationRequests) > 0 {
-		for _, s := range m.CancellationRequests {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.ExemptFetches) > 0 {
-		for _, e := range m.ExemptFetches {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if len(m.Terminations) > 0 {
 		for _, s := range m.Terminations {
@@ -4511,79 +4467,6 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.MessageRepair = &MessageRepair{}
 			}
 			if err := m.MessageRepair.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 75:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CancellationRequests", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CancellationRequests = append(m.CancellationRequests, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 76:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExemptFetches", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.ExemptFetches) == cap(m.ExemptFetches) {
-				m.ExemptFetches = append(m.ExemptFetches, &FetchClaim{})
-			} else {
-				m.ExemptFetches = m.ExemptFetches[:len(m.ExemptFetches)+1]
-				if m.ExemptFetches[len(m.ExemptFetches)-1] == nil {
-					m.ExemptFetches[len(m.ExemptFetches)-1] = &FetchClaim{}
-				}
-			}
-			if err := m.ExemptFetches[len(m.ExemptFetches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10162,83 +10045,6 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.MessageRepair = &MessageRepair{}
 			}
 			if err := m.MessageRepair.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 75:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CancellationRequests", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.CancellationRequests = append(m.CancellationRequests, stringValue)
-			iNdEx = postIndex
-		case 76:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExemptFetches", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.ExemptFetches) == cap(m.ExemptFetches) {
-				m.ExemptFetches = append(m.ExemptFetches, &FetchClaim{})
-			} else {
-				m.ExemptFetches = m.ExemptFetches[:len(m.ExemptFetches)+1]
-				if m.ExemptFetches[len(m.ExemptFetches)-1] == nil {
-					m.ExemptFetches[len(m.ExemptFetches)-1] = &FetchClaim{}
-				}
-			}
-			if err := m.ExemptFetches[len(m.ExemptFetches)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -35,7 +35,7 @@ const (
 	Phase_PHASE_FINISHED Phase = 1
 	// The transaction is aborted. Its outcome waits for the participants' releases.
 	Phase_PHASE_ABORTING Phase = 2
-	// The program has panicked and waits for a migration or its deadline.
+	// The transaction has failed, and waits for a migration or an abort.
 	Phase_PHASE_HELD Phase = 3
 )
 
@@ -94,6 +94,8 @@ type Root struct {
 	DeferredWalkCount uint64 `protobuf:"varint,45,opt,name=deferred_walk_count,json=deferredWalkCount,proto3" json:"deferred_walk_count,omitempty"`
 	// The open transactions with a missed_deadline.
 	OverdueTransactionCount uint64 `protobuf:"varint,100,opt,name=overdue_transaction_count,json=overdueTransactionCount,proto3" json:"overdue_transaction_count,omitempty"`
+	// The transactions with a cancellation.
+	CancellationCount uint64 `protobuf:"varint,101,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
 	// The hybrid logical clock.
 	Clock int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The last number given to a transaction, message, waiter or subscription.
@@ -202,6 +204,13 @@ func (x *Root) GetDeferredWalkCount() uint64 {
 func (x *Root) GetOverdueTransactionCount() uint64 {
 	if x != nil {
 		return x.OverdueTransactionCount
+	}
+	return 0
+}
+
+func (x *Root) GetCancellationCount() uint64 {
+	if x != nil {
+		return x.CancellationCount
 	}
 	return 0
 }
@@ -944,15 +953,13 @@ type Transaction struct {
 	Runnable bool                `protobuf:"varint,9,opt,name=runnable,proto3" json:"runnable,omitempty"`
 	Pending  []*PendingOperation `protobuf:"bytes,10,rep,name=pending,proto3" json:"pending,omitempty"`
 	// The requests that are no longer pending, in the order of their ends.
-	SentRequests         []*SentRequest `protobuf:"bytes,130,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
-	OperationCount       uint32         `protobuf:"varint,11,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
-	CancellationCount    uint32         `protobuf:"varint,12,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
-	CancellationDisabled bool           `protobuf:"varint,13,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
+	SentRequests         []*programpb.SentRequest `protobuf:"bytes,130,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
+	OperationCount       uint32                   `protobuf:"varint,11,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
+	CancellationCount    uint32                   `protobuf:"varint,12,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
+	CancellationDisabled bool                     `protobuf:"varint,13,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
 	// Step.forbids_abort of the last step.
 	ForbidsAbort bool          `protobuf:"varint,100,opt,name=forbids_abort,json=forbidsAbort,proto3" json:"forbids_abort,omitempty"`
 	Cancellation *Cancellation `protobuf:"bytes,101,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
-	// The requests with effects that are no longer pending and may have been processed, without idempotency_key.
-	EffectRequests []*programpb.EffectRequest `protobuf:"bytes,102,rep,name=effect_requests,json=effectRequests,proto3" json:"effect_requests,omitempty"`
 	// The deadline that has passed without an abort, or zero. duration is extended from then on.
 	MissedDeadline int64 `protobuf:"varint,103,opt,name=missed_deadline,json=missedDeadline,proto3" json:"missed_deadline,omitempty"`
 	// The last START_ON_ABORT operation, as the program, input and duration of a Start.
@@ -1094,7 +1101,7 @@ func (x *Transaction) GetPending() []*PendingOperation {
 	return nil
 }
 
-func (x *Transaction) GetSentRequests() []*SentRequest {
+func (x *Transaction) GetSentRequests() []*programpb.SentRequest {
 	if x != nil {
 		return x.SentRequests
 	}
@@ -1132,13 +1139,6 @@ func (x *Transaction) GetForbidsAbort() bool {
 func (x *Transaction) GetCancellation() *Cancellation {
 	if x != nil {
 		return x.Cancellation
-	}
-	return nil
-}
-
-func (x *Transaction) GetEffectRequests() []*programpb.EffectRequest {
-	if x != nil {
-		return x.EffectRequests
 	}
 	return nil
 }
@@ -1553,6 +1553,10 @@ type Ending struct {
 	ReleaseTimeoutTime int64 `protobuf:"varint,8,opt,name=release_timeout_time,json=releaseTimeoutTime,proto3" json:"release_timeout_time,omitempty"`
 	// Step.cancelled_operations of the last step, if a failure at the commit would hold the transaction.
 	CancelledOperations []uint32 `protobuf:"varint,9,rep,packed,name=cancelled_operations,json=cancelledOperations,proto3" json:"cancelled_operations,omitempty"`
+	// The failure that holds the transaction, or will hold it after its decision.
+	HoldCause *Failure `protobuf:"bytes,10,opt,name=hold_cause,json=holdCause,proto3" json:"hold_cause,omitempty"`
+	// The transaction is held after a failure at its commit. awaited then lists the groups that have not answered UNPREPARE.
+	HasReturned bool `protobuf:"varint,11,opt,name=has_returned,json=hasReturned,proto3" json:"has_returned,omitempty"`
 	// Orders the end of the program among the waiting reservations of the home group. Zero if none can wait for it.
 	Sequence uint64 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// From format version 4 on: the other groups that own a key to which the transaction sends or publishes.
@@ -1655,6 +1659,20 @@ func (x *Ending) GetCancelledOperations() []uint32 {
 		return x.CancelledOperations
 	}
 	return nil
+}
+
+func (x *Ending) GetHoldCause() *Failure {
+	if x != nil {
+		return x.HoldCause
+	}
+	return nil
+}
+
+func (x *Ending) GetHasReturned() bool {
+	if x != nil {
+		return x.HasReturned
+	}
+	return false
 }
 
 func (x *Ending) GetSequence() uint64 {
@@ -2459,13 +2477,14 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xc5\v\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xf4\v\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
 	"\x15monotonic_timer_count\x18) \x01(\x04R\x13monotonicTimerCount\x12.\n" +
 	"\x13deferred_walk_count\x18- \x01(\x04R\x11deferredWalkCount\x12:\n" +
-	"\x19overdue_transaction_count\x18d \x01(\x04R\x17overdueTransactionCount\x12\x14\n" +
+	"\x19overdue_transaction_count\x18d \x01(\x04R\x17overdueTransactionCount\x12-\n" +
+	"\x12cancellation_count\x18e \x01(\x04R\x11cancellationCount\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12)\n" +
 	"\x10history_sequence\x18\x04 \x01(\x04R\x0fhistorySequence\x12!\n" +
@@ -2552,7 +2571,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xb1\r\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xe6\f\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2567,14 +2586,13 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x05phase\x18\b \x01(\x0e2\x18.reprise.engine.v1.PhaseR\x05phase\x12\x1a\n" +
 	"\brunnable\x18\t \x01(\bR\brunnable\x12=\n" +
 	"\apending\x18\n" +
-	" \x03(\v2#.reprise.engine.v1.PendingOperationR\apending\x12D\n" +
-	"\rsent_requests\x18\x82\x01 \x03(\v2\x1e.reprise.engine.v1.SentRequestR\fsentRequests\x12'\n" +
+	" \x03(\v2#.reprise.engine.v1.PendingOperationR\apending\x12E\n" +
+	"\rsent_requests\x18\x82\x01 \x03(\v2\x1f.reprise.program.v1.SentRequestR\fsentRequests\x12'\n" +
 	"\x0foperation_count\x18\v \x01(\rR\x0eoperationCount\x12-\n" +
 	"\x12cancellation_count\x18\f \x01(\rR\x11cancellationCount\x123\n" +
 	"\x15cancellation_disabled\x18\r \x01(\bR\x14cancellationDisabled\x12#\n" +
 	"\rforbids_abort\x18d \x01(\bR\fforbidsAbort\x12C\n" +
-	"\fcancellation\x18e \x01(\v2\x1f.reprise.engine.v1.CancellationR\fcancellation\x12J\n" +
-	"\x0feffect_requests\x18f \x03(\v2!.reprise.program.v1.EffectRequestR\x0eeffectRequests\x12'\n" +
+	"\fcancellation\x18e \x01(\v2\x1f.reprise.engine.v1.CancellationR\fcancellation\x12'\n" +
 	"\x0fmissed_deadline\x18g \x01(\x03R\x0emissedDeadline\x125\n" +
 	"\tfollow_up\x18h \x01(\v2\x18.reprise.engine.v1.StartR\bfollowUp\x12!\n" +
 	"\fparent_abort\x18i \x01(\fR\vparentAbort\x12\"\n" +
@@ -2611,7 +2629,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x05depth\x18\x04 \x01(\x03R\x05depth\x12!\n" +
 	"\fdeepest_wait\x18\x05 \x01(\rR\vdeepestWait\x12 \n" +
 	"\fhas_new_lock\x18\x06 \x01(\bR\n" +
-	"hasNewLock\"\xe2\x03\n" +
+	"hasNewLock\"\xc0\x04\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2625,7 +2643,11 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x124\n" +
 	"\afailure\x18\a \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x120\n" +
 	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\x121\n" +
-	"\x14cancelled_operations\x18\t \x03(\rR\x13cancelledOperations\x12\x1a\n" +
+	"\x14cancelled_operations\x18\t \x03(\rR\x13cancelledOperations\x129\n" +
+	"\n" +
+	"hold_cause\x18\n" +
+	" \x01(\v2\x1a.reprise.engine.v1.FailureR\tholdCause\x12!\n" +
+	"\fhas_returned\x18\v \x01(\bR\vhasReturned\x12\x1a\n" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
@@ -2731,44 +2753,43 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
-	(Phase)(0),                      // 0: reprise.engine.v1.Phase
-	(*Root)(nil),                    // 1: reprise.engine.v1.Root
-	(*Restoration)(nil),             // 2: reprise.engine.v1.Restoration
-	(*Stream)(nil),                  // 3: reprise.engine.v1.Stream
-	(*Activation)(nil),              // 4: reprise.engine.v1.Activation
-	(*Deployment)(nil),              // 5: reprise.engine.v1.Deployment
-	(*Transaction)(nil),             // 6: reprise.engine.v1.Transaction
-	(*UnconfirmedReceipt)(nil),      // 7: reprise.engine.v1.UnconfirmedReceipt
-	(*DeadlineExtension)(nil),       // 8: reprise.engine.v1.DeadlineExtension
-	(*StoppedTimer)(nil),            // 9: reprise.engine.v1.StoppedTimer
-	(*DeadlockCheck)(nil),           // 10: reprise.engine.v1.DeadlockCheck
-	(*Ending)(nil),                  // 11: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),        // 12: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),           // 13: reprise.engine.v1.Participation
-	(*Hold)(nil),                    // 14: reprise.engine.v1.Hold
-	(*LockState)(nil),               // 15: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),           // 16: reprise.engine.v1.StoredMessage
-	(*Subscription)(nil),            // 17: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),             // 18: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),              // 19: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),               // 20: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),               // 21: reprise.engine.v1.BackupCut
-	(*ShardMap)(nil),                // 22: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),           // 23: reprise.engine.v1.Configuration
-	(*programpb.MapSchema)(nil),     // 24: reprise.program.v1.MapSchema
-	(UncertainKeyPolicy)(0),         // 25: reprise.engine.v1.UncertainKeyPolicy
-	(*EndpointPolicy)(nil),          // 26: reprise.engine.v1.EndpointPolicy
-	(*programpb.Manifest)(nil),      // 27: reprise.program.v1.Manifest
-	(*SentRequest)(nil),             // 28: reprise.engine.v1.SentRequest
-	(*Cancellation)(nil),            // 29: reprise.engine.v1.Cancellation
-	(*programpb.EffectRequest)(nil), // 30: reprise.program.v1.EffectRequest
-	(*Start)(nil),                   // 31: reprise.engine.v1.Start
-	(*Failure)(nil),                 // 32: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),    // 33: reprise.program.v1.OperationKind
-	(*FetchState)(nil),              // 34: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),        // 35: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),     // 36: reprise.program.v1.Operation
-	(*MessageContent)(nil),          // 37: reprise.engine.v1.MessageContent
+	(Phase)(0),                    // 0: reprise.engine.v1.Phase
+	(*Root)(nil),                  // 1: reprise.engine.v1.Root
+	(*Restoration)(nil),           // 2: reprise.engine.v1.Restoration
+	(*Stream)(nil),                // 3: reprise.engine.v1.Stream
+	(*Activation)(nil),            // 4: reprise.engine.v1.Activation
+	(*Deployment)(nil),            // 5: reprise.engine.v1.Deployment
+	(*Transaction)(nil),           // 6: reprise.engine.v1.Transaction
+	(*UnconfirmedReceipt)(nil),    // 7: reprise.engine.v1.UnconfirmedReceipt
+	(*DeadlineExtension)(nil),     // 8: reprise.engine.v1.DeadlineExtension
+	(*StoppedTimer)(nil),          // 9: reprise.engine.v1.StoppedTimer
+	(*DeadlockCheck)(nil),         // 10: reprise.engine.v1.DeadlockCheck
+	(*Ending)(nil),                // 11: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),      // 12: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),         // 13: reprise.engine.v1.Participation
+	(*Hold)(nil),                  // 14: reprise.engine.v1.Hold
+	(*LockState)(nil),             // 15: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),         // 16: reprise.engine.v1.StoredMessage
+	(*Subscription)(nil),          // 17: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),           // 18: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),            // 19: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),             // 20: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),             // 21: reprise.engine.v1.BackupCut
+	(*ShardMap)(nil),              // 22: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),         // 23: reprise.engine.v1.Configuration
+	(*programpb.MapSchema)(nil),   // 24: reprise.program.v1.MapSchema
+	(UncertainKeyPolicy)(0),       // 25: reprise.engine.v1.UncertainKeyPolicy
+	(*EndpointPolicy)(nil),        // 26: reprise.engine.v1.EndpointPolicy
+	(*programpb.Manifest)(nil),    // 27: reprise.program.v1.Manifest
+	(*programpb.SentRequest)(nil), // 28: reprise.program.v1.SentRequest
+	(*Cancellation)(nil),          // 29: reprise.engine.v1.Cancellation
+	(*Start)(nil),                 // 30: reprise.engine.v1.Start
+	(*Failure)(nil),               // 31: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),  // 32: reprise.program.v1.OperationKind
+	(*FetchState)(nil),            // 33: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),      // 34: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),   // 35: reprise.program.v1.Operation
+	(*MessageContent)(nil),        // 36: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2786,23 +2807,23 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	27, // 12: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 13: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
 	12, // 14: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	28, // 15: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.engine.v1.SentRequest
+	28, // 15: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
 	29, // 16: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
-	30, // 17: reprise.engine.v1.Transaction.effect_requests:type_name -> reprise.program.v1.EffectRequest
-	31, // 18: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
-	11, // 19: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	9,  // 20: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	10, // 21: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	12, // 22: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	8,  // 23: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	7,  // 24: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	32, // 25: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	33, // 26: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	34, // 27: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	30, // 17: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
+	11, // 18: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	9,  // 19: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	10, // 20: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	12, // 21: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 22: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	7,  // 23: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	31, // 24: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	31, // 25: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	32, // 26: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	33, // 27: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
 	14, // 28: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	35, // 29: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	36, // 30: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	37, // 31: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	34, // 29: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	35, // 30: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	36, // 31: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
 	19, // 32: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
 	33, // [33:33] is the sub-list for method output_type
 	33, // [33:33] is the sub-list for method input_type

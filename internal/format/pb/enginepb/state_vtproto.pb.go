@@ -93,6 +93,13 @@ func (m *Root) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.CancellationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CancellationCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.OverdueTransactionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverdueTransactionCount))
 		i--
@@ -820,12 +827,24 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.SentRequests) > 0 {
 		for iNdEx := len(m.SentRequests) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.SentRequests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.SentRequests[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.SentRequests[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x8
 			i--
@@ -859,32 +878,6 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xb8
-	}
-	if len(m.EffectRequests) > 0 {
-		for iNdEx := len(m.EffectRequests) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.EffectRequests[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.EffectRequests[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x6
-			i--
-			dAtA[i] = 0xb2
-		}
 	}
 	if m.Cancellation != nil {
 		size, err := m.Cancellation.MarshalToSizedBufferVT(dAtA[:i])
@@ -1478,6 +1471,26 @@ func (m *Ending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.HasReturned {
+		i--
+		if m.HasReturned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.HoldCause != nil {
+		size, err := m.HoldCause.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.CancelledOperations) > 0 {
 		var pksize4 int
@@ -2301,15 +2314,11 @@ func (m *Transaction) ResetVT() {
 			mm.Reset()
 		}
 		f8 := m.UnconfirmedReceipts[:0]
-		for _, mm := range m.EffectRequests {
-			mm.Reset()
-		}
-		f9 := m.EffectRequests[:0]
-		f10 := m.ParentAbort[:0]
+		f9 := m.ParentAbort[:0]
 		for _, mm := range m.SentRequests {
 			mm.Reset()
 		}
-		f11 := m.SentRequests[:0]
+		f10 := m.SentRequests[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -2320,9 +2329,8 @@ func (m *Transaction) ResetVT() {
 		m.CancelledFetches = f6
 		m.DeadlineExtensions = f7
 		m.UnconfirmedReceipts = f8
-		m.EffectRequests = f9
-		m.ParentAbort = f10
-		m.SentRequests = f11
+		m.ParentAbort = f9
+		m.SentRequests = f10
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2458,6 +2466,9 @@ func (m *Root) SizeVT() (n int) {
 	}
 	if m.OverdueTransactionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverdueTransactionCount))
+	}
+	if m.CancellationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CancellationCount))
 	}
 	if len(m.MapFields) > 0 {
 		for _, e := range m.MapFields {
@@ -2807,18 +2818,6 @@ func (m *Transaction) SizeVT() (n int) {
 		l = m.Cancellation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.EffectRequests) > 0 {
-		for _, e := range m.EffectRequests {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.MissedDeadline != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissedDeadline))
 	}
@@ -2832,7 +2831,13 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if len(m.SentRequests) > 0 {
 		for _, e := range m.SentRequests {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2966,6 +2971,13 @@ func (m *Ending) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HoldCause != nil {
+		l = m.HoldCause.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasReturned {
+		n += 2
 	}
 	if m.Sequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sequence))
@@ -3902,6 +3914,25 @@ func (m *Root) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OverdueTransactionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancellationCount", wireType)
+			}
+			m.CancellationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CancellationCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6142,55 +6173,6 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 102:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EffectRequests", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.EffectRequests) == cap(m.EffectRequests) {
-				m.EffectRequests = append(m.EffectRequests, &programpb.EffectRequest{})
-			} else {
-				m.EffectRequests = m.EffectRequests[:len(m.EffectRequests)+1]
-				if m.EffectRequests[len(m.EffectRequests)-1] == nil {
-					m.EffectRequests[len(m.EffectRequests)-1] = &programpb.EffectRequest{}
-				}
-			}
-			if unmarshal, ok := interface{}(m.EffectRequests[len(m.EffectRequests)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.EffectRequests[len(m.EffectRequests)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		case 103:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MissedDeadline", wireType)
@@ -6310,15 +6292,23 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if len(m.SentRequests) == cap(m.SentRequests) {
-				m.SentRequests = append(m.SentRequests, &SentRequest{})
+				m.SentRequests = append(m.SentRequests, &programpb.SentRequest{})
 			} else {
 				m.SentRequests = m.SentRequests[:len(m.SentRequests)+1]
 				if m.SentRequests[len(m.SentRequests)-1] == nil {
-					m.SentRequests[len(m.SentRequests)-1] = &SentRequest{}
+					m.SentRequests[len(m.SentRequests)-1] = &programpb.SentRequest{}
 				}
 			}
-			if err := m.SentRequests[len(m.SentRequests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.SentRequests[len(m.SentRequests)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SentRequests[len(m.SentRequests)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -7189,6 +7179,62 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelledOperations", wireType)
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldCause", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HoldCause == nil {
+				m.HoldCause = &Failure{}
+			}
+			if err := m.HoldCause.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReturned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReturned = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
@@ -9683,6 +9729,25 @@ func (m *Root) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancellationCount", wireType)
+			}
+			m.CancellationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CancellationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapFields", wireType)
@@ -11923,55 +11988,6 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 102:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EffectRequests", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.EffectRequests) == cap(m.EffectRequests) {
-				m.EffectRequests = append(m.EffectRequests, &programpb.EffectRequest{})
-			} else {
-				m.EffectRequests = m.EffectRequests[:len(m.EffectRequests)+1]
-				if m.EffectRequests[len(m.EffectRequests)-1] == nil {
-					m.EffectRequests[len(m.EffectRequests)-1] = &programpb.EffectRequest{}
-				}
-			}
-			if unmarshal, ok := interface{}(m.EffectRequests[len(m.EffectRequests)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.EffectRequests[len(m.EffectRequests)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		case 103:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MissedDeadline", wireType)
@@ -12088,15 +12104,23 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if len(m.SentRequests) == cap(m.SentRequests) {
-				m.SentRequests = append(m.SentRequests, &SentRequest{})
+				m.SentRequests = append(m.SentRequests, &programpb.SentRequest{})
 			} else {
 				m.SentRequests = m.SentRequests[:len(m.SentRequests)+1]
 				if m.SentRequests[len(m.SentRequests)-1] == nil {
-					m.SentRequests[len(m.SentRequests)-1] = &SentRequest{}
+					m.SentRequests[len(m.SentRequests)-1] = &programpb.SentRequest{}
 				}
 			}
-			if err := m.SentRequests[len(m.SentRequests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.SentRequests[len(m.SentRequests)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SentRequests[len(m.SentRequests)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -12965,6 +12989,62 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancelledOperations", wireType)
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldCause", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HoldCause == nil {
+				m.HoldCause = &Failure{}
+			}
+			if err := m.HoldCause.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReturned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReturned = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)

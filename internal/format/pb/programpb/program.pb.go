@@ -844,14 +844,14 @@ func (x *Record) GetChoices() []*Choice {
 	return nil
 }
 
-// EffectRequest is a request to an endpoint that is not read-only, which the service may have processed.
-type EffectRequest struct {
+// SentRequest is a request to an endpoint that is not read-only, which the service may have processed.
+type SentRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
-	// Empty if the request was answered before format version 5.
-	Endpoint string `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Endpoint  string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// As in Choice.
-	FetchId        uint64 `protobuf:"fixed64,3,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	FetchId uint64 `protobuf:"fixed64,3,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	// Empty in the state of an open transaction.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The record has a successful reply.
 	HasReply      bool `protobuf:"varint,5,opt,name=has_reply,json=hasReply,proto3" json:"has_reply,omitempty"`
@@ -859,20 +859,20 @@ type EffectRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EffectRequest) Reset() {
-	*x = EffectRequest{}
+func (x *SentRequest) Reset() {
+	*x = SentRequest{}
 	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EffectRequest) String() string {
+func (x *SentRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EffectRequest) ProtoMessage() {}
+func (*SentRequest) ProtoMessage() {}
 
-func (x *EffectRequest) ProtoReflect() protoreflect.Message {
+func (x *SentRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -884,53 +884,54 @@ func (x *EffectRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EffectRequest.ProtoReflect.Descriptor instead.
-func (*EffectRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SentRequest.ProtoReflect.Descriptor instead.
+func (*SentRequest) Descriptor() ([]byte, []int) {
 	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *EffectRequest) GetOperation() uint32 {
+func (x *SentRequest) GetOperation() uint32 {
 	if x != nil {
 		return x.Operation
 	}
 	return 0
 }
 
-func (x *EffectRequest) GetEndpoint() string {
+func (x *SentRequest) GetEndpoint() string {
 	if x != nil {
 		return x.Endpoint
 	}
 	return ""
 }
 
-func (x *EffectRequest) GetFetchId() uint64 {
+func (x *SentRequest) GetFetchId() uint64 {
 	if x != nil {
 		return x.FetchId
 	}
 	return 0
 }
 
-func (x *EffectRequest) GetIdempotencyKey() string {
+func (x *SentRequest) GetIdempotencyKey() string {
 	if x != nil {
 		return x.IdempotencyKey
 	}
 	return ""
 }
 
-func (x *EffectRequest) GetHasReply() bool {
+func (x *SentRequest) GetHasReply() bool {
 	if x != nil {
 		return x.HasReply
 	}
 	return false
 }
 
-// Abort describes an aborted transaction to its follow-up.
+// Abort describes an aborted transaction to its follow-up. The history stores the last two fields.
 type Abort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	ErrorCode     string                 `protobuf:"bytes,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	ErrorMessage  string                 `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	Requests      []*EffectRequest       `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
+	SentRequests  []*SentRequest         `protobuf:"bytes,4,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
+	FollowUpId    string                 `protobuf:"bytes,5,opt,name=follow_up_id,json=followUpId,proto3" json:"follow_up_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,11 +987,18 @@ func (x *Abort) GetErrorMessage() string {
 	return ""
 }
 
-func (x *Abort) GetRequests() []*EffectRequest {
+func (x *Abort) GetSentRequests() []*SentRequest {
 	if x != nil {
-		return x.Requests
+		return x.SentRequests
 	}
 	return nil
+}
+
+func (x *Abort) GetFollowUpId() string {
+	if x != nil {
+		return x.FollowUpId
+	}
+	return ""
 }
 
 // Effect is a change that becomes visible when its transaction commits.
@@ -1962,19 +1970,21 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +
 	"\x06Record\x124\n" +
-	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\xaa\x01\n" +
-	"\rEffectRequest\x12\x1c\n" +
+	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\xa8\x01\n" +
+	"\vSentRequest\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x19\n" +
 	"\bfetch_id\x18\x03 \x01(\x06R\afetchId\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
-	"\thas_reply\x18\x05 \x01(\bR\bhasReply\"\xb1\x01\n" +
+	"\thas_reply\x18\x05 \x01(\bR\bhasReply\"\xda\x01\n" +
 	"\x05Abort\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x02 \x01(\tR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12=\n" +
-	"\brequests\x18\x04 \x03(\v2!.reprise.program.v1.EffectRequestR\brequests\"\xea\x02\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12D\n" +
+	"\rsent_requests\x18\x04 \x03(\v2\x1f.reprise.program.v1.SentRequestR\fsentRequests\x12 \n" +
+	"\ffollow_up_id\x18\x05 \x01(\tR\n" +
+	"followUpId\"\xea\x02\n" +
 	"\x06Effect\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.reprise.program.v1.EffectKindR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x14\n" +
@@ -2109,29 +2119,29 @@ func file_reprise_program_v1_program_proto_rawDescGZIP() []byte {
 var file_reprise_program_v1_program_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_reprise_program_v1_program_proto_goTypes = []any{
-	(OperationKind)(0),    // 0: reprise.program.v1.OperationKind
-	(ChoiceStatus)(0),     // 1: reprise.program.v1.ChoiceStatus
-	(EffectKind)(0),       // 2: reprise.program.v1.EffectKind
-	(TaskKind)(0),         // 3: reprise.program.v1.TaskKind
-	(*Operation)(nil),     // 4: reprise.program.v1.Operation
-	(*SelectCase)(nil),    // 5: reprise.program.v1.SelectCase
-	(*Attribute)(nil),     // 6: reprise.program.v1.Attribute
-	(*Choice)(nil),        // 7: reprise.program.v1.Choice
-	(*Rejection)(nil),     // 8: reprise.program.v1.Rejection
-	(*Record)(nil),        // 9: reprise.program.v1.Record
-	(*EffectRequest)(nil), // 10: reprise.program.v1.EffectRequest
-	(*Abort)(nil),         // 11: reprise.program.v1.Abort
-	(*Effect)(nil),        // 12: reprise.program.v1.Effect
-	(*Completion)(nil),    // 13: reprise.program.v1.Completion
-	(*Task)(nil),          // 14: reprise.program.v1.Task
-	(*LoggedFetch)(nil),   // 15: reprise.program.v1.LoggedFetch
-	(*Step)(nil),          // 16: reprise.program.v1.Step
-	(*Reading)(nil),       // 17: reprise.program.v1.Reading
-	(*TaskResult)(nil),    // 18: reprise.program.v1.TaskResult
-	(*Manifest)(nil),      // 19: reprise.program.v1.Manifest
-	(*MapSchema)(nil),     // 20: reprise.program.v1.MapSchema
-	(*TaskBatch)(nil),     // 21: reprise.program.v1.TaskBatch
-	(*ResultBatch)(nil),   // 22: reprise.program.v1.ResultBatch
+	(OperationKind)(0),  // 0: reprise.program.v1.OperationKind
+	(ChoiceStatus)(0),   // 1: reprise.program.v1.ChoiceStatus
+	(EffectKind)(0),     // 2: reprise.program.v1.EffectKind
+	(TaskKind)(0),       // 3: reprise.program.v1.TaskKind
+	(*Operation)(nil),   // 4: reprise.program.v1.Operation
+	(*SelectCase)(nil),  // 5: reprise.program.v1.SelectCase
+	(*Attribute)(nil),   // 6: reprise.program.v1.Attribute
+	(*Choice)(nil),      // 7: reprise.program.v1.Choice
+	(*Rejection)(nil),   // 8: reprise.program.v1.Rejection
+	(*Record)(nil),      // 9: reprise.program.v1.Record
+	(*SentRequest)(nil), // 10: reprise.program.v1.SentRequest
+	(*Abort)(nil),       // 11: reprise.program.v1.Abort
+	(*Effect)(nil),      // 12: reprise.program.v1.Effect
+	(*Completion)(nil),  // 13: reprise.program.v1.Completion
+	(*Task)(nil),        // 14: reprise.program.v1.Task
+	(*LoggedFetch)(nil), // 15: reprise.program.v1.LoggedFetch
+	(*Step)(nil),        // 16: reprise.program.v1.Step
+	(*Reading)(nil),     // 17: reprise.program.v1.Reading
+	(*TaskResult)(nil),  // 18: reprise.program.v1.TaskResult
+	(*Manifest)(nil),    // 19: reprise.program.v1.Manifest
+	(*MapSchema)(nil),   // 20: reprise.program.v1.MapSchema
+	(*TaskBatch)(nil),   // 21: reprise.program.v1.TaskBatch
+	(*ResultBatch)(nil), // 22: reprise.program.v1.ResultBatch
 }
 var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	0,  // 0: reprise.program.v1.Operation.kind:type_name -> reprise.program.v1.OperationKind
@@ -2142,7 +2152,7 @@ var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	6,  // 5: reprise.program.v1.Choice.attributes:type_name -> reprise.program.v1.Attribute
 	8,  // 6: reprise.program.v1.Choice.rejection:type_name -> reprise.program.v1.Rejection
 	7,  // 7: reprise.program.v1.Record.choices:type_name -> reprise.program.v1.Choice
-	10, // 8: reprise.program.v1.Abort.requests:type_name -> reprise.program.v1.EffectRequest
+	10, // 8: reprise.program.v1.Abort.sent_requests:type_name -> reprise.program.v1.SentRequest
 	2,  // 9: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
 	6,  // 10: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
 	12, // 11: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect

@@ -150,11 +150,17 @@ function renderDescription(description) {
     Timestamp: !!description.timestamp && createElement("code", {}, String(description.timestamp)),
     Cancellation: description.cancellation_disabled
       ? "disabled by the program"
-      : !!description.cancellation_request_time_micros && "waiting; it suspends unsent requests",
+      : description.cancellation_request_time_micros
+        ? `pending since ${formatTime(description.cancellation_request_time_micros)}`
+        : description.protected && "refused, because a request with effects may have been processed",
+    "Abort waits for": description.abort_waits.join("; "),
+    "On abort, starts": description.follow_up_program && renderName(description.follow_up_program),
+    "Follow-up": description.follow_up_id && renderTransactionLink(description.follow_up_id),
     Hash: description.hash && createElement("code", {}, description.hash),
   });
   return [
     description.details_expired && renderNotice("warning", "The retention period has passed, so only the outcome remains."),
+    summary.overdue && renderNotice("warning", "A request with effects keeps the transaction open after its deadline."),
     description.release_pending && renderNotice("warning", "The abort was reported before every participant had confirmed its release."),
     createElement(
       "div",
@@ -164,7 +170,16 @@ function renderDescription(description) {
         "div",
         {},
         description.waits.map(renderWait),
-        description.diagnostic && renderCard("Panic", createElement("pre", { tabindex: 0 }, description.diagnostic)),
+        description.diagnostic && renderCard("Diagnostic", createElement("pre", { tabindex: 0 }, description.diagnostic)),
+        description.sent_requests.length > 0 &&
+          renderCard(
+            "Requests with effects",
+            renderTable(description.sent_requests, [
+              ["Endpoint", ({ endpoint }) => renderName(endpoint)],
+              ["Idempotency key", ({ idempotency_key }) => createElement("code", {}, idempotency_key)],
+              ["State", ({ has_reply }) => (has_reply ? "processed" : "may have been processed")],
+            ]),
+          ),
         holds.length > 0 &&
           renderCard(
             "Holds",

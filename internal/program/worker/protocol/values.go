@@ -16,7 +16,9 @@ func ReplaceValues(record []byte, replace func(payload.Recorded) []byte) []byte 
 		if err != nil || choice.UnmarshalVTUnsafe(encoded) != nil {
 			return record
 		}
-		if len(choice.Value) > 0 && choice.Kind != programpb.OperationKind_OPERATION_KIND_RANDOM {
+		isPayload := choice.Kind != programpb.OperationKind_OPERATION_KIND_RANDOM &&
+			choice.Kind != programpb.OperationKind_OPERATION_KIND_PARENT_ABORT
+		if len(choice.Value) > 0 && isPayload {
 			isReply := choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH
 			choice.Value = replace(payload.Recorded{Data: choice.Value, IsReply: isReply})
 		}

@@ -34,6 +34,7 @@ const (
 	CheckLock         Check = "lock"
 	CheckMessage      Check = "message"
 	CheckFetch        Check = "fetch"
+	CheckAbort        Check = "abort"
 	CheckTime         Check = "time"
 	CheckLiveness     Check = "liveness"
 	CheckLeak         Check = "leak"

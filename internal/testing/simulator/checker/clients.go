@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -70,7 +71,7 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 		addAttempt(newMessageKey(keyspace.NewAddress(keyspace.Topic, publication.Name, publication.Key...), publication.Sender, publication.Id))
 	}
 	wasStarted := map[string]bool{}
-	for _, cancellation := range request.Cancellations {
+	for _, cancellation := range slices.Concat(request.Cancellations, request.Terminations) {
 		addAttempt(writeKey{id: cancellation.Id, isCancellation: true})
 		wasStarted[cancellation.Id] = c.getTransaction(cancellation.Id).start != nil
 	}
@@ -117,7 +118,7 @@ func (c *Checker) ObserveActivation(group int, digest []byte) {
 // ListResults returns the results of a request's writeCount writes in the order of its fields.
 func ListResults(response *reprisev1.SubmitResponse, err *reprisev1.Error, writeCount int) (results []*reprisev1.WriteResult) {
 	if err == nil {
-		return append(append(append(append(results, response.Starts...), response.Sends...), response.Publications...), response.Cancellations...)
+		return slices.Concat(response.Starts, response.Sends, response.Publications, response.Cancellations, response.Terminations)
 	}
 	for range writeCount {
 		results = append(results, &reprisev1.WriteResult{Error: err})
@@ -132,12 +133,12 @@ func (c *Checker) checkCancellationResult(t *transaction, result *reprisev1.Writ
 		isValid = !wasStarted
 	case code == reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION:
 		c.countEvent("cancellation disabled")
-		isValid = t.start != nil && (t.disablesCancellation() || isCommitted)
+		isValid = t.start != nil && (t.disablesCancellation() || isCommitted || t.mayBeProtected())
 	case result.Error != nil:
 	case result.Duplicate:
 		isValid = t.start != nil && !isCommitted
 	default:
-		isValid = t.isCancelled || t.outcome.GetErrorCode() == abortcode.Cancelled
+		isValid = t.isCancelled || t.isTerminated || t.outcome.GetErrorCode() == abortcode.Cancelled
 	}
 	if !isValid {
 		Fail(CheckReply, "the cancellation of transaction %q has the result {%v}, which contradicts the log", t.id, result)

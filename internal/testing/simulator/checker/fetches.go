@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
 // fetch holds the operations with one request body. Correct executions issue one. An altered execution on a leader
@@ -25,15 +26,7 @@ type fetch struct {
 	unrepeatableKeys []string
 	// These describe the recorded choice of the only operation.
 	isAnswered, hasFailed bool
-	// writeCount counts the requests that left a node. issueTerm is the term of the entry that issued the operation.
-	writeCount int
-	issueTerm  uint64
-}
-
-// maySuspend is false if the leader of term has sent the request and needs no further attempt.
-func (f *fetch) maySuspend(term uint64) bool {
-	return f.issueTerm != term || f.intentCount != 1 || f.writeCount != 1 || len(f.results) != 1 ||
-		f.results[0].Status != platform.FetchReplied || f.results[0].HTTPStatus != http.StatusOK
+	transaction           *transaction
 }
 
 func (c *Checker) getFetch(body []byte) *fetch {
@@ -69,6 +62,9 @@ func (c *Checker) ObserveFetch(node platform.NodeID, request platform.FetchReque
 		return
 	}
 	f.processedKeys = append(f.processedKeys, request.IdempotencyKey)
+	if script.HasEffects(request.Endpoint) {
+		f.transaction.addProcessedKey(request.IdempotencyKey)
+	}
 	if f.hasFailed {
 		Fail(CheckFetch, "the request %s of node %v is processed after its failure was recorded", request.Body, node)
 	}
@@ -82,7 +78,6 @@ func (c *Checker) ObserveVerification(request platform.FetchRequest, result plat
 
 // ObserveRequestWrite checks a request at the moment at which it leaves a node.
 func (c *Checker) ObserveRequestWrite(node platform.NodeID, request platform.FetchRequest, isIdempotent bool) {
-	c.getFetch(request.Body).writeCount++
 	if !slices.Contains(c.getFetch(request.Body).permittedEndpoints, request.Endpoint) {
 		Fail(CheckFetch, "node %v writes the request %s to the endpoint %q, which correct code does not issue",
 			node, request.Body, request.Endpoint)
@@ -95,7 +90,7 @@ func (c *Checker) ObserveRequestWrite(node platform.NodeID, request platform.Fet
 func (c *Checker) addFetchIntent(t *transaction, body []byte) {
 	f := c.getFetch(body)
 	f.intentCount++
-	f.issueTerm = c.groups[t.home].lastProposal.term
+	f.transaction = t
 	if f.intentCount > 1 && !t.hasAlteredLeaderExecution {
 		Fail(CheckFetch, "transaction %q issues the request %s a second time", t.id, body)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
 const (
@@ -271,18 +272,21 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	if g.state.HasWakeUps() {
 		c.countEvent("wake-up spans entries")
 	}
-	for _, id := range entry.CancellationRequests {
-		c.transactions[id].hasCancellationRequest = true
-	}
-	for i, id := range entry.Cancellations {
-		c.applyCancellation(id, result.Cancellations[i])
+	for _, stored := range result.Runnable {
+		if c.getTransaction(stored.Id).start == nil {
+			c.addFollowUp(g, stored, timerStart)
+		}
 	}
 	for _, fetch := range result.Fetches {
 		c.addFetchIntent(c.transactions[fetch.Transaction.Id], fetch.Operation.Body)
 		c.classifyRequest(g, fetch)
+		c.transactions[fetch.Transaction.Id].checkRequestPrecedesCancellation(fetch.Operation)
 	}
+	c.applyCancellations(entry, result.Cancellations)
 	for _, fetch := range result.Claimed {
 		c.getFetch(fetch.Operation.Body).claimCount++
+		t := c.transactions[fetch.Transaction.Id]
+		t.hasClaim = t.hasClaim || script.HasEffects(fetch.Operation.Endpoint)
 	}
 	// A transaction can receive a message from one that commits in the same entry.
 	outcomeCount := len(g.outcomes)

@@ -17,7 +17,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
@@ -68,8 +67,10 @@ type transaction struct {
 	// hasDisabledCancellation is set once an applied step has executed a script.KindDisableCancellation.
 	hasDisableInstruction, hasDisabledCancellation bool
 
-	isCancelled, hasCancellationRequest bool
-	overdueEntryCount                   int
+	abortState
+	// isCancelled is set if the entry of a cancellation has aborted the transaction.
+	isCancelled       bool
+	overdueEntryCount int
 }
 
 // execution is a step that ran with correct code on the machine in slot.
@@ -140,6 +141,10 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart time
 			Fail(CheckOutcome, "transaction %q starts on deployment %d, but was submitted after the later activation %d", t.id, start.Deployment, write.minimumActivation)
 		}
 	}
+	c.openTransaction(g, t, start, timerStart)
+}
+
+func (c *Checker) openTransaction(g *groupLog, t *transaction, start *enginepb.Start, timerStart timerStart) {
 	t.deployments = []string{string(g.state.GetDeployment(start.Deployment).GetDigest())}
 	t.start, t.duration, t.commitCount = start, cmp.Or(start.Duration, limits.DefaultDeadline.Microseconds()), c.ledger.commitCount
 	t.groupTimes, t.timerStart = c.listGroupTimes(), timerStart
@@ -180,13 +185,6 @@ func (g *groupLog) resolveMigrations(migrating []*transaction) {
 	}
 }
 
-func (c *Checker) applyCancellation(id string, status engine.CancelStatus) {
-	c.getWrite(writeKey{id: id, isCancellation: true}).countApplication()
-	if status == engine.CancelAccepted {
-		c.transactions[id].isCancelled = true
-	}
-}
-
 // extendRecord checks the choices that have been added to the committed record.
 func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 	if !bytes.HasPrefix(record, t.record) || (t.isFinished && len(record) > len(t.record)) {
@@ -212,7 +210,7 @@ func (c *Checker) checkDeadlines(g *groupLog) {
 			continue
 		}
 		number, _ := g.state.FindTransactionNumber(t.id)
-		if g.state.FindTransaction(number).Phase == enginepb.Phase_PHASE_ABORTING {
+		if stored := g.state.FindTransaction(number); stored.Phase == enginepb.Phase_PHASE_ABORTING || stored.MissedDeadline != 0 && t.hasClaim {
 			continue
 		}
 		t.overdueEntryCount++
@@ -251,6 +249,7 @@ func (c *Checker) checkOutcome(t *transaction, now logTime) {
 	if !slices.Contains(t.deployments, string(t.audit.Deployment)) || !bytes.Equal(t.audit.Input, t.start.Input) {
 		Fail(CheckOutcome, "transaction %q ends with another input, or on another deployment than that of its start or last migration", t.id)
 	}
+	t.checkFollowUp()
 	if t.outcome.ErrorCode == "" {
 		c.checkCommit(t, now)
 	} else {
@@ -260,7 +259,7 @@ func (c *Checker) checkOutcome(t *transaction, now logTime) {
 
 func (c *Checker) checkCommit(t *transaction, now logTime) {
 	c.countEvent("commit of " + t.start.Program)
-	if overdueTime := t.timerStart.getOverdueTime(t.duration, now); overdueTime >= 0 || t.isCancelled {
+	if overdueTime := t.timerStart.getOverdueTime(t.duration, now); overdueTime >= 0 && !t.hasClaim || t.isCancelled || t.isTerminated {
 		Fail(CheckOutcome, "transaction %q commits with %d µs left until its deadline and cancelled = %t",
 			t.id, -overdueTime, t.isCancelled)
 	}
@@ -313,6 +312,8 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 	if t.outcome.ReleasePending {
 		c.countEvent("abort before release")
 	}
+	t.checkProcessedRequests()
+	c.checkUnresolvedRequests(t)
 	isJustified := true
 	switch code {
 	case abortcode.Deadline:
@@ -323,7 +324,9 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 			c.countEvent("deadline by monotonic time")
 		}
 	case abortcode.Cancelled:
-		isJustified = (t.isCancelled || c.mayCancelForSuspension(t) || c.mayCancelAtRemoteLock(t)) && !t.disablesCancellation()
+		isJustified = t.hasCancellationRequest && !t.disablesCancellation()
+	case abortcode.Terminated:
+		isJustified = t.isTerminated
 	case abortcode.ReplayMismatch:
 		isJustified = t.hasAlteredExecution
 	case abortcode.CPULimit, abortcode.WorkerCrash:
@@ -336,35 +339,17 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 		if !slices.ContainsFunc(listStartEffects(t.decodeCompletion()), isInvalidStart) {
 			c.checkCompletion(t)
 		}
+	case abortcode.Panic:
+		// A panic beside an unresolved request first holds the transaction, and so has no completion.
+		if len(t.audit.Completion) > 0 || !t.hasClaim {
+			c.checkCompletion(t)
+		}
 	default:
 		c.checkCompletion(t)
 	}
-	if !isJustified || (t.isCancelled && code != abortcode.Cancelled) {
+	if !isJustified || (t.isCancelled && code != abortcode.Cancelled) || (t.isTerminated && code != abortcode.Terminated) {
 		Fail(CheckOutcome, "transaction %q aborts without that cause (cancelled = %t): %s: %s", t.id, t.isCancelled, code, t.outcome.ErrorMessage)
 	}
-}
-
-// mayCancelForSuspension reports whether Apply may complete a cancellation request of t without a further command.
-func (c *Checker) mayCancelForSuspension(t *transaction) bool {
-	for _, issued := range t.operations {
-		if issued.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && issued.choice == nil &&
-			c.getFetch(issued.Body).maySuspend(c.groups[t.home].lastProposal.term) && slices.Contains(t.fetchOperations, issued.Id) {
-			return t.hasCancellationRequest
-		}
-	}
-	return false
-}
-
-// mayCancelAtRemoteLock reports whether another group's answer to a contended lock may have completed a cancellation
-// request of t.
-func (c *Checker) mayCancelAtRemoteLock(t *transaction) bool {
-	for _, issued := range t.operations {
-		if issued.Kind == programpb.OperationKind_OPERATION_KIND_LOCK && issued.choice == nil && c.getOwner(issued.Address) != t.home &&
-			issued.hasArrived && c.hasCompetingRequest(issued) {
-			return t.hasCancellationRequest
-		}
-	}
-	return false
 }
 
 func (t *transaction) disablesCancellation() bool {

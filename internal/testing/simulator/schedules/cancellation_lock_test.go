@@ -89,15 +89,18 @@ func TestContendedRemoteLockDelaysCancellationByOneRoundTrip(t *testing.T) {
 	})
 }
 
-func TestCancellationEndsWithUnreachableLockOwner(t *testing.T) {
+func TestCancellationWaitsForUnreachableLockOwnerUntilTerminate(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		s.dropChunks(1, 0)
 		first, second := s.startAfterMessage(s.newRemoteUpdate()), s.startAfterMessage(s.newRemoteUpdate())
-		s.Cancel(first)
-		s.requireOutcome(first, abortcode.Cancelled)
-		s.Cancel(second)
-		s.World.RunFor(settleTime)
-		s.require(s.findOpen(0, second).GetAbortTime() != 0, "the second transaction has not aborted after %v", settleTime)
+		for _, id := range []string{first, second} {
+			s.requirePendingCancellation(id)
+			s.World.RunFor(10 * time.Second)
+			s.requirePendingCancellation(id)
+		}
+		s.Terminate(second)
+		s.requireOutcome(second, abortcode.Terminated)
 		s.World.SetMessageFilter(nil)
+		s.requireOutcome(first, committed)
 	})
 }

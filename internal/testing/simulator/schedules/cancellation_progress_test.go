@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestCancellationAbortsTransactionThatStaysRunnable(t *testing.T) {
@@ -113,14 +112,11 @@ func TestCancellationWaitsOnlyForFetchThatFollowsMessage(t *testing.T) {
 	}
 }
 
-// The home cannot tell a delayed message from none, and must not make a cancellation depend on an unreachable group.
-func TestKnownIssueCancellationOvertakesLongDelayedMessage(t *testing.T) {
+func TestCancellationFollowsLongDelayedMessage(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
-		var violation error
 		if code := s.cancelBehindRemoteMessage(false, 3*time.Second); code != committed {
-			violation = fmt.Errorf("the transaction ends with %q although its message was acknowledged first", code)
+			s.t.Errorf("the transaction ends with %q although its message was acknowledged first", code)
 		}
-		testkit.ExpectFailure(s.t, violation)
 	})
 }
 

@@ -50,6 +50,12 @@ func (s *scenario) requireCancellationError(id string, expectedCode reprisev1.Er
 	return err
 }
 
+func (s *scenario) requirePendingCancellation(id string) {
+	s.t.Helper()
+	err := s.requireCancellationError(id, rpc.OutcomeUnknown)
+	s.require(err.GetCancellationPending(), "the error {%v} lacks cancellation_pending", err)
+}
+
 func TestNewLeaderSendsNoRequestDuringCancellation(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		id, requestCount := s.attemptCancellationDuringPayment(script.OneShotEndpoint)
@@ -121,20 +127,18 @@ func TestAbandonedCancellationFollowsMessage(t *testing.T) {
 		s.requireProofAccepted("key")
 		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
 		s.requireOutcome(id, committed)
-		ids := s.Checker.GetState(0).ListCancellationRequests()
-		s.require(len(ids) == 0, "the state has cancellation requests for %q after the commit", ids)
+		s.require(!s.Checker.GetState(0).HasDelayedAborts(), "the cancellation outlasts the commit")
 		s.World.RunFor(10 * time.Second)
 		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION)
 	})
 }
 
 // cancelWithoutTimeout is like submitOnce, whose timeout is shorter than that of a real client.
-func (s *scenario) cancelWithoutTimeout(id string, needsFinalResult bool) *attempt {
+func (s *scenario) cancelWithoutTimeout(id string) *attempt {
 	a, leader := &attempt{}, s.FindLeader(0)
 	leader.Post(0, func() {
 		message := &reprisev1.SubmitRequest{Cancellations: []*reprisev1.CancelRequest{{Id: id}}}
 		checkReply, batch := s.Checker.BeginSubmit(0, message), rpc.FromSubmitRequest(message)
-		batch[0].NeedsFinalResult = needsFinalResult
 		replicaapi.PrepareWrites(batch)(leader.GetReplica(), func(results []request.WriteResult, err *reprisev1.Error) {
 			s.require(err == nil, "the cancellation of %s fails with {%v}", id, err)
 			response := rpc.ToSubmitResponse(batch, results)
@@ -156,7 +160,7 @@ func TestSingleCancellationThatCausesAbortNeedsNoRetry(t *testing.T) {
 		s.World.RunFor(settleTime)
 		s.dropChunks(0, 1)
 		for _, isDuplicate := range []bool{false, true} {
-			result := s.waitForResults(s.cancelWithoutTimeout(ids[0], false))[0]
+			result := s.waitForResults(s.cancelWithoutTimeout(ids[0]))[0]
 			s.require(result.Error == nil && result.Duplicate == isDuplicate, "the result is {%v}, expected duplicate %t", result, isDuplicate)
 			s.require(s.findOpen(0, ids[0]) == nil, "the transaction is open after the answer")
 		}
@@ -164,7 +168,7 @@ func TestSingleCancellationThatCausesAbortNeedsNoRetry(t *testing.T) {
 		// Further ones must not occupy all batches that a client has in flight.
 		var attempts []*attempt
 		for _, id := range ids[2:] {
-			attempts = append(attempts, s.cancelWithoutTimeout(id, false))
+			attempts = append(attempts, s.cancelWithoutTimeout(id))
 		}
 		s.World.RunFor(settleTime)
 		err := s.requireCancellationError(ids[1], reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
@@ -174,15 +178,5 @@ func TestSingleCancellationThatCausesAbortNeedsNoRetry(t *testing.T) {
 			s.require(result.Error == nil && !result.Duplicate, "the result is {%v}, expected success without duplicate", result)
 		}
 		s.World.SetMessageFilter(nil)
-	})
-}
-
-func TestCancellationThatNeedsFinalResultIsRefusedInItsFirstAttempt(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		s.FetchFaults.ReplyDelay = 1500 * time.Millisecond
-		id := s.startSuspended(0, newReceive("key"), newPayment(script.IdempotentEndpoint, 0))
-		s.requireProofAccepted("key")
-		err := s.waitForResults(s.cancelWithoutTimeout(id, true))[0].Error
-		s.require(err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "the error is {%v}, expected failed_precondition", err)
 	})
 }

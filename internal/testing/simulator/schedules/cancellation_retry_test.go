@@ -107,7 +107,7 @@ func TestRequestThatFailedBeforeCancellationIsNotRetried(t *testing.T) {
 		id := s.startSuspended(0, script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{{payment}, {newReceive("key"), payment}}})
 		s.requireProofAccepted("key")
 		s.Cancel(id)
-		s.runUntil("the cancellation is logged", func() bool { return len(s.Checker.GetState(0).ListCancellationRequests()) > 0 })
+		s.runUntil("the cancellation is logged", func() bool { return s.Checker.GetState(0).HasDelayedAborts() })
 		expectedCount := attemptCount
 		s.requireOutcome(id, abortcode.Cancelled)
 		s.require(attemptCount == expectedCount, "attemptCount is %d, expected %d", attemptCount, expectedCount)

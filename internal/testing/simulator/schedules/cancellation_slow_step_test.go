@@ -1,7 +1,6 @@
 package schedules
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // cancelDuringSlowStep cancels a transaction whose step after an acknowledged publication ends only after delay.
@@ -22,13 +20,11 @@ func (s *scenario) cancelDuringSlowStep(delay time.Duration) (id string) {
 	return id
 }
 
-func TestKnownIssueCancellationOvertakesSlowStep(t *testing.T) {
+func TestCancellationWaitsForSlowStep(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		var violation error
 		if code := s.WaitForOutcome(s.cancelDuringSlowStep(2 * time.Second)).ErrorCode; code != committed {
-			violation = fmt.Errorf("the transaction ends with %q although its publication was acknowledged first", code)
+			s.t.Errorf("the transaction ends with %q although its publication was acknowledged first", code)
 		}
-		testkit.ExpectFailure(s.t, violation)
 	})
 }
 

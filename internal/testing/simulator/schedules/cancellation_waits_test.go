@@ -91,7 +91,7 @@ func TestCancellationWithoutMessageInterruptsConfirmationOfRefusal(t *testing.T)
 		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
 			switch stage {
 			case simulator.FetchDelivered:
-				s.cancelWithoutTimeout(id, false)
+				s.cancelWithoutTimeout(id)
 			case simulator.FetchSending:
 				retryCount++
 			}

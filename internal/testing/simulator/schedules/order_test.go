@@ -17,11 +17,13 @@ func newSelect(timeout time.Duration, sources ...script.Source) script.Instructi
 }
 
 // sendTo returns once a message with the default TTL is acknowledged.
-func (s *scenario) sendTo(source script.Source) {
+func (s *scenario) sendTo(source script.Source) { s.sendWithID(source, "message") }
+
+func (s *scenario) sendWithID(source script.Source, id string) {
 	if source.IsTopic {
-		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, source.Key, "message")))
+		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, source.Key, id)))
 	} else {
-		s.WaitForResult(s.Send(newMessage(script.JobsChannel, source.Key, "message")))
+		s.WaitForResult(s.Send(newMessage(script.JobsChannel, source.Key, id)))
 	}
 }
 

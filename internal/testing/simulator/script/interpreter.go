@@ -40,6 +40,23 @@ type interpreter struct {
 	fetchCount  int
 }
 
+func (i *interpreter) configureAbort(script Script) {
+	if script.IsFollowUp {
+		abort, _ := i.tx.GetParentAbort()
+		i.report.Values = []any{abort.TransactionID, abort.ErrorCode}
+		for _, request := range abort.SentRequests {
+			i.reportValue(request.IdempotencyKey)
+		}
+	}
+	if script.FollowUp != nil {
+		input := *script.FollowUp
+		input.IsFollowUp = true
+		i.tx.StartOnAbort(reprise.FollowUp{Program: ProgramName, Input: input, Timeout: FollowUpTimeout})
+	} else if !script.ForbidsAbort {
+		i.tx.AllowAbort()
+	}
+}
+
 func (i *interpreter) runAll(instructions []Instruction) error {
 	for _, instruction := range instructions {
 		if err := i.runInstruction(instruction); err != nil {

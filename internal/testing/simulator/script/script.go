@@ -20,6 +20,7 @@ const (
 	JobsChannel        = "jobs"
 	NewsTopic          = "news"
 	IdempotentEndpoint = "idempotent"
+	ReadOnlyEndpoint   = "read-only"
 	OneShotEndpoint    = "one-shot"
 	// CodeRequestedFailure is the abort code of KindFail.
 	CodeRequestedFailure = "requested_failure"
@@ -56,6 +57,19 @@ const (
 type Script struct {
 	DisablesCancellation bool          `json:"d,omitempty"`
 	Instructions         []Instruction `json:"i,omitempty"`
+	// ForbidsAbort omits the call of AllowAbort. It excludes FollowUp, which is the input for StartOnAbort.
+	ForbidsAbort bool    `json:"f,omitempty"`
+	FollowUp     *Script `json:"o,omitempty"`
+	// IsFollowUp reports the parent's ID, its abort code and its keys as the first values.
+	IsFollowUp bool `json:"p,omitempty"`
+}
+
+// FollowUpTimeout is the time until the deadline of a follow-up.
+const FollowUpTimeout = time.Hour
+
+// HasEffects reports whether the endpoint with the given name is not read-only.
+func HasEffects(endpoint string) bool {
+	return endpoint == IdempotentEndpoint || endpoint == OneShotEndpoint
 }
 
 // Instruction is one call of the SDK, or a few. For map entries, Duration is the lock timeout.
@@ -129,6 +143,7 @@ func ListPrograms(prologue func(*reprise.Tx)) []reprise.Program {
 			}
 			prologue(tx)
 			i := &interpreter{tx: tx}
+			i.configureAbort(script)
 			err := i.runAll(script.Instructions)
 			return i.report, err
 		}),

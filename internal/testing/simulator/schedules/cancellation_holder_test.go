@@ -11,7 +11,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
+
+// runBothVariants requires that findViolation returns nil for each value of its flag.
+func runBothVariants(t *testing.T, options simulator.Options, findViolation func(*scenario, bool) error) {
+	for _, variant := range []bool{false, true} {
+		runSchedule(t, fmt.Sprint(variant), options, func(s *scenario) { testkit.RequireNoError(s.t, findViolation(s, variant)) })
+	}
+}
 
 // checkCancelledWaiter cancels a waiter, which has branch as its second branch, and then the holder of its lock. It
 // returns an error if the waiter sends the payment that follows the lock.
@@ -43,8 +51,8 @@ func TestCancelledWaiterWithBlockedLocalReadGetsNoLock(t *testing.T) {
 	})
 }
 
-func TestKnownIssueContendedLockLetsCancellationOvertakeLocalRead(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isContended bool) error {
+func TestCancellationWaitsForLocalReadBesideContendedLock(t *testing.T) {
+	runBothVariants(t, simulator.Options{GroupCount: 2}, func(s *scenario, isContended bool) error {
 		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 0), Duration: time.Minute}
 		if isContended {
 			defer s.cancelBurst([]string{s.startAfterMessage(update, newReceive(s.newName("release", 0)))})
@@ -62,8 +70,8 @@ func TestKnownIssueContendedLockLetsCancellationOvertakeLocalRead(t *testing.T) 
 	})
 }
 
-func TestKnownIssueCancelledWaiterWithRemoteReceiveGetsItsLock(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isKeyRemote bool) error {
+func TestCancelledWaiterWithRemoteReceiveDoesNotUseItsLock(t *testing.T) {
+	runBothVariants(t, simulator.Options{GroupCount: 2}, func(s *scenario, isKeyRemote bool) error {
 		owner := 0
 		if isKeyRemote {
 			owner = 1
@@ -72,9 +80,8 @@ func TestKnownIssueCancelledWaiterWithRemoteReceiveGetsItsLock(t *testing.T) {
 	})
 }
 
-// The claim of the retry empties engine.State.ListAwaitedLockOwners, and the gate does not wait for a retry.
-func TestKnownIssueNonIdempotentRetryLetsCancellationOvertakeRemoteLock(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isNextAttemptRefused bool) error {
+func TestCancellationWaitsForRemoteLockBesideRetry(t *testing.T) {
+	runBothVariants(t, simulator.Options{GroupCount: 2}, func(s *scenario, isNextAttemptRefused bool) error {
 		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
 			if stage != simulator.FetchSending {
 				return
@@ -101,8 +108,8 @@ func TestKnownIssueNonIdempotentRetryLetsCancellationOvertakeRemoteLock(t *testi
 	})
 }
 
-func TestKnownIssueRemoteLockLetsCancellationOvertakeBufferedMessage(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isLockFirst bool) error {
+func TestCancellationFollowsBufferedMessageBehindRemoteLock(t *testing.T) {
+	runBothVariants(t, simulator.Options{GroupCount: 2}, func(s *scenario, isLockFirst bool) error {
 		key := s.newName("key", 0)
 		instructions := []script.Instruction{newReceive(key), s.newRemoteUpdate()}
 		if isLockFirst {
@@ -121,8 +128,8 @@ func TestKnownIssueRemoteLockLetsCancellationOvertakeBufferedMessage(t *testing.
 	})
 }
 
-func TestKnownIssueCancelledReceiverGetsTheMessageOfItsCancelledHolder(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isKeyRemote bool) error {
+func TestCancelledReceiverDoesNotUseTheMessageOfItsCancelledHolder(t *testing.T) {
+	runBothVariants(t, simulator.Options{GroupCount: 2}, func(s *scenario, isKeyRemote bool) error {
 		key := s.newName("key", 0)
 		if isKeyRemote {
 			key = s.newName("key", 1)
@@ -138,8 +145,8 @@ func TestKnownIssueCancelledReceiverGetsTheMessageOfItsCancelledHolder(t *testin
 	})
 }
 
-func TestKnownIssueCancelledTransactionTakesTheLockOfACancelledHolder(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, isGrantInTransit bool) error {
+func TestCancelledTransactionDoesNotPayWithTheLockOfACancelledHolder(t *testing.T) {
+	runBothVariants(t, simulator.Options{GroupCount: 2}, func(s *scenario, isGrantInTransit bool) error {
 		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 0), Duration: time.Minute}
 		holder := s.startAfterMessage(update, newReceive(s.newName("release", 0)))
 		if isGrantInTransit {

@@ -14,6 +14,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
+var quote = script.Instruction{Kind: script.KindFetch, Key: script.ReadOnlyEndpoint}
+
 func newPayment(endpoint string, timeout time.Duration) script.Instruction {
 	return script.Instruction{Kind: script.KindFetch, Key: endpoint, Duration: timeout}
 }

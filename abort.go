@@ -1,0 +1,76 @@
+package reprise
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/execution"
+)
+
+// AllowAbort accepts, from here on, an abort after a request to an endpoint that is not read-only.
+//
+// By default, once a service may have processed such a request, Cancel is refused, the default deadline does not abort,
+// and a panic, an exhausted limit or a failure at the commit holds the transaction. A lost reply waits for an operator.
+// After AllowAbort these cases abort, and a lost reply is [ErrOutcomeUnknown]. The outcome lists the requests.
+//
+// The call adds nothing to the choice record, so a migration can add it to open transactions.
+func (tx *Tx) AllowAbort() { tx.execution.AllowAbort() }
+
+// FollowUp describes a transaction for [Tx.StartOnAbort].
+type FollowUp struct {
+	// Program names a program of the same executable.
+	Program string
+	Input   any
+	// Timeout is the time from the abort until the follow-up's deadline. Zero selects the default of 7 days.
+	Timeout time.Duration
+}
+
+// StartOnAbort starts followUp exactly once if this transaction aborts for any cause, and implies [Tx.AllowAbort].
+// A later call replaces the earlier one. Each call is recorded, and other branches may run meanwhile.
+//
+// The follow-up runs on this transaction's deployment, under an ID that the outcome names. It learns the cause from
+// [Tx.GetParentAbort]. The abort releases this transaction's reservations and locks, so the follow-up takes its own.
+// If the program is unknown or rejects the input, this transaction aborts with the code invalid_argument.
+func (tx *Tx) StartOnAbort(followUp FollowUp) {
+	e := tx.execution
+	request := &programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_START_ON_ABORT, Endpoint: followUp.Program}
+	if followUp.Input != nil {
+		request.Body = execution.Codec[any]{}.EncodePayload(e, "input", &followUp.Input)
+	}
+	if followUp.Timeout != 0 {
+		request.Amount = tx.convertDuration("timeout", followUp.Timeout)
+	}
+	e.RequireValidInput(followUp.Program, request.Body)
+	e.AwaitChoice(request)
+}
+
+// Abort describes the aborted transaction whose [Tx.StartOnAbort] has started a follow-up.
+type Abort struct {
+	TransactionID string
+	ErrorCode     string
+	ErrorMessage  string
+	// SentRequests lists each request with effects that a service may have processed, in the order of the calls.
+	SentRequests []SentRequest
+}
+
+// SentRequest is a request to an endpoint that is not read-only.
+type SentRequest struct {
+	Endpoint string
+	// IdempotencyKey is the value of the request's Idempotency-Key header.
+	IdempotencyKey string
+	// HasReply means that the service has confirmed the request. Otherwise only the service knows whether it took effect.
+	HasReply bool
+}
+
+// GetParentAbort returns the abort that has started this transaction. isFollowUp is false if a client or [Tx.Start] has
+// started it. Each call is recorded, and other branches may run meanwhile.
+func (tx *Tx) GetParentAbort() (abort Abort, isFollowUp bool) {
+	choice := tx.execution.AwaitChoice(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_PARENT_ABORT})
+	var recorded programpb.Abort
+	tx.execution.RequireNoError(recorded.UnmarshalVT(choice.Value))
+	abort = Abort{TransactionID: recorded.TransactionId, ErrorCode: recorded.ErrorCode, ErrorMessage: recorded.ErrorMessage}
+	for _, request := range recorded.SentRequests {
+		abort.SentRequests = append(abort.SentRequests, SentRequest{request.Endpoint, request.IdempotencyKey, request.HasReply})
+	}
+	return abort, len(choice.Value) > 0
+}

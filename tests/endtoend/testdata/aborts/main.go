@@ -1,0 +1,42 @@
+// Command aborts serves a program that pays and then waits, and its compensation.
+package main
+
+import "github.com/gendry-freight/reprise"
+
+var (
+	bank   = reprise.NewEndpoint[string, struct{}]("bank")
+	totals = reprise.NewCounter("totals")
+	proofs = reprise.NewChannel[int64]("amounts")
+)
+
+// payAndCredit pays, and adds the amount of a message to a counter.
+func payAndCredit(tx *reprise.Tx, hasFollowUp bool) (struct{}, error) {
+	if hasFollowUp {
+		tx.StartOnAbort(reprise.FollowUp{Program: "compensate"})
+	}
+	if _, err := bank.Fetch(tx, tx.ID()); err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, totals.Add(tx, "total", proofs.Key(tx.ID()).Receive(tx).Value)
+}
+
+func compensatePayment(tx *reprise.Tx, _ struct{}) (reprise.Abort, error) {
+	abort, _ := tx.GetParentAbort()
+	return abort, nil
+}
+
+func changeTotal(tx *reprise.Tx, delta int64) (struct{}, error) {
+	if delta > 0 {
+		return struct{}{}, totals.Add(tx, "total", delta)
+	}
+	reservation, err := totals.Reserve(tx, "total", -delta)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, reservation.Withdraw(-delta)
+}
+
+func main() {
+	reprise.Serve(reprise.NewProgram("pay-and-credit", payAndCredit), reprise.NewProgram("compensate", compensatePayment),
+		reprise.NewProgram("change-total", changeTotal))
+}
