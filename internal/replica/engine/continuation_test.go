@@ -86,7 +86,7 @@ func TestLastOfManyRetainedPublicationsWinsAgainstATimeout(t *testing.T) {
 
 func TestLargeTransactionsEndInSeparateEntries(t *testing.T) {
 	const transactionCount, lockCount = 10, 50
-	for _, expected := range []string{"committed", abortcode.Cancelled} {
+	for _, expected := range []string{"committed", abortcode.Terminated} {
 		c := newOrderingCluster(t, 1)
 		c.setWorkBudget(lockCount / 2)
 		c.completeWith()
@@ -97,8 +97,8 @@ func TestLargeTransactionsEndInSeparateEntries(t *testing.T) {
 				operations = append(operations, &programpb.Operation{Kind: operationLock, Address: address})
 			}
 			c.startWithOperations(fmt.Sprint(index), operations...)
-			if expected == abortcode.Cancelled {
-				c.next[0].Cancellations = append(c.next[0].Cancellations, fmt.Sprint(index))
+			if expected == abortcode.Terminated {
+				c.next[0].Terminations = append(c.next[0].Terminations, fmt.Sprint(index))
 			}
 		}
 		c.applyEntry = func(state *State, encoded []byte) *Result {

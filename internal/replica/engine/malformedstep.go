@@ -16,7 +16,7 @@ func (x *StepInspector) IsMalformed(encodedStep []byte) bool {
 	for i := range step.operations {
 		switch step.operations[i].kind {
 		case operationReserve, operationLock, operationRead, operationSelect, operationFetch, operationNow,
-			operationRandom:
+			operationRandom, operationStartOnAbort, operationParentAbort:
 		default:
 			return true
 		}

@@ -133,7 +133,7 @@ func (c *Checker) checkCancellationResult(t *transaction, result *reprisev1.Writ
 		isValid = !wasStarted
 	case code == reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION:
 		c.countEvent("cancellation disabled")
-		isValid = t.start != nil && (t.disablesCancellation() || isCommitted || t.mayBeProtected())
+		isValid = t.start != nil && (c.mayHaveDisabledCancellation(t) || isCommitted || t.mayBeProtected())
 	case result.Error != nil:
 	case result.Duplicate:
 		isValid = t.start != nil && !isCommitted

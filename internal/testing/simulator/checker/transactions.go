@@ -17,6 +17,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
@@ -113,7 +114,7 @@ func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, f
 	isFinalReplay := t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)
 	if !isFinalReplay && !mayDiffer && !c.isFetchReplay(t, task) && !t.hasFailed(task) {
 		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes, expected its committed, final "+
-			"record and its input (equal input = %t)", node, t.id, len(task.Record), bytes.Equal(task.Input, t.start.Input))
+			"record and its input (equal input = %t)", node, t.id, len(task.Record), bytes.Equal(task.Input, t.start.GetInput()))
 	}
 	if fault == NoExecutionFault || fault == AlteredStepWithCorrectCompletion {
 		t.executions = append(t.executions, execution{node.Slot, len(task.Record), xxh3.Hash(task.Record)})
@@ -373,10 +374,21 @@ func (c *Checker) updateDisabledCancellation(t *transaction) {
 		return
 	}
 	if stored := state.FindTransaction(number); !stored.Runnable && stored.Phase != enginepb.Phase_PHASE_ABORTING {
-		var step programpb.Step
-		decodeMessage(c.config.Execute([]byte(t.deployments[0]), stored.NewReplayTask()).Step, &step)
-		t.hasDisabledCancellation = step.CancellationDisabled
+		t.hasDisabledCancellation = c.replayDisablesCancellation(t, stored)
 	}
+}
+
+func (c *Checker) replayDisablesCancellation(t *transaction, stored *engine.Transaction) bool {
+	var step programpb.Step
+	decodeMessage(c.config.Execute([]byte(t.deployments[0]), stored.NewReplayTask()).Step, &step)
+	return step.CancellationDisabled
+}
+
+// mayHaveDisabledCancellation also counts a step that is due.
+func (c *Checker) mayHaveDisabledCancellation(t *transaction) bool {
+	state := c.groups[t.home].state
+	number, isOpen := state.FindTransactionNumber(t.id)
+	return t.disablesCancellation() || t.hasDisableInstruction && (!isOpen || c.replayDisablesCancellation(t, state.FindTransaction(number)))
 }
 
 // decodeScript returns an empty script for another program or an invalid input.

@@ -33,8 +33,7 @@ func newSubscription(key string) script.Instruction {
 
 func TestCancellationFollowsAcknowledgedMessage(t *testing.T) {
 	runSchedule(t, "steps", simulator.Options{}, func(s *scenario) {
-		id := s.startSuspended(0, newReceive("key"), script.Instruction{Kind: script.KindNow},
-			script.Instruction{Kind: script.KindFetch, Key: script.IdempotentEndpoint})
+		id := s.startSuspended(0, newReceive("key"), script.Instruction{Kind: script.KindNow}, quote)
 		s.startBurst(400, burstSubscription)
 		s.setTaskDuration(10 * time.Millisecond)
 		s.Send(newMessage(script.JobsChannel, "key", "proof"))

@@ -35,13 +35,22 @@ func (s *scenario) startBurst(count int, instructions ...script.Instruction) (id
 	return ids
 }
 
+func newCancelRequests(ids []string) (requests []*reprisev1.CancelRequest) {
+	for _, id := range ids {
+		requests = append(requests, &reprisev1.CancelRequest{Id: id})
+	}
+	return requests
+}
+
 func (s *scenario) cancelBurst(ids []string) {
 	for part := range slices.Chunk(ids, 1000) {
-		request := &reprisev1.SubmitRequest{}
-		for _, id := range part {
-			request.Cancellations = append(request.Cancellations, &reprisev1.CancelRequest{Id: id})
-		}
-		s.waitForResults(s.submitOnce(s.FindLeader(0), request))
+		s.waitForResults(s.submitOnce(s.FindLeader(0), &reprisev1.SubmitRequest{Cancellations: newCancelRequests(part)}))
+	}
+}
+
+func (s *scenario) terminateBurst(ids []string) {
+	for part := range slices.Chunk(ids, 1000) {
+		s.waitForResults(s.submitOnce(s.FindLeader(0), &reprisev1.SubmitRequest{Terminations: newCancelRequests(part)}))
 	}
 }
 

@@ -36,6 +36,8 @@ func (s *scenario) checkCancelledWaiter(branch script.Instruction) error {
 		}
 	}
 	s.cancelBurst([]string{waiter, holder})
+	s.requireOutcome(holder, abortcode.Cancelled)
+	s.World.SetMessageFilter(nil)
 	s.requireOutcome(waiter, abortcode.Cancelled)
 	if requestCount > 0 {
 		return fmt.Errorf("the cancelled waiter has requestCount %d, expected 0", requestCount)
@@ -43,11 +45,10 @@ func (s *scenario) checkCancelledWaiter(branch script.Instruction) error {
 	return nil
 }
 
-func TestCancelledWaiterWithBlockedLocalReadGetsNoLock(t *testing.T) {
+func TestCancelledWaiterWithBlockedLocalReadDoesNotUseItsLock(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		err := s.checkCancelledWaiter(s.prepareCredit()["read"])
 		s.require(err == nil, "%v", err)
-		s.World.SetMessageFilter(nil)
 	})
 }
 

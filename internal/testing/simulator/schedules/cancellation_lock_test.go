@@ -33,7 +33,7 @@ func TestCancellationFollowsMessageWithRemoteLock(t *testing.T) {
 		s.FetchFaults.ReplyDelay = 700 * time.Millisecond
 		key := s.newName("key", 0)
 		steps := []script.Instruction{newReceive(key), newPayment(script.IdempotentEndpoint, 0)}
-		for range 8 { // The leader checks once per tick.
+		for range 8 {
 			steps = append(steps, s.newRemoteUpdate())
 		}
 		id := s.startSuspended(0, steps...)
@@ -57,7 +57,7 @@ func TestCancellationFollowsMessageWithRemoteLock(t *testing.T) {
 	}
 }
 
-// The holder's release precedes the waiter's barrier, so the owner grants the lock first.
+// The holder comes first in the batch, but the waiter's check precedes its release.
 func TestWaiterThatIsCancelledWithItsHolderDoesNotCommit(t *testing.T) {
 	for _, hasIdleBranch := range []bool{false, true} {
 		runSchedule(t, fmt.Sprint("idle branch ", hasIdleBranch), simulator.Options{GroupCount: 2}, func(s *scenario) {
@@ -68,13 +68,8 @@ func TestWaiterThatIsCancelledWithItsHolderDoesNotCommit(t *testing.T) {
 			}
 			waiter := s.startAfterMessage(update)
 			s.dropChunks(0, 1)
-			s.Cancel(holder)
-			s.World.RunFor(settleTime)
-			cancellation := s.Cancel(waiter)
-			s.World.RunFor(settleTime)
+			s.cancelBurst([]string{holder, waiter})
 			s.World.SetMessageFilter(nil)
-			result := s.WaitForResult(cancellation)
-			s.require(result.Error == nil && !result.Duplicate, "the result is {%v}, expected success without duplicate", result)
 			s.requireOutcome(waiter, abortcode.Cancelled)
 		})
 	}

@@ -40,31 +40,32 @@ func (s *scenario) attemptCancellationDuringDebit(deadline time.Duration, instru
 	return id, requestCount
 }
 
-func TestDisableCancellationEndsSuspension(t *testing.T) {
+func TestDisableCancellationMustPrecedeTheNextPayment(t *testing.T) {
 	disable := script.Instruction{Kind: script.KindDisableCancellation}
-	for _, options := range []simulator.Options{{}} {
-		for _, isParallel := range []bool{false, true} {
-			runSchedule(t, fmt.Sprint("parallel ", isParallel), options, func(s *scenario) {
-				instructions := []script.Instruction{disable, newPayment(script.OneShotEndpoint, 3*time.Second)}
-				if isParallel {
-					instructions = []script.Instruction{{Kind: script.KindParallel, Branches: [][]script.Instruction{
-						{newPayment(script.IdempotentEndpoint, 0)}, {{Kind: script.KindNow}, disable},
-					}}}
-				}
-				id, requestCount := s.attemptCancellationDuringDebit(0, instructions...)
-				s.World.RunFor(time.Second)
-				expectedCode, expectedCount := committed, 2
-				if isParallel {
-					expectedCode, expectedCount = abortcode.Cancelled, 1 // The request is already suspended.
-				}
-				s.require(*requestCount == expectedCount, "requestCount is %d after DisableCancellation, expected %d", *requestCount, expectedCount)
-				s.requireOutcome(id, expectedCode)
-			})
-		}
+	for _, isPaymentFirst := range []bool{false, true} {
+		runSchedule(t, fmt.Sprint("isPaymentFirst ", isPaymentFirst), simulator.Options{}, func(s *scenario) {
+			instructions, expectedCode, expectedCount := []script.Instruction{disable, newPayment(script.OneShotEndpoint, 3*time.Second)}, committed, 2
+			if isPaymentFirst {
+				instructions = []script.Instruction{{Kind: script.KindParallel, Branches: [][]script.Instruction{
+					{newPayment(script.IdempotentEndpoint, 0)}, {{Kind: script.KindNow}, disable},
+				}}}
+				expectedCode, expectedCount = abortcode.Cancelled, 1
+			}
+			id, requestCount := s.attemptCancellationDuringDebit(0, instructions...)
+			s.requireOutcome(id, expectedCode)
+			s.require(*requestCount == expectedCount, "requestCount is %d, expected %d", *requestCount, expectedCount)
+		})
 	}
 }
 
-func TestSuspensionCausesNoOutcomeButCancelled(t *testing.T) {
+// requireRepeatedCancellation requires that a retry learns that an earlier attempt has aborted the transaction.
+func (s *scenario) requireRepeatedCancellation(id string) {
+	s.t.Helper()
+	result := s.WaitForResult(s.Cancel(id))
+	s.require(result.Error == nil && result.Duplicate && result.GetWasCancelled(), "the retry has {%v}, expected duplicate and was_cancelled", result)
+}
+
+func TestUnsentPaymentCausesNoOutcomeButCancelled(t *testing.T) {
 	for _, endpoint := range []string{script.OneShotEndpoint, script.IdempotentEndpoint} {
 		newBranches := func(kind script.Kind, timeout time.Duration, other ...script.Instruction) script.Instruction {
 			return script.Instruction{Kind: kind, Branches: [][]script.Instruction{{newPayment(endpoint, timeout)}, other}}
@@ -87,16 +88,13 @@ func TestSuspensionCausesNoOutcomeButCancelled(t *testing.T) {
 				s.sendTo(script.Source{Key: "later"})
 				s.requireOutcome(id, abortcode.Cancelled)
 				s.require(*requestCount == 1, "requestCount is %d, expected 1", *requestCount)
-				for _, isDuplicate := range []bool{false, true} {
-					result := s.WaitForResult(s.Cancel(id))
-					s.require(result.Error == nil && result.Duplicate == isDuplicate, "the retry has {%v}, expected duplicate %t", result, isDuplicate)
-				}
+				s.requireRepeatedCancellation(id)
 			})
 		}
 	}
 }
 
-func TestOnlyMessageBeforeCancellationReleasesPayment(t *testing.T) {
+func TestOnlyMessageBeforeCancellationReleasesQuote(t *testing.T) {
 	for owner := range 2 {
 		for _, c := range []struct{ isTopic, isLate bool }{{false, false}, {false, true}, {true, true}} {
 			runSchedule(t, fmt.Sprintf("owner %d %+v", owner, c), simulator.Options{GroupCount: 2}, func(s *scenario) {
@@ -106,7 +104,7 @@ func TestOnlyMessageBeforeCancellationReleasesPayment(t *testing.T) {
 					s.sendTo(source)
 					expectedCode, expectedCount = committed, 2
 				}
-				id, requestCount := s.attemptCancellationDuringDebit(0, newSelect(0, source), newPayment(script.IdempotentEndpoint, 0))
+				id, requestCount := s.attemptCancellationDuringDebit(0, newSelect(0, source), quote)
 				if c.isLate {
 					s.World.RunFor(time.Second)
 					s.sendTo(source)
@@ -189,7 +187,7 @@ func TestCancellationFollowsMessageWithRequestInFlight(t *testing.T) {
 	})
 }
 
-func TestSuspendedRequestLosesNoRace(t *testing.T) {
+func TestUnsentPaymentLosesNoRace(t *testing.T) {
 	payment := newPayment(script.IdempotentEndpoint, 0)
 	for name, otherBranch := range map[string][]script.Instruction{
 		"sleep": {newSelect(1200 * time.Millisecond), newReceive("earlier"), newSelect(2 * time.Second)},
@@ -210,7 +208,7 @@ func TestSuspendedRequestLosesNoRace(t *testing.T) {
 	}
 }
 
-func TestDisableCancellationDuringSuspensionCompletesRequest(t *testing.T) {
+func TestDisableCancellationAfterUnsentPaymentHasNoEffect(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		s.FetchFaults.ReplyDelay = time.Second
 		payment, sleep := newPayment(script.IdempotentEndpoint, 0), newSelect(700*time.Millisecond)
@@ -224,7 +222,7 @@ func TestDisableCancellationDuringSuspensionCompletesRequest(t *testing.T) {
 	})
 }
 
-func TestRequestInFlightIsNotSuspended(t *testing.T) {
+func TestCancellationAwaitsRequestInFlightUntilItsTimeout(t *testing.T) {
 	for _, c := range []struct {
 		endpoint   string
 		replyCount int
@@ -248,7 +246,11 @@ func TestRequestInFlightIsNotSuspended(t *testing.T) {
 				s.requireProofAccepted("key")
 				s.runUntil("the payment is sent", func() bool { return requestCount > c.replyCount })
 				s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
-				s.requireOutcome(id, committed)
+				if name == "timeout" {
+					s.requireAbortAfterRequests(id, abortcode.Cancelled, c.replyCount+1)
+				} else {
+					s.requireOutcome(id, committed)
+				}
 			})
 		}
 	}
@@ -268,7 +270,7 @@ func TestMessageBeforeCancellationWinsRaceAgainstFailingRequest(t *testing.T) {
 	})
 }
 
-func TestSuspendedRequestLosesNoRaceAgainstLock(t *testing.T) {
+func TestUnsentPaymentLosesNoRaceAgainstLock(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		update := script.Instruction{Kind: script.KindUpdate, Key: "entry", Duration: time.Minute}
 		s.startSuspended(0, update, newReceive("release"))
@@ -289,13 +291,8 @@ func TestCancellationFollowsMessageWithUncontendedLock(t *testing.T) {
 					s.FetchFaults.ReplyDelay += 700 * time.Millisecond
 				}
 			}
-			payment := newPayment(script.IdempotentEndpoint, 0)
 			update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", owner), Duration: time.Minute}
-			steps := []script.Instruction{payment, {Kind: script.KindRace, Branches: [][]script.Instruction{{payment}, {update}}}}
-			if owner != 0 {
-				// The cancellation does not wait for another group's lock, but it waits for the slower branch's request.
-				steps = []script.Instruction{{Kind: script.KindRace, Branches: [][]script.Instruction{steps, steps}}}
-			}
+			steps := []script.Instruction{quote, {Kind: script.KindRace, Branches: [][]script.Instruction{{quote}, {update}}}}
 			id := s.startSuspended(0, slices.Insert(steps, 0, newReceive(s.FindTransactionID("key", 0)))...)
 			s.sendTo(script.Source{Key: s.FindTransactionID("key", 0)})
 			s.World.RunFor(150 * time.Millisecond)

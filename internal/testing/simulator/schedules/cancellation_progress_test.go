@@ -2,6 +2,7 @@ package schedules
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -13,15 +14,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
-func TestCancellationAbortsTransactionThatStaysRunnable(t *testing.T) {
-	// With the longer taskDuration, the first attempt of the cancellation is refused.
-	for _, taskDuration := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond} {
-		runSchedule(t, taskDuration.String(), simulator.Options{}, func(s *scenario) {
-			s.setTaskDuration(taskDuration)
+func TestOnlyTerminateAbortsTransactionThatStaysRunnable(t *testing.T) {
+	for _, expectedCode := range []string{committed, abortcode.Terminated} {
+		runSchedule(t, expectedCode, simulator.Options{}, func(s *scenario) {
+			s.setTaskDuration(10 * time.Millisecond)
 			id := s.startScript(0, slices.Repeat([]script.Instruction{{Kind: script.KindNow}}, 200)...)
-			s.World.RunFor(200 * time.Millisecond)
-			s.Cancel(id)
-			s.requireOutcome(id, abortcode.Cancelled)
+			s.requirePendingCancellation(id)
+			if expectedCode == abortcode.Terminated {
+				s.Terminate(id)
+			}
+			s.requireOutcome(id, expectedCode)
 		})
 	}
 }
@@ -70,7 +72,7 @@ func (s *scenario) cancelBehindRemoteMessage(isPublication bool, transitTime tim
 
 func TestCancellationFollowsMessageOfOtherGroup(t *testing.T) {
 	for _, isPublication := range []bool{false, true} {
-		// With the longer transitTime, the first attempt of the cancellation is refused.
+		// With the longer transitTime, the first attempt of the cancellation stays pending.
 		for _, transitTime := range []time.Duration{settleTime, 700 * time.Millisecond} {
 			runSchedule(t, fmt.Sprint("publication ", isPublication, " ", transitTime), simulator.Options{GroupCount: 2}, func(s *scenario) {
 				code := s.cancelBehindRemoteMessage(isPublication, transitTime)
@@ -80,34 +82,24 @@ func TestCancellationFollowsMessageOfOtherGroup(t *testing.T) {
 	}
 }
 
-func TestUnreachableOwnerDelaysOnlyTheFirstCancellation(t *testing.T) {
+func TestCancellationWaitsForUnreachableTopicOwner(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
-		wait := newSubscription(s.newName("key", 1))
-		first, second := s.startSuspended(0, wait), s.startSuspended(0, wait)
+		id := s.startSuspended(0, newSubscription(s.newName("key", 1)))
 		s.dropChunks(1, 0)
-		s.require(s.WaitForResult(s.Cancel(first)).Error == nil, "the first cancellation fails")
-		request := &reprisev1.SubmitRequest{Cancellations: []*reprisev1.CancelRequest{{Id: second}}}
-		err := s.waitForResults(s.submitOnce(s.FindLeader(0), request))[0].Error
-		s.require(err == nil, "the first attempt of the second cancellation fails with {%v}", err)
+		s.requirePendingCancellation(id)
+		s.World.RunFor(30 * time.Second)
+		s.requirePendingCancellation(id)
 		s.World.SetMessageFilter(nil)
+		s.requireOutcome(id, abortcode.Cancelled)
 	})
 }
 
-func TestCancellationWaitsOnlyForFetchThatFollowsMessage(t *testing.T) {
-	for _, expectedCode := range []string{committed, abortcode.Cancelled} {
+func TestCancellationWaitsForOneAttemptOfAQuote(t *testing.T) {
+	for status, expectedCode := range map[int]string{0: committed, http.StatusServiceUnavailable: abortcode.Cancelled} {
 		runSchedule(t, expectedCode, simulator.Options{}, func(s *scenario) {
-			instructions := []script.Instruction{{Kind: script.KindFetch, Key: script.IdempotentEndpoint}}
-			if expectedCode == committed {
-				s.WaitForResult(s.Send(newMessage(script.JobsChannel, "key", "proof")))
-				instructions = slices.Insert(instructions, 0, newReceive("key"))
-			}
-			isSent := false
-			s.FetchFaults.ReplyDelay = 300 * time.Millisecond
-			s.Hooks.OnFetch = func(*simulator.Node, simulator.FetchStage, platform.FetchRequest) { isSent = true }
-			id := s.startScript(0, instructions...)
-			s.runUntil("the request is sent", func() bool { return isSent })
-			s.Cancel(id)
+			id, requestCount := s.attemptCancellationDuringRequests([]simulator.FetchFaults{{HTTPStatus: status, ReplyDelay: time.Second}}, quote)
 			s.requireOutcome(id, expectedCode)
+			s.require(*requestCount == 1, "requestCount is %d, expected 1", *requestCount)
 		})
 	}
 }
@@ -215,23 +207,16 @@ func TestOtherBranchDoesNotLetCancellationOvertakeMessage(t *testing.T) {
 }
 
 func TestCancellationFinishesAtAnyRetryInterval(t *testing.T) {
-	for _, c := range []struct {
-		interval        time.Duration
-		maxAttemptCount int
-	}{{3 * time.Second, 2}, {125 * time.Second, 3}} {
-		runSchedule(t, c.interval.String(), simulator.Options{GroupCount: 2}, func(s *scenario) {
+	for _, interval := range []time.Duration{3 * time.Second, 125 * time.Second} {
+		runSchedule(t, interval.String(), simulator.Options{GroupCount: 2}, func(s *scenario) {
 			id := s.startSuspended(0, newReceive(s.newName("key", 1)))
-			for attemptCount := 1; ; attemptCount++ {
-				s.dropChunks(1, 0) // No barrier is answered within an attempt.
-				err := s.attemptCancellation(id)
-				s.World.SetMessageFilter(nil)
-				if err.GetCode() != reprisev1.ErrorCode_ERROR_CODE_OVERLOADED {
-					break
-				}
-				s.require(attemptCount < c.maxAttemptCount, "attempt %d fails with {%v}", attemptCount, err)
-				s.World.RunFor(c.interval)
-			}
-			s.requireOutcome(id, abortcode.Cancelled)
+			s.dropChunks(1, 0)
+			s.requirePendingCancellation(id)
+			s.requirePendingCancellation(id)
+			s.World.SetMessageFilter(nil)
+			s.World.RunFor(interval)
+			s.require(s.findOpen(0, id) == nil, "the transaction is open %v after the attempts", interval)
+			s.requireRepeatedCancellation(id)
 		})
 	}
 }

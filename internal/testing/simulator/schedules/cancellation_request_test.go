@@ -8,7 +8,6 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -33,7 +32,7 @@ func (s *scenario) startPaymentSeries(endpoint string) (id string, requestCount 
 	return id, requestCount
 }
 
-// attemptCancellationDuringPayment returns once the first payment of a series has its reply and the second is suspended.
+// attemptCancellationDuringPayment returns once the first payment of a series has its reply.
 func (s *scenario) attemptCancellationDuringPayment(endpoint string) (id string, requestCount *int) {
 	s.FetchFaults.ReplyDelay = time.Second
 	id, requestCount = s.startPaymentSeries(endpoint)
@@ -62,8 +61,7 @@ func TestNewLeaderSendsNoRequestDuringCancellation(t *testing.T) {
 		stoppedNodes := s.failGroup(0, false)
 		s.World.RunFor(3 * time.Second)
 		restartNodes(stoppedNodes...)
-		result := s.WaitForResult(s.Cancel(id))
-		s.require(result.Error == nil && !result.Duplicate, "the retry has the result {%v}, expected success without duplicate", result)
+		s.requireRepeatedCancellation(id)
 		s.requireOutcome(id, abortcode.Cancelled)
 		s.require(*requestCount == 1, "requestCount is %d, expected 1", *requestCount)
 	})
@@ -84,22 +82,7 @@ func TestGroupCompletesCancellationWithoutRetry(t *testing.T) {
 	}
 }
 
-// An attempt that leaves a barrier behind is no refusal, so no later cancellation can reuse the barrier of a refused one.
-func TestAbandonedCancellationLeavesNoBarrierForALaterOne(t *testing.T) {
-	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
-		id := s.startSuspended(0, newReceive(s.newName("key", 1)))
-		s.World.RunFor(settleTime)
-		s.dropChunks(1, 0)
-		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
-		s.requireCancellationError(id, reprisev1.ErrorCode_ERROR_CODE_OVERLOADED)
-		s.World.SetMessageFilter(nil)
-		s.World.RunFor(10 * time.Second)
-		s.require(s.findOpen(0, id) == nil, "the transaction is open 10 s after the attempts")
-		s.requireOutcome(id, abortcode.Cancelled)
-	})
-}
-
-func TestNewLeaderCompletesBulkCancellationInBoundedEntries(t *testing.T) {
+func TestNewLeaderCompletesBulkCancellation(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		ids, batch := s.startBurst(300, newReceive(s.newName("key", 1))), &reprisev1.SubmitRequest{}
 		for _, id := range ids {
@@ -109,14 +92,11 @@ func TestNewLeaderCompletesBulkCancellationInBoundedEntries(t *testing.T) {
 		for _, result := range s.waitForResults(s.submitOnce(s.FindLeader(0), batch)) {
 			s.require(result.Error.GetCode() == reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the result is {%v}, expected outcome_unknown", result)
 		}
-		s.Hooks.OnProposal = func(_ *simulator.Node, entry *enginepb.Entry) {
-			s.require(len(entry.Cancellations) <= 64, "an entry has %d cancellations, expected at most 64", len(entry.Cancellations))
-		}
 		restartNodes(s.failGroup(0, true)...)
+		s.World.SetMessageFilter(nil)
 		for _, id := range ids {
 			s.requireOutcome(id, abortcode.Cancelled)
 		}
-		s.World.SetMessageFilter(nil)
 	})
 }
 

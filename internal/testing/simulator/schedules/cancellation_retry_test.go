@@ -1,7 +1,6 @@
 package schedules
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"testing"
@@ -47,10 +46,7 @@ func TestFailedRequestIsNotRetriedDuringCancellation(t *testing.T) {
 				faults := append(make([]simulator.FetchFaults, replyCount), newSlowFailure(status))
 				id, requestCount := s.attemptCancellationDuringRequests(faults, payment, payment, payment)
 				s.World.RunFor(2 * time.Second)
-				for _, isDuplicate := range []bool{false, true} {
-					result := s.WaitForResult(s.Cancel(id))
-					s.require(result.Error == nil && result.Duplicate == isDuplicate, "the retry has {%v}, expected duplicate %t", result, isDuplicate)
-				}
+				s.requireRepeatedCancellation(id)
 				s.requireOutcome(id, abortcode.Cancelled)
 				s.require(*requestCount == len(faults), "requestCount is %d, expected %d", *requestCount, len(faults))
 			})
@@ -64,7 +60,7 @@ func newPaymentWithFailingTimeout() script.Instruction {
 	}}
 }
 
-// Apply treats the fetch as exempt. If the leader only suspended its retry, the sleep would win.
+// If the retry were only withheld, the sleep would win.
 func TestRetryOfRequestInFlightLosesNoRace(t *testing.T) {
 	runSchedule(t, "only request", simulator.Options{}, func(s *scenario) {
 		faults := []simulator.FetchFaults{{}, newSlowFailure(http.StatusServiceUnavailable)}
@@ -90,26 +86,15 @@ func (s *scenario) attemptCancellationBesideFailure(instructions ...script.Instr
 
 func TestRequestThatFailedBeforeCancellationIsNotRetried(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		var failingKey string
-		attemptCount := 0
-		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, request platform.FetchRequest) {
-			failingKey = cmp.Or(failingKey, request.IdempotencyKey)
-			switch {
-			case stage != simulator.FetchSending:
-			case request.IdempotencyKey == failingKey:
-				attemptCount++
-				s.FetchFaults = simulator.FetchFaults{HTTPStatus: http.StatusServiceUnavailable}
-			default:
-				s.FetchFaults = simulator.FetchFaults{ReplyDelay: 1500 * time.Millisecond}
-			}
-		}
+		s.FetchFaults.HTTPStatus = http.StatusServiceUnavailable
 		payment := newPayment(script.IdempotentEndpoint, 0)
 		id := s.startSuspended(0, script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{{payment}, {newReceive("key"), payment}}})
-		s.requireProofAccepted("key")
+		s.World.RunFor(settleTime)
 		s.Cancel(id)
-		s.runUntil("the cancellation is logged", func() bool { return s.Checker.GetState(0).HasDelayedAborts() })
-		expectedCount := attemptCount
-		s.requireOutcome(id, abortcode.Cancelled)
-		s.require(attemptCount == expectedCount, "attemptCount is %d, expected %d", attemptCount, expectedCount)
+		s.runUntil("the cancellation is logged", func() bool { return s.findOpen(0, id) == nil || s.Checker.GetState(0).HasDelayedAborts() })
+		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+			s.require(stage != simulator.FetchSending, "an attempt follows the cancellation")
+		}
+		s.requireAbortAfterRequests(id, abortcode.Cancelled, 1)
 	})
 }

@@ -28,25 +28,26 @@ func TestCancellationWaitsForSlowStep(t *testing.T) {
 	})
 }
 
-func TestCancellationWaitsForEndlessStepForBoundedTime(t *testing.T) {
+func TestCancellationWaitsForEndlessStepUntilTerminate(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		id := s.startBurst(1, burstSubscription)[0]
 		s.WorkerFaults.IsQueuedForever = isBurstTask
 		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
-		s.Cancel(id)
-		s.World.RunFor(5 * time.Second)
-		s.require(s.findOpen(0, id) == nil, "the transaction is open 5 s after its cancellation")
-		s.requireOutcome(id, abortcode.Cancelled)
+		s.requirePendingCancellation(id)
+		s.World.RunFor(30 * time.Second)
+		s.requirePendingCancellation(id)
+		s.Terminate(id)
+		s.requireOutcome(id, abortcode.Terminated)
 	})
 }
 
-// If the gate awaited the slow step, the cancellation of the holder would grant the lock meanwhile.
-func TestCancelledWaiterWithSlowStepGetsNoLock(t *testing.T) {
+// The cancellation of the holder grants the lock while that of the waiter awaits the slow step.
+func TestCancelledWaiterWithSlowStepDoesNotUseItsLock(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 0), Duration: time.Minute}
 		holder := s.startAfterMessage(update, newReceive(s.newName("release", 0)))
 		waiter := s.startSuspended(0, script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
-			{newSelect(time.Second)}, {update},
+			{newSelect(time.Second)}, {update, newPayment(script.IdempotentEndpoint, 0)},
 		}})
 		s.WorkerFaults.IsQueuedForever = func(_ *simulator.Node, task *programpb.Task) bool {
 			return task.TransactionId == waiter
@@ -57,6 +58,6 @@ func TestCancelledWaiterWithSlowStepGetsNoLock(t *testing.T) {
 		s.World.RunFor(100 * time.Millisecond)
 		s.Cancel(holder)
 		s.World.RunFor(time.Second)
-		s.requireOutcome(waiter, abortcode.Cancelled)
+		s.requireAbortAfterRequests(waiter, abortcode.Cancelled, 0)
 	})
 }

@@ -39,11 +39,13 @@ func TestCancellationFollowsMessageWithBlockedLocalOperation(t *testing.T) {
 	}
 }
 
-func TestCancellationEndsWithPermanentlyBlockedLocalRead(t *testing.T) {
+func TestCancellationWaitsForBlockedLocalReadUntilTerminate(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		id := s.startAfterMessage(s.prepareCredit()["read"])
-		s.Cancel(id)
-		s.requireOutcome(id, abortcode.Cancelled)
+		s.requirePendingCancellation(id)
+		s.World.RunFor(10 * time.Second)
+		s.Terminate(id)
+		s.requireOutcome(id, abortcode.Terminated)
 		s.World.SetMessageFilter(nil)
 	})
 }
@@ -53,7 +55,6 @@ func TestCancellationFollowsMessageWithExpiredTimeouts(t *testing.T) {
 		runSchedule(t, fmt.Sprint("owner ", owner), simulator.Options{GroupCount: 2}, func(s *scenario) {
 			s.FetchFaults.ReplyDelay = 700 * time.Millisecond
 			key := s.newName("key", 0)
-			// The leader checks once per tick.
 			polls := slices.Repeat([]script.Instruction{newSelect(time.Microsecond, script.Source{Key: s.newName("idle", owner)})}, 12)
 			id := s.startSuspended(0, slices.Insert(polls, 0, newReceive(key), newPayment(script.IdempotentEndpoint, 0))...)
 			s.sendTo(script.Source{Key: key})
@@ -110,9 +111,9 @@ func TestCancelledWaiterWithFailedRequestGetsNoLock(t *testing.T) {
 			Kind: script.KindRace, Branches: [][]script.Instruction{{newPayment(script.IdempotentEndpoint, 0)}, {update}},
 		})
 		s.dropChunks(0, 1)
-		s.Cancel(holder)
-		s.World.RunFor(settleTime)
 		s.Cancel(waiter)
+		s.World.RunFor(settleTime)
+		s.Cancel(holder)
 		s.World.RunFor(settleTime)
 		s.World.SetMessageFilter(nil)
 		s.requireOutcome(waiter, abortcode.Cancelled)
@@ -170,7 +171,6 @@ func TestCancellationFollowsDeferredLocalAnswer(t *testing.T) {
 	})
 }
 
-// The gate awaits the owner's barrier only once the fetch is answered.
 func TestCancellationWaitsForRemoteLockAfterReplyToOtherBranch(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		s.FetchFaults.ReplyDelay = 400 * time.Millisecond
@@ -185,7 +185,7 @@ func TestCancellationWaitsForRemoteLockAfterReplyToOtherBranch(t *testing.T) {
 	})
 }
 
-// The barrier of group 2 is outstanding when group 1 grants the contended lock.
+// The check of group 2 is outstanding when group 1 grants the contended lock.
 func TestContendedLockDoesNotEndWaitForMessageInTransit(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 3}, func(s *scenario) {
 		update, releaseKey, remoteKey := s.newRemoteUpdate(), s.newName("release", 0), s.newName("key", 2)

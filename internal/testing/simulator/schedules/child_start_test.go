@@ -70,8 +70,8 @@ func TestTwoParentsStartOneID(t *testing.T) {
 }
 
 func TestClientGetsReservedIDOnlyIfParentAborts(t *testing.T) {
-	for _, cancelsParent := range []bool{false, true} {
-		runSchedule(t, fmt.Sprint("cancels parent ", cancelsParent), threeGroups, func(s *scenario) {
+	for _, terminatesParent := range []bool{false, true} {
+		runSchedule(t, fmt.Sprint("terminates parent ", terminatesParent), threeGroups, func(s *scenario) {
 			accounts, child := s.createTransferAccounts(), s.newName("child", childGroup)
 			s.dropChunks(childGroup, homeGroup)
 			parent := s.startScript(homeGroup, newChildStart(child, accounts, 30))
@@ -81,8 +81,8 @@ func TestClientGetsReservedIDOnlyIfParentAborts(t *testing.T) {
 			s.World.RunFor(3 * time.Second)
 			s.require(start.Result == nil, "the start of a reserved ID has the result {%v}", start.Result)
 			expectedCode, amount := reprisev1.ErrorCode_ERROR_CODE_CONFLICT, int64(30)
-			if cancelsParent {
-				s.WaitForResult(s.Cancel(parent))
+			if terminatesParent {
+				s.WaitForResult(s.Terminate(parent))
 				expectedCode, amount = reprisev1.ErrorCode_ERROR_CODE_UNSPECIFIED, 40
 			}
 

@@ -113,13 +113,13 @@ func TestDeadlinePassesWhileParticipantIsPreparedAndDown(t *testing.T) {
 	})
 }
 
-func TestCancellationOvertakesAnswerToReservation(t *testing.T) {
+func TestTerminationOvertakesAnswerToReservation(t *testing.T) {
 	for _, crashesPayer := range []bool{false, true} {
 		runSchedule(t, fmt.Sprint("leader crash ", crashesPayer), threeGroups, func(s *scenario) {
 			accounts := s.createTransferAccounts()
 			countHolders := func() int { return s.Checker.GetState(payerGroup).GetUsage().ParticipationCount }
 
-			// The whole balance is reserved, but the answer does not reach the home before the cancellation.
+			// The whole balance is reserved, but the answer does not reach the home before the termination.
 			s.dropChunks(payerGroup, homeGroup)
 			id := s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 100))
 			s.runUntil("the reservation is granted", func() bool { return countHolders() == 1 })
@@ -127,14 +127,14 @@ func TestCancellationOvertakesAnswerToReservation(t *testing.T) {
 			if crashesPayer {
 				s.failGroup(payerGroup, false)
 			}
-			cancellation := s.Cancel(id)
-			s.runUntil("the cancellation is applied", func() bool { return s.findOpen(homeGroup, id).Phase == enginepb.Phase_PHASE_ABORTING })
+			termination := s.Terminate(id)
+			s.runUntil("the termination is applied", func() bool { return s.findOpen(homeGroup, id).Phase == enginepb.Phase_PHASE_ABORTING })
 			s.require(len(s.findOpen(homeGroup, id).Record) == 0, "the answer has arrived first")
 
 			// The grant arrives late and is ignored. Once the abort is reported, the funds are free.
 			s.World.SetMessageFilter(nil)
-			s.require(s.WaitForResult(cancellation).Error == nil, "the cancellation is refused")
-			outcome := s.requireOutcome(id, abortcode.Cancelled)
+			s.require(s.WaitForResult(termination).Error == nil, "the termination is refused")
+			outcome := s.requireOutcome(id, abortcode.Terminated)
 			s.require(len(outcome.Audit.Record) == 0 && !outcome.ReleasePending && countHolders() == 0, "the late grant has an effect: {%v}", outcome)
 			s.requireOutcome(s.startScript(payeeGroup, newTransfer(accounts[0], accounts[1], 100)), committed)
 			s.requireBalances(accounts, 0, 105)

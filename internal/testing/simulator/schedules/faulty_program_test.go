@@ -32,7 +32,7 @@ func TestLoopingProgramBlocksNoOtherAndIsWithdrawn(t *testing.T) {
 		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
 		s.runUntil("all are runnable", func() bool { return !s.Checker.GetState(0).HasWakeUps() })
 		s.createAccount(0, 1)
-		s.cancelBurst(ids)
+		s.terminateBurst(ids)
 		s.commitTransactions(0, 1)
 		s.runUntil("no step is left", func() bool { return s.getTransactionBacklog() == 0 })
 	})
@@ -74,8 +74,8 @@ func TestLoopingFirstStepsOfChildrenBlockNoOtherProgram(t *testing.T) {
 		s.World.RunFor(time.Second)
 		s.createAccount(0, 1)
 		s.require(s.World.Now() < 10*time.Second, "the other program has waited for the timeout of the tasks")
-		s.Cancel(parent)
-		s.requireOutcome(parent, abortcode.Cancelled)
+		s.Terminate(parent)
+		s.requireOutcome(parent, abortcode.Terminated)
 		s.runUntil("no task is left", func() bool { return s.World.Now()-lastQueuedTime > 5*time.Second })
 	})
 }
@@ -98,7 +98,7 @@ func TestDryRunOfAFaultyReleaseEnds(t *testing.T) {
 		s.Migrate(0, 3, true)
 		s.World.RunFor(20 * time.Second)
 		s.require(maxAge > 9*time.Second && maxAge < 11*time.Second, "a replay has waited for %v, expected 10 s", maxAge)
-		s.cancelBurst(ids)
+		s.terminateBurst(ids)
 	})
 }
 
@@ -135,8 +135,8 @@ func TestMachineFaultMovesLeadershipOnlyIfAnotherMachineSucceeds(t *testing.T) {
 			s.World.RunFor(time.Second)
 		}
 		s.require(leader.GetStatus().Term == term && hasAlarm(leader, "burst"), "the status is {%v}", leader.GetStatus())
-		s.Cancel(ids[0])
-		s.requireOutcome(ids[0], abortcode.Cancelled)
+		s.Terminate(ids[0])
+		s.requireOutcome(ids[0], abortcode.Terminated)
 		s.WorkerFaults.KillsWorker = func(node *simulator.Node, task *programpb.Task) bool {
 			return node == leader && isBurstTask(node, task)
 		}
@@ -182,7 +182,7 @@ func TestSlowStepsAreBoundedAndRefuseStartsAtTheBacklogLimit(t *testing.T) {
 		id := s.startScript(0, s.newTallyCredit(0))
 		s.World.RunFor(time.Second)
 		s.require(!queuedIDs[id], "the start of %s was admitted", id)
-		s.cancelBurst(ids)
+		s.terminateBurst(ids)
 		s.requireOutcome(id, committed)
 	})
 }

@@ -60,7 +60,7 @@ func TestSnapshotIsNotConfirmedAfterItsDamageHasEnded(t *testing.T) {
 		s.runUntil("the start is applied", func() bool { return damaged.GetStatus().OpenTransactionCount > 0 })
 		damaged.DamageState(simulator.DamagedRequests)
 		s.World.RunFor(70 * time.Millisecond)
-		s.Cancel(id)
+		s.Terminate(id)
 		s.runUntil("a snapshot is complete", func() bool { return damaged.GetStatus().SnapshotIndex > snapshotIndex })
 		s.require(damaged.GetStartCount() == 1, "a state hash has shown the damage: %v", damaged.GetLastError())
 		damaged.Crash()
