@@ -168,7 +168,7 @@ func (r *Replica) openHistory() (err error) {
 	config := &r.config
 	historyConfig := history.Config{
 		Self: config.Self, Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem,
-		Engine: config.Engine, Directory: filepath.Join(config.Directory, history.Subdirectory),
+		Directory: filepath.Join(config.Directory, history.Subdirectory),
 		Retention: history.UnlimitedRetention, Logger: config.Logger, OnCorruption: r.handleHistoryCorruption,
 		MayCommit: func() bool { return !r.replayCheck.isPending() },
 	}

@@ -110,7 +110,7 @@ func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) 
 	status := &DeploymentStatus{
 		Deployment: *identifyDeployment(deployment), Group: s.self.Group, Number: deployment.Number,
 		IsPaused: deployment.Paused, ActivationTime: deployment.ActivationTime, FirstActivationTime: deployment.FirstActivationTime,
-		FirstActivation:      s.machine.state.GetFirstActivation(deployment),
+		FirstActivation:      deployment.FirstActivation,
 		OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
 	}
 	status.MapSchemas, status.MapFields = deployment.Manifest.MapSchemas, s.machine.state.GetMapFields()

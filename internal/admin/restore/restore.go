@@ -124,7 +124,7 @@ func (s *Source) RestoreNode(
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { return s.restoreExecutables(ctx, self.Group, stagingDirectory) })
 	parts.Go(func() error {
-		config := history.Config{FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: filepath.Join(stagingDirectory, history.Subdirectory)}
+		config := history.Config{FileSystem: disk.OS{}, Directory: filepath.Join(stagingDirectory, history.Subdirectory)}
 		config.Retention = time.Duration(target.Settings.ApplyDefaults().Retention)
 		return history.Import(config, func(add func([]byte) error) error { return s.readHistory(ctx, self.Group, add) })
 	})

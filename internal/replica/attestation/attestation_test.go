@@ -290,36 +290,6 @@ func TestOutputWaitsForTheSameStateHash(t *testing.T) {
 	expectResults(true, false)
 }
 
-func TestOnlyTheFirstConfirmationAfterAnUpgradeNeedsTwoPeers(t *testing.T) {
-	gate := NewOutputGate(8, func() uint64 { return 0 })
-	expectProposal := func(expected Confirmation) {
-		t.Helper()
-		var proposed Confirmation
-		gate.ProposeConfirmation(func(data []byte) error {
-			proposed = DecodeConfirmationEntry(data)
-			return nil
-		})
-		if proposed != expected {
-			t.Fatalf("the gate proposes %v, expected %v", proposed, expected)
-		}
-	}
-	gate.HandleApplied(1, 11)
-	gate.RequireMajorityConfirmation()
-	gate.ReceivePeerConfirmation(1, 2, 22)
-	gate.HandleApplied(2, 22)
-	gate.ReceivePeerConfirmation(1, 1, 11)
-	gate.ReceivePeerConfirmation(2, 1, 11)
-	gate.ReceivePeerConfirmation(1, 2, 22)
-	gate.ReceivePeerConfirmation(2, 2, 99)
-	expectProposal(Confirmation{})
-	gate.ReceivePeerConfirmation(3, 2, 22)
-	expectProposal(Confirmation{2, 22})
-	gate.ReleaseOutputs(2)
-	gate.HandleApplied(4, 44)
-	gate.ReceivePeerConfirmation(1, 4, 44)
-	expectProposal(Confirmation{4, 44})
-}
-
 func TestReplayRequestWithoutPendingFetchRunsNoProgram(t *testing.T) {
 	f := newFixture(replayResults{})
 	f.state.isPending = false

@@ -52,8 +52,6 @@ type Member struct {
 	// SkipReason and SkipDetail are set if the replica is down or catching up.
 	SkipReason SkipReason
 	SkipDetail string
-	// IgnoresTaskChecks is set if its release is too old for the FailureGate, and for heartbeats during replays.
-	IgnoresTaskChecks bool
 	// IsRebuilding is set while it replaces lost or discarded data, and is thus no voter.
 	IsRebuilding bool
 }

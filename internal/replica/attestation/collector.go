@@ -259,7 +259,7 @@ func (c *Collector) RecordConfirmation(slot int) { c.confirmationTimes[slot] = c
 // isResponsive reports whether a replica has been silent for less than its timeout at expiryTime. One that sends no
 // heartbeats always counts as responsive.
 func (c *Collector) isResponsive(slot int, expiryTime time.Duration) bool {
-	return slot == c.config.Self.Slot || c.attesters.attesters[slot].IgnoresTaskChecks ||
+	return slot == c.config.Self.Slot ||
 		expiryTime-c.confirmationTimes[slot] < c.attesters.getTimeout(slot)
 }
 

@@ -2,7 +2,7 @@ package attestation
 
 import "encoding/binary"
 
-// A confirmation entry is a log entry of format version 4 that changes no state. Integers are little-endian.
+// A confirmation entry is a log entry that changes no state. Integers are little-endian.
 //
 //	confirmationEntryPrefix (1) | index (8) | state hash (8)
 const (

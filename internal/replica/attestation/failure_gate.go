@@ -114,24 +114,15 @@ func (g *FailureGate) selectInitialSlot() int {
 
 func (g *FailureGate) askNextFollower(check *taskCheck) {
 	check.dueTime, check.delay = g.config.Loop.Now()+check.delay, min(2*check.delay, maxTaskCheckDelay)
-	unsupportedCount, excluded := 0, g.exclusion.getExcluded(check.task.Deployment)
+	excluded := g.exclusion.getExcluded(check.task.Deployment)
 	for offset := range platform.GroupSize {
 		slot := (check.lastSlot + 1 + offset) % platform.GroupSize
-		switch member := g.config.DescribeMember(slot); {
-		case slot == g.config.Self.Slot || !member.isHealthy() || excluded.containsSlot(slot):
-		case member.IgnoresTaskChecks:
-			unsupportedCount++
-		default:
+		if slot != g.config.Self.Slot && g.config.DescribeMember(slot).isHealthy() && !excluded.containsSlot(slot) {
 			check.lastSlot, g.lastSlot = slot, slot
 			g.peers.Send(platform.NodeID{Group: g.config.Self.Group, Slot: slot},
 				&peerpb.Frame{TaskChecks: []*peerpb.TaskCheck{check.request}})
 			return
 		}
-	}
-	if unsupportedCount > 0 {
-		// The first upgraded node of a group decides alone, as each of its peers would.
-		delete(g.checks, check.request.Id)
-		g.acceptResult(check)
 	}
 }
 

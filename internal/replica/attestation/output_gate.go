@@ -29,14 +29,10 @@ type OutputGate struct {
 	// unlogged is the latest confirmation that ProposeConfirmation has not passed on, or zero.
 	unlogged    Confirmation
 	requiresLog bool
-	// requiresMajority is set from RequireMajorityConfirmation or RequireInitialMajority to ReleaseOutputs.
-	requiresMajority bool
 }
 
 type indexedHash struct {
 	index, hash uint64
-	// peerSlots has the peers that have reported hash.
-	peerSlots slotSet
 }
 
 type outputWaiter struct {
@@ -100,11 +96,6 @@ func (g *OutputGate) ReceiveConfirmation(index, stateHash uint64) {
 	g.addConfirmation(indexedHash{index: index, hash: stateHash})
 }
 
-// ReceivePeerConfirmation is ReceiveConfirmation, and also counts the peer in slot toward a majority.
-func (g *OutputGate) ReceivePeerConfirmation(slot int, index, stateHash uint64) {
-	g.addConfirmation(indexedHash{index, stateHash, 1 << slot})
-}
-
 func (g *OutputGate) addConfirmation(confirmation indexedHash) {
 	if confirmation.index > g.appliedIndex && len(g.buffered) < g.maxBufferedCount {
 		g.buffered = append(g.buffered, confirmation)
@@ -113,11 +104,6 @@ func (g *OutputGate) addConfirmation(confirmation indexedHash) {
 		return cmp.Compare(a.index, b.index)
 	})
 	if !exists || g.unconfirmed[position].hash != confirmation.hash {
-		return
-	}
-	own := &g.unconfirmed[position]
-	own.peerSlots |= confirmation.peerSlots
-	if g.requiresMajority && 1+own.peerSlots.getCount() < platform.Majority {
 		return
 	}
 	g.unconfirmed = slices.Delete(g.unconfirmed, 0, position+1)
@@ -132,19 +118,6 @@ func (g *OutputGate) addConfirmation(confirmation indexedHash) {
 // applied confirmation entry.
 func (g *OutputGate) RequireLoggedConfirmations() { g.requiresLog = true }
 
-// RequireMajorityConfirmation is RequireLoggedConfirmations, with two peers for the next confirmation entry. No hash
-// from before the first call is logged, because correct replicas can differ in those of format version 3.
-func (g *OutputGate) RequireMajorityConfirmation() {
-	if !g.requiresLog {
-		g.unconfirmed = nil
-	}
-	g.requiresLog, g.requiresMajority = true, true
-}
-
-// RequireInitialMajority makes the first confirmation of the term, which covers the inherited state, need two peers. It
-// must precede HandleApplied.
-func (g *OutputGate) RequireInitialMajority() { g.requiresMajority = true }
-
 // ProposeConfirmation passes the entry of a new confirmation to propose. After an error, the next call tries again.
 func (g *OutputGate) ProposeConfirmation(propose func(data []byte) error) {
 	if g.unlogged.Index != 0 && propose(g.unlogged.EncodeEntry()) == nil {
@@ -154,7 +127,7 @@ func (g *OutputGate) ProposeConfirmation(propose func(data []byte) error) {
 
 // ReleaseOutputs marks the state after the entry at index as confirmed.
 func (g *OutputGate) ReleaseOutputs(index uint64) {
-	g.confirmedIndex, g.requiresMajority = index, false
+	g.confirmedIndex = index
 	for g.waiters.Len() > 0 && g.waiters.Peek().index <= index {
 		g.waiters.Pop().done(true)
 	}

@@ -78,8 +78,6 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 		activation := s.takeSequence()
 		if existing.Activation == 0 {
 			existing.FirstActivation, existing.FirstActivationTime = activation, s.root.Time
-		} else if existing.Activation == 0 {
-			s.observeFirstActivation(existing.Number, activation)
 		}
 		existing.Activation, existing.ActivationTime, existing.StagingTime = activation, s.root.Time, 0
 		s.buildRoutes()
@@ -95,19 +93,6 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 	}
 	s.root.DeploymentRevision++
 	existing.Revision, s.result.DeploymentsChanged = s.root.DeploymentRevision, true
-}
-
-func (s *State) observeFirstActivation(deployment uint32, activation uint64) {
-	if s.observedActivations == nil {
-		s.observedActivations = map[uint32]uint64{}
-	}
-	s.observedActivations[deployment] = activation
-}
-
-// GetFirstActivation returns zero for a first activation under format version 3 that precedes the snapshot from which
-// this State was loaded. The result can differ between replicas, so Apply must not use it.
-func (s *State) GetFirstActivation(deployment *enginepb.Deployment) uint64 {
-	return max(deployment.FirstActivation, s.observedActivations[deployment.Number])
 }
 
 func (s *State) buildRoutes() {

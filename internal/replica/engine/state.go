@@ -102,11 +102,9 @@ type State struct {
 	routes map[route]uint32
 	// activations is the result of listActivations.
 	activations []*enginepb.Activation
-	// observedActivations has the first activations that this State has applied, by deployment. It is not replicated.
-	observedActivations map[uint32]uint64
-	randomSeed          []byte
-	timerMargin         int64
-	localQueue          localQueue
+	randomSeed  []byte
+	timerMargin int64
+	localQueue  localQueue
 	// acceptedStepCount counts the steps of this entry that were not void.
 	acceptedStepCount int
 	// requestsHash covers the requests that this entry lets the leader send.

@@ -18,7 +18,7 @@ func (g *group) addLargeBlocks(blockCount int) {
 }
 
 func TestQueriesFailUntilGapsAreFilled(t *testing.T) {
-	runWithEachEngine(t, func(g *group) {
+	runOnEachDisk(t, func(g *group) {
 		g.addBlocks(20)
 		r := g.startSyncedReplica(0)
 		for range 2 {

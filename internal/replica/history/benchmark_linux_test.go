@@ -17,7 +17,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
-	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -133,7 +132,7 @@ func BenchmarkContract(b *testing.B) {
 func runContractBenchmark(b *testing.B, test benchmarkCase) {
 	test.retention = cmp.Or(test.retention, topology.DefaultRetention)
 	loop := newThreadLoop()
-	store, err := Open(Config{Loop: loop, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: b.TempDir(), Retention: test.retention})
+	store, err := Open(Config{Loop: loop, FileSystem: disk.OS{}, Directory: b.TempDir(), Retention: test.retention})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
 )
 
 // The source has tombstones, and blocks after the cut. The import fills its index several times.
@@ -69,7 +68,7 @@ func importHistory(g *group, source *replica, lastSequence uint64) (partCount in
 		exported = append(exported, data...)
 	}
 	fileSystem := g.world.GetMachine(platform.NodeID{Group: 3, Slot: 1}).GetFileSystem()
-	config := Config{FileSystem: fileSystem, Engine: memorykv.NewEngine(fileSystem), Directory: "/node/history", MaxUnflushedEntryCount: 200, Retention: g.retention}
+	config := Config{FileSystem: fileSystem, Directory: "/node/history", MaxUnflushedEntryCount: 200, Retention: g.retention}
 	g.checkError(Import(config, func(add func([]byte) error) (err error) {
 		for len(exported) > 0 && err == nil {
 			encoded, length := protowire.ConsumeBytes(exported)

@@ -13,8 +13,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
-	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
-	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -27,9 +25,9 @@ const (
 // group is a simulated group and the chain of blocks that its state machines produce.
 type group struct {
 	testing.TB
-	world      *simulation.World
-	usesPebble bool
-	retention  time.Duration
+	world        *simulation.World
+	usesRealDisk bool
+	retention    time.Duration
 	// blocks[i] has sequence i+1.
 	blocks []*historypb.Block
 	time   int64
@@ -39,13 +37,13 @@ func newGroup(t testing.TB, seed uint64) *group {
 	return &group{TB: t, world: simulation.NewWorld(seed), time: simulation.StartTime.UnixMicro()}
 }
 
-// runWithEachEngine runs test on the simulated disk, and on Pebble with the simulated loop and network.
-func runWithEachEngine(t *testing.T, test func(*group)) {
-	for name, usesPebble := range map[string]bool{"memory": false, "pebble": true} {
+// runOnEachDisk runs test on the simulated disk, and on the real one with the simulated loop and network.
+func runOnEachDisk(t *testing.T, test func(*group)) {
+	for name, usesRealDisk := range map[string]bool{"simulated": false, "real": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			g := newGroup(t, 1)
-			g.usesPebble = usesPebble
+			g.usesRealDisk = usesRealDisk
 			test(g)
 		})
 	}
@@ -134,7 +132,7 @@ func (g *group) startReplica(slot int, position uint64) *replica {
 	id := platform.NodeID{Group: 3, Slot: slot}
 	r := &replica{group: g, machine: g.world.GetMachine(id), position: position}
 	directory := "/node/history"
-	if g.usesPebble {
+	if g.usesRealDisk {
 		directory = g.TempDir()
 		g.Cleanup(func() { g.checkError(r.store.Close()) })
 	}
@@ -145,9 +143,8 @@ func (g *group) startReplica(slot int, position uint64) *replica {
 			MaxUnflushedEntryCount: 200,
 			OnCorruption:           func(err error) { r.corruptions = append(r.corruptions, err) },
 		}
-		config.Engine = memorykv.NewEngine(config.FileSystem)
-		if g.usesPebble {
-			config.FileSystem, config.Engine = disk.OS{}, pebblekv.NewEngine(nil)
+		if g.usesRealDisk {
+			config.FileSystem = disk.OS{}
 		}
 		r.store, err = Open(config)
 		if err != nil {
@@ -171,7 +168,7 @@ func (g *group) startSyncedReplica(slot int) *replica {
 // restartAt loses power and restarts from a snapshot at position.
 func (r *replica) restartAt(position uint64) {
 	r.Helper()
-	if r.usesPebble {
+	if r.usesRealDisk {
 		r.checkError(r.store.Close())
 	}
 	r.machine.LosePower()

@@ -16,8 +16,6 @@ const (
 	// mergeStepDelay spreads a large merge, which all replicas start at about the same time. It allows 8 million
 	// entries per second, of which 100,000 transactions per second need about one million.
 	mergeStepDelay = 10 * time.Millisecond
-	// conversionStepDelay limits the conversion of legacy blocks to about 20 MB/s and a fifth of a core.
-	conversionStepDelay = 20 * time.Millisecond
 )
 
 // maintenance is the loop's state for background work. Each activity has at most one job, on
@@ -36,8 +34,6 @@ type maintenance struct {
 	isRetaining bool
 	// retentionDueTime is the block time before which no further block expires.
 	retentionDueTime int64
-
-	isConverting bool
 
 	isScrubbing    bool
 	blockScrubTime time.Duration
@@ -58,7 +54,6 @@ func (s *Store) handleTick() {
 	s.config.Loop.After(tickInterval, s.handleTick)
 	s.requestBlocks()
 	s.startMerge()
-	s.startConversion()
 	s.startRetention()
 	s.startScrub()
 	s.startCommit()
@@ -91,7 +86,7 @@ func (s *Store) handleCommit() {
 
 func (s *Store) startMerge() {
 	m := &s.maintenance
-	if s.err != nil || m.isMerging || !m.isMergeDue || !s.stored.isUpgraded {
+	if s.err != nil || m.isMerging || !m.isMergeDue || len(s.stored.ranges) == 0 {
 		return
 	}
 	m.isMerging, m.isMergeDue = true, false
@@ -114,34 +109,6 @@ func (s *Store) startMerge() {
 					s.startMerge()
 				})
 			}
-		}
-	})
-}
-
-func (s *Store) startConversion() {
-	m, retention := &s.maintenance, s.config.Retention
-	if s.err != nil || m.isConverting || s.stored.firstLegacySequence == 0 || !s.stored.isUpgraded {
-		return
-	}
-	m.isConverting = true
-	s.config.Loop.Submit(platform.QueueHistory, func() func() {
-		err := s.storage.convertLegacyBlocks(retention)
-		status := s.storage.getStatus()
-		return func() {
-			s.stored = status
-			s.handleError("convert blocks", err)
-			if err != nil {
-				m.isConverting = false
-				return
-			}
-			if status.firstLegacySequence == 0 {
-				s.config.Logger.Info("history conversion finished")
-			}
-			s.scheduleCommit(maintenanceCommitDelay)
-			s.config.Loop.After(conversionStepDelay, func() {
-				m.isConverting = false
-				s.startConversion()
-			})
 		}
 	})
 }

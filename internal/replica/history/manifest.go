@@ -13,18 +13,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/history/pagelog"
 )
 
-// A format version covers the manifest and every file that it lists.
-const (
-	// legacyFormatVersion has all blocks in legacyDatabases.
-	legacyFormatVersion = 1
-	formatVersion       = 2
-)
+// formatVersion covers the manifest and every file that it lists. The bridge converts version 1.
+const formatVersion = 2
 
 // manifest is the only record of what the store has after a restart. It is written after the logs and the index have
 // been made durable, so every block in Ranges is stored and indexed. Whatever the files have beyond it is unreachable.
 type manifest struct {
 	Ranges rangeSet `json:"ranges"`
-	// LegacyRanges is the subset of Ranges that is in legacyDatabases instead of Segments. It tracks no hashes.
+	// LegacyRanges is empty unless the conversion of version 1 is unfinished.
 	LegacyRanges rangeSet                         `json:"legacy_ranges,omitempty"`
 	Segments     [partCount][]pagelog.SegmentInfo `json:"segments"`
 	Runs         []hashindex.RunInfo              `json:"runs"`
@@ -40,27 +36,27 @@ type cursors struct {
 	ScrubSequence uint64 `json:"scrub_sequence"`
 }
 
-// readManifest returns an empty manifest of version 0 if there is none. The directory of path must exist.
-func readManifest(fileSystem platform.FileSystem, path string) (stored manifest, version uint32, err error) {
+// readManifest returns an empty manifest if there is none. The directory of path must exist.
+func readManifest(fileSystem platform.FileSystem, path string) (stored manifest, err error) {
 	// A process may have crashed after renaming the manifest. A power loss must not restore the previous one
 	// once the files that only it references have been removed.
 	if err := fileSystem.SyncDirectory(filepath.Dir(path)); err != nil {
-		return stored, 0, err
+		return stored, err
 	}
 	payload, version, err := disk.ReadChecksummedFile(fileSystem, path, formatVersion)
 	if errors.Is(err, fs.ErrNotExist) {
-		return stored, 0, nil
+		return stored, nil
 	}
 	if err != nil {
-		return stored, 0, err
+		return stored, err
 	}
 	if err := json.Unmarshal(payload, &stored); err != nil {
-		return stored, 0, fmt.Errorf("%w: decode %s: %w", platform.ErrCorrupt, path, err)
+		return stored, fmt.Errorf("%w: decode %s: %w", platform.ErrCorrupt, path, err)
 	}
-	if version == legacyFormatVersion {
-		stored.LegacyRanges = stored.Ranges.copyWithoutHashes()
+	if version != formatVersion || len(stored.LegacyRanges) > 0 {
+		return stored, fmt.Errorf("%w: %s lists blocks of version 1", platform.ErrUnsupportedFormat, path)
 	}
-	return stored, version, nil
+	return stored, nil
 }
 
 func writeManifest(fileSystem platform.FileSystem, path string, stored manifest) error {

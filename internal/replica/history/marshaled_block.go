@@ -7,7 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 )
 
-// marshaledBlock is the blockReader for an encoded historypb.Block, from the tail or the legacy databases.
+// marshaledBlock is the blockReader for an encoded historypb.Block, from the tail.
 type marshaledBlock struct {
 	sequence uint64
 	encoded  []byte

@@ -74,9 +74,6 @@ func (s *Store) getExpiryTime() int64 { return min(s.stored.latestTime, s.maxExp
 // getResultCutoff returns the block time up to which queries omit results and audits. It depends only on the replicated
 // state, so unlike expiry it is not set back by a crash or by a change of leader.
 func (s *Store) getResultCutoff() int64 {
-	if s.stored.firstLegacySequence != 0 {
-		return 0 // Retention waits for the conversion.
-	}
 	return min(s.logTime, s.maxExpiryTime) - s.logRetention.Microseconds()
 }
 
@@ -85,7 +82,7 @@ func removeDetails(outcome *historypb.Outcome) {
 	outcome.Result, outcome.ErrorMessage, outcome.ReleasePending, outcome.AbortDetails = nil, "", false, nil
 }
 
-// startRetention stays below the first gap and the legacy blocks, so the pages for those are ahead of its cursor.
+// startRetention stays below the first gap, so the pages for that are ahead of its cursor.
 func (s *Store) startRetention() {
 	// The log time advances also while the group is idle and produces no block.
 	now := min(max(s.stored.latestTime, s.logTime), s.maxExpiryTime)
@@ -95,9 +92,6 @@ func (s *Store) startRetention() {
 	}
 	m.cursors.ReceiptCutoff = getReceiptCutoff(s.getExpiryTime())
 	afterSequence, lastSequence := m.cursors.RetentionSequence, s.stored.ranges.getPrefixLength()
-	if s.stored.firstLegacySequence != 0 {
-		lastSequence = min(lastSequence, s.stored.firstLegacySequence-1)
-	}
 	if now < m.retentionDueTime || afterSequence >= lastSequence {
 		return
 	}

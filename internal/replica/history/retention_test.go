@@ -33,7 +33,7 @@ func (r *replica) advanceBlockTime(hourCount int64) {
 }
 
 func TestRetentionFollowsBlockTime(t *testing.T) {
-	runWithEachEngine(t, func(g *group) {
+	runOnEachDisk(t, func(g *group) {
 		g.retention = 48 * time.Hour
 		g.addBlocks(600) // Retention needs more than one step.
 		g.addBlock(2).Messages[1].ExpiryTime = g.time + 100*hour

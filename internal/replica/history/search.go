@@ -178,7 +178,7 @@ func (r *searcher) visitCandidateBlocks(
 	for remaining := slices.Compact(r.matches); len(remaining) > 0 && remaining[0].Sequence <= blocks.lastSequence; {
 		sequence := remaining[0].Sequence
 		count := sort.Search(len(remaining), func(index int) bool { return remaining[index].Sequence > sequence })
-		block, err := blocks.openBlock(sequence, includeAudit)
+		block, err := blocks.openBlock(sequence)
 		if err != nil {
 			return err
 		}

@@ -25,7 +25,6 @@ type storage struct {
 	fileSystem   platform.FileSystem
 	manifestPath string
 	logs         partLogs
-	legacy       *legacyDatabases
 	index        *hashindex.Index
 	// droppedSequence is the last block of which retention may have deleted a part.
 	droppedSequence atomic.Uint64
@@ -33,9 +32,6 @@ type storage struct {
 	maxUnflushedEntryCount int
 	ranges                 rangeSet
 	latestTime             int64
-	// isUpgraded is set once the store has a block or a manifest of formatVersion. Until then nothing is committed, so
-	// that the release that wrote legacyFormatVersion can still open the directory.
-	isUpgraded bool
 	// builder is nil if it has to be created.
 	builder *pageBuilder
 }
@@ -77,21 +73,17 @@ func (s *storage) openFiles(config Config) (cursors, error) {
 	if err := disk.MakeDirectoriesDurably(s.fileSystem, pageDirectory); err != nil {
 		return cursors{}, err
 	}
-	stored, version, err := readManifest(s.fileSystem, s.manifestPath)
+	stored, err := readManifest(s.fileSystem, s.manifestPath)
 	if err != nil {
 		return cursors{}, err
 	}
-	s.ranges, s.latestTime, s.isUpgraded = stored.Ranges, stored.LatestTime, version == formatVersion
+	s.ranges, s.latestTime = stored.Ranges, stored.LatestTime
 	s.droppedSequence.Store(stored.RetentionSequence)
 	for p := range partCount {
 		s.logs[p], err = pagelog.Open(s.fileSystem, pageDirectory, partNames[p], stored.Segments[p])
 		if err != nil {
 			return cursors{}, err
 		}
-	}
-	s.legacy, err = openLegacyDatabases(config, stored.LegacyRanges)
-	if err != nil {
-		return cursors{}, err
 	}
 	s.index, err = hashindex.Open(s.fileSystem, filepath.Join(config.Directory, "index"), stored.Runs)
 	if err != nil {
@@ -101,11 +93,6 @@ func (s *storage) openFiles(config Config) (cursors, error) {
 	blocks := s.newDiskView(stored.expiry)
 	for _, r := range s.ranges {
 		if err := blocks.verifyHash(r.Last, r.LastHash); err != nil {
-			return cursors{}, err
-		}
-	}
-	for _, r := range stored.LegacyRanges {
-		if _, _, err := blocks.verifyBlock(r.Last); err != nil {
 			return cursors{}, err
 		}
 	}
@@ -142,25 +129,10 @@ func (s *storage) writeBlocks(blocks []encodedBlock, retention time.Duration) er
 	if s.ranges.containsBlock(blocks[len(blocks)-1].sequence + 1) {
 		slices.Reverse(built.pages)
 	}
-	s.ranges, s.latestTime, s.isUpgraded = ranges, latestTime, true
+	s.ranges, s.latestTime = ranges, latestTime
 	// A query reads the block of every match, so the pages come first.
 	s.appendPages(built, retention)
 	s.index.Add(built.entries)
-	return nil
-}
-
-// convertLegacyBlocks moves some blocks from the legacy databases to the logs. The index already has their keys.
-func (s *storage) convertLegacyBlocks(retention time.Duration) error {
-	blocks, err := s.legacy.readFirstBlocks(maxWriteBytes)
-	if err != nil {
-		return err
-	}
-	built, _, err := s.buildPages(blocks)
-	if err != nil {
-		return err
-	}
-	s.appendPages(built, retention)
-	s.legacy.markConverted(len(blocks))
 	return nil
 }
 
@@ -209,14 +181,14 @@ func (s *storage) appendPages(built *pageBuilder, retention time.Duration) {
 
 func (s *storage) isIndexFull() bool { return s.index.GetUnflushedCount() >= s.maxUnflushedEntryCount }
 
-// commitManifest makes every written block durable, and then deletes what has expired or has been converted.
+// commitManifest makes every written block durable, and then deletes what has expired.
 func (s *storage) commitManifest(progress cursors) (err error) {
-	if !s.isUpgraded {
+	if len(s.ranges) == 0 {
 		return nil
 	}
 	// A reader that misses a segment must already find its block in droppedSequence.
 	s.droppedSequence.Store(progress.RetentionSequence)
-	stored := manifest{Ranges: s.ranges, LegacyRanges: s.legacy.ranges, LatestTime: s.latestTime, cursors: progress}
+	stored := manifest{Ranges: s.ranges, LatestTime: s.latestTime, cursors: progress}
 	for p, log := range s.logs {
 		log.RetireSegments(func(info pagelog.SegmentInfo) bool { return progress.coversSegment(part(p), info) })
 		stored.Segments[p], err = log.Sync()
@@ -234,7 +206,7 @@ func (s *storage) commitManifest(progress cursors) (err error) {
 	for _, log := range s.logs {
 		log.RemoveRetired()
 	}
-	return s.legacy.dropConverted()
+	return nil
 }
 
 // storageStatus is a copy of the fields of storage that the loop needs.
@@ -242,26 +214,16 @@ type storageStatus struct {
 	// ranges is never modified in place.
 	ranges     rangeSet
 	latestTime int64
-	isUpgraded bool
-	// firstLegacySequence is 0 if no block remains to be converted.
-	firstLegacySequence uint64
 }
 
 func (s *storage) getStatus() storageStatus {
-	status := storageStatus{ranges: slices.Clone(s.ranges), latestTime: s.latestTime, isUpgraded: s.isUpgraded}
-	if len(s.legacy.ranges) > 0 {
-		status.firstLegacySequence = s.legacy.ranges[0].First
-	}
-	return status
+	return storageStatus{ranges: slices.Clone(s.ranges), latestTime: s.latestTime}
 }
 
 // closeFiles closes whatever openFiles has opened.
 func (s *storage) closeFiles() (err error) {
 	if s.index != nil {
 		err = s.index.Close()
-	}
-	if s.legacy != nil {
-		err = errors.Join(err, s.legacy.closeDatabases())
 	}
 	for _, log := range s.logs {
 		if log != nil {

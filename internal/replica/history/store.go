@@ -38,9 +38,7 @@ type Config struct {
 	Loop       platform.Loop
 	Network    platform.Network
 	FileSystem platform.FileSystem
-	// Engine opens the databases of the previous format, until their blocks have been converted.
-	Engine    kv.Engine
-	Directory string
+	Directory  string
 	// Retention is how long results and audits are kept, measured by the latest block or SetRetention.
 	// Queries omit them a few seconds later, and their space is freed within a further eighth of the period plus a
 	// minute. Open requires a positive value.

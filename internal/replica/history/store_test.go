@@ -15,7 +15,7 @@ import (
 )
 
 func TestQueriesSeeBlocksAtEveryStage(t *testing.T) {
-	runWithEachEngine(t, func(g *group) {
+	runOnEachDisk(t, func(g *group) {
 		r := g.startReplica(0, 0)
 		r.checkContents(nil)
 		for round := range 12 {

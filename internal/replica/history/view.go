@@ -57,24 +57,19 @@ func (s *Store) submitRead(queue platform.Queue, job func(blockView) (completion
 	})
 }
 
-// openBlock returns a reader that is valid until the next call. It may lack the audits unless includeAudit is set.
-func (v blockView) openBlock(sequence uint64, includeAudit bool) (blockReader, error) {
+// openBlock returns a reader that is valid until the next call.
+func (v blockView) openBlock(sequence uint64) (blockReader, error) {
 	index, isInTail := slices.BinarySearchFunc(v.tailBlocks, sequence, func(block encodedBlock, sequence uint64) int {
 		return cmp.Compare(block.sequence, sequence)
 	})
 	if isInTail {
 		return marshaledBlock{sequence, v.tailBlocks[index].encoded}, v.tailBlocks[index].verifyChecksum()
 	}
-	// The conversion appends a block's pages before it removes the block from the legacy databases.
-	encoded, err := v.storage.legacy.readBlock(sequence, includeAudit)
-	if encoded != nil || err != nil {
-		return marshaledBlock{sequence, encoded}, err
-	}
 	return pagedBlock{pages: v.pages, sequence: sequence, expiry: v.expiry}, nil
 }
 
 func (v blockView) copyBlock(sequence uint64, includeAudit bool) (*historypb.Block, error) {
-	block, err := v.openBlock(sequence, includeAudit)
+	block, err := v.openBlock(sequence)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +98,7 @@ func (v blockView) encodeBlock(sequence uint64) ([]byte, error) {
 }
 
 func (v blockView) verifyBlock(sequence uint64) (header blockHeader, readBytes int, err error) {
-	block, err := v.openBlock(sequence, true)
+	block, err := v.openBlock(sequence)
 	if err != nil {
 		return header, 0, err
 	}

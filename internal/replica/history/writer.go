@@ -113,7 +113,7 @@ func (s *Store) submitWrite(blocks []encodedBlock, needsCommit bool, done func(e
 		return func() {
 			s.stored = status
 			s.handleError("write", err)
-			if err == nil && needsCommit && status.isUpgraded {
+			if err == nil && needsCommit {
 				s.durablePrefixLength = status.ranges.getPrefixLength()
 			}
 			if isIndexFull || needsCommit {

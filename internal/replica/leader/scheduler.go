@@ -294,7 +294,7 @@ func (s *scheduler) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 		return
 	}
 	if frame.Confirmation != nil && from != s.self {
-		s.outputs.ReceivePeerConfirmation(from.Slot, frame.Confirmation.Index, frame.Confirmation.Hash)
+		s.outputs.ReceiveConfirmation(frame.Confirmation.Index, frame.Confirmation.Hash)
 		s.collector.RecordConfirmation(from.Slot)
 	}
 	for _, received := range frame.FetchAttestations {
