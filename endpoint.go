@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
@@ -33,17 +34,21 @@ type Endpoint[Request, Reply any] struct {
 // NewEndpoint declares an endpoint. Call it in the initializer of a package-level variable.
 func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 	execution.DeclareName(execution.EndpointKind, name)
-	return Endpoint[Request, Reply]{
+	endpoint := Endpoint[Request, Reply]{
 		name: name, requestCodec: payload.NewCodec[Request](), replyCodec: execution.NewCodec[Reply](),
 		decodesReply: new(!isEmptyStruct(reflect.TypeFor[Reply]())),
 	}
+	execution.DeclareReplyType(name, reflect.TypeFor[Reply](), func(body []byte) error {
+		return endpoint.decodeReply(new(payload.StringArena), &programpb.Choice{Value: body, StrictBody: true}, new(Reply))
+	})
+	return endpoint
 }
 
 // GetName returns the name under which the operator configures the endpoint.
 func (p Endpoint[Request, Reply]) GetName() string { return p.name }
 
 // WithTimeout returns a handle to the same endpoint whose Fetch waits for at most timeout, for all attempts together.
-// It then returns [ErrFetchFailed] if it is certain that the service has processed no attempt, [ErrInvalidSignature]
+// It then returns [ErrFetchFailed] if it is certain that no attempt has had an effect, [ErrInvalidSignature]
 // if the only reply has no valid signature, and otherwise [ErrOutcomeUnknown].
 func (p Endpoint[Request, Reply]) WithTimeout(timeout time.Duration) Endpoint[Request, Reply] {
 	p.timeout = max(timeout, time.Nanosecond)
@@ -67,10 +72,11 @@ func (p Endpoint[Request, Reply]) WithRequestID(requestID string) Endpoint[Reque
 // accepts every body, and any other type needs a JSON value.
 //
 // While the endpoint is not configured or not reachable, answers 401 or 429, or signs with an unknown key,
-// Fetch waits, at most until the transaction's deadline; see [Endpoint.WithTimeout].
+// Fetch waits; see [Endpoint.WithTimeout].
 //
 // Fetch returns [ErrOutcomeUnknown], [ErrInvalidSignature], [ErrFetchFailed] or [ErrUndecodableReply].
-// Only [ErrFetchFailed] means that the request had no effect.
+// Only [ErrFetchFailed] means that the request had no effect. If a request with effects gets no usable reply, Fetch
+// waits for an operator instead, unless the program has used WithTimeout, [Tx.AllowAbort] or [Tx.StartOnAbort].
 func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) {
 	e := tx.execution
 	var storage [128]byte
@@ -95,7 +101,7 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 		return zero, fmt.Errorf("%s: %w", p.name, convertFetchFailure(choice))
 	}
 	var reply Reply
-	err = p.decodeReply(e, choice, &reply)
+	err = p.decodeReply(e.GetStringArena(), choice, &reply)
 	execution.RecordReading(e, execution.ReplyValue, p.name, choice.Value, reply, err)
 	if err != nil {
 		return zero, fmt.Errorf("%s: %w: %w", p.name, ErrUndecodableReply, err)
@@ -104,18 +110,26 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 }
 
 // decodeReply keeps the rules of worker protocol 1 for a reply that was recorded under it.
-func (p *Endpoint[Request, Reply]) decodeReply(e *execution.Execution, choice *programpb.Choice, reply *Reply) error {
+func (p *Endpoint[Request, Reply]) decodeReply(arena *payload.StringArena, choice *programpb.Choice, reply *Reply) error {
 	body := choice.Value
 	switch replyType := reflect.TypeFor[Reply](); {
 	case !choice.StrictBody:
 	case isEmptyStruct(replyType):
 		body = nil
+	case choice.Detail != "":
+		return errors.New(strings.Clone(choice.Detail))
 	case len(body) == 0:
 		return errors.New("the body is empty; only the reply type struct{} accepts that")
 	case string(bytes.TrimSpace(body)) == "null" && !slices.Contains(nullableKinds, replyType.Kind()):
 		return fmt.Errorf("the body is null, which %v cannot represent", replyType.Kind())
+	case choice.RefusesNullNumbers:
+		if converted, err := payload.FromJSON(body); err == nil { // Decode reports a body that is not JSON.
+			if err := p.replyCodec.CheckNullNumbers(converted); err != nil {
+				return err
+			}
+		}
 	}
-	return p.replyCodec.Decode(body, payload.JSONText, reply, e.GetStringArena())
+	return p.replyCodec.Decode(body, payload.JSONText, reply, arena)
 }
 
 func isEmptyStruct(t reflect.Type) bool { return t.Kind() == reflect.Struct && t.NumField() == 0 }

@@ -21,6 +21,10 @@ The benchmark's heap is tiny, so the first two columns overstate the cost of all
 The pool saves 47 to 62 µs of about 500 µs per contract, all of it in the leader's process, so it stays for signed read-only
 endpoints. The standard parser costs 1 to 18 µs. The commit "Send signed read-only requests with http.Transport" has the alternative.
 
+On a quiet machine, `freight bench --groups 2 --rate 30000 --duration 15s --suspended 500000` needed 638, 628 and 629 µs per contract with
+`http.Transport` (60bf23cd), and 537, 548 and 545 µs with the pool (00cbc325), which is 13% less. The p99 was 135, 89 and 87 ms against
+77, 104 and 79 ms. The second runs had 12 and 14 s of steal time.
+
 Every other endpoint uses `net/http`, with HTTP/2. It uses `http.ClientConn` instead of the pool of `http.Transport`, which resends a
 request with an `Idempotency-Key` when a reused connection closes. A `ClientConn` has no retry code, so a request without a body needs
 no special case, and "connected, but not yet written" is an explicit state in which the lease is checked.

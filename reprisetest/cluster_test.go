@@ -209,6 +209,7 @@ func TestRunConcurrentlyExposesLockUpgradeDeadlock(t *testing.T) {
 
 func TestMockAnswersOnceAndConvertsErrors(t *testing.T) {
 	c := newCluster(t, func(tx *reprise.Tx, o order) (sum int, err error) {
+		tx.AllowAbort()
 		for range 2 {
 			tx.Go(func() error {
 				reply, err := doubler.Fetch(tx, int(o.Quantity))

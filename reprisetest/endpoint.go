@@ -45,6 +45,9 @@ type delayedReply struct {
 // A [*reprise.StatusError] has the result that it has from an endpoint that is not idempotent: a final 4xx
 // status is [reprise.ErrFetchFailed], and 3xx, 408 and 5xx are [reprise.ErrOutcomeUnknown]. 401 and 429 fail the
 // test, because they only delay a fetch. Any other error becomes [reprise.ErrFetchFailed].
+//
+// The endpoint has effects. So unless the program accepts an unknown outcome, every error but [reprise.ErrFetchFailed]
+// leaves the request in [Transaction.ListUnresolvedRequests].
 func MockEndpoint[Request, Reply any](c *Cluster, endpoint reprise.Endpoint[Request, Reply], handler func(Request) (Reply, error)) *Mock[Request] {
 	c.declareEndpoint(&enginepb.EndpointDeclaration{Name: endpoint.GetName()})
 	return installMock(c, endpoint, handler)
@@ -103,9 +106,9 @@ func convertFailure(err error) *programpb.Choice {
 	statusError, hasStatus := errors.AsType[*reprise.StatusError](err)
 	switch {
 	case errors.Is(err, reprise.ErrOutcomeUnknown):
-		choice.Status = statusOutcomeUnknown
+		choice.Status, choice.Detail = statusOutcomeUnknown, "no complete reply"
 	case errors.Is(err, reprise.ErrInvalidSignature):
-		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
+		choice.Status, choice.Detail = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE, "no configured key has verified the reply"
 	case hasStatus:
 		choice.Number, choice.Value = int64(statusError.StatusCode), statusError.Body
 		if !httpstatus.IsFinalRefusal(statusError.StatusCode) {
@@ -120,7 +123,7 @@ func convertFailure(err error) *programpb.Choice {
 // startFetch claims a new request with effects, and passes any other to its mock.
 func (c *Cluster) startFetch(home *group, fetch engine.Fetch) {
 	c.t.Helper()
-	if fetch.Operation.Claimed || c.declarations[fetch.Operation.Endpoint].GetReadOnly() {
+	if fetch.Operation.Claimed || fetch.Operation.Fetch.IsReadOnly {
 		c.answerFetch(fetch)
 		return
 	}
@@ -137,6 +140,9 @@ func (c *Cluster) answerFetch(fetch engine.Fetch) {
 	}
 	choice, latency := handler(fetch.Operation.Body)
 	choice.Operation = fetch.Operation.Id
+	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && fetch.Transaction.HoldsUnusableReply(fetch.Operation) {
+		choice.Detail = c.checkReply(fetch.Transaction.Deployment, engine.NewReplyCheck(fetch.Operation.Endpoint, choice.Value))
+	}
 	reply := &enginepb.FetchReply{Transaction: fetch.Transaction.Number, Choice: choice}
 	delayed := delayedReply{c.time + latency.Microseconds(), c.getHome(fetch.Transaction.Id), reply}
 	index := sort.Search(len(c.delayedReplies), func(index int) bool { return c.delayedReplies[index].dueTime > delayed.dueTime })

@@ -79,6 +79,7 @@ func (c *Cluster) applyEntry(g *group, entry *enginepb.Entry) {
 // handleResult does the leader's work that follows from an entry of g.
 func (c *Cluster) handleResult(g *group, result *engine.Result) {
 	c.t.Helper()
+	c.checkResolutions(result.Resolutions)
 	for _, outcome := range result.Block.Outcomes {
 		c.transactions[outcome.Id].recordOutcome(outcome)
 	}

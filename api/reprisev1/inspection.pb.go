@@ -1102,8 +1102,13 @@ type FetchProgress struct {
 	LastError           string `protobuf:"bytes,4,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	LastErrorTimeMicros int64  `protobuf:"varint,5,opt,name=last_error_time_micros,json=lastErrorTimeMicros,proto3" json:"last_error_time_micros,omitempty"`
 	// The leader's requests to the endpoint, of all transactions.
-	InFlightCount uint32 `protobuf:"varint,6,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
-	QueuedCount   uint32 `protobuf:"varint,7,opt,name=queued_count,json=queuedCount,proto3" json:"queued_count,omitempty"`
+	InFlightCount  uint32 `protobuf:"varint,6,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
+	QueuedCount    uint32 `protobuf:"varint,7,opt,name=queued_count,json=queuedCount,proto3" json:"queued_count,omitempty"`
+	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// An attempt with effects has ended, and the service may have processed it.
+	MayBeProcessed bool `protobuf:"varint,9,opt,name=may_be_processed,json=mayBeProcessed,proto3" json:"may_be_processed,omitempty"`
+	// If not empty, no attempt starts until an operator resolves the request.
+	HoldCause     string `protobuf:"bytes,10,opt,name=hold_cause,json=holdCause,proto3" json:"hold_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1190,27 @@ func (x *FetchProgress) GetQueuedCount() uint32 {
 		return x.QueuedCount
 	}
 	return 0
+}
+
+func (x *FetchProgress) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *FetchProgress) GetMayBeProcessed() bool {
+	if x != nil {
+		return x.MayBeProcessed
+	}
+	return false
+}
+
+func (x *FetchProgress) GetHoldCause() string {
+	if x != nil {
+		return x.HoldCause
+	}
+	return ""
 }
 
 type RecordedChoice struct {
@@ -2369,7 +2395,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x122\n" +
 	"\x12rejected_operation\x18\x06 \x01(\rH\x00R\x11rejectedOperation\x88\x01\x01\x12&\n" +
 	"\x0fhas_default_ttl\x18\a \x01(\bR\rhasDefaultTtlB\x15\n" +
-	"\x13_rejected_operation\"\x90\x02\n" +
+	"\x13_rejected_operation\"\x82\x03\n" +
 	"\rFetchProgress\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\tR\x04body\x120\n" +
@@ -2378,7 +2404,12 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"last_error\x18\x04 \x01(\tR\tlastError\x123\n" +
 	"\x16last_error_time_micros\x18\x05 \x01(\x03R\x13lastErrorTimeMicros\x12&\n" +
 	"\x0fin_flight_count\x18\x06 \x01(\rR\rinFlightCount\x12!\n" +
-	"\fqueued_count\x18\a \x01(\rR\vqueuedCount\"\xaa\x02\n" +
+	"\fqueued_count\x18\a \x01(\rR\vqueuedCount\x12'\n" +
+	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12(\n" +
+	"\x10may_be_processed\x18\t \x01(\bR\x0emayBeProcessed\x12\x1d\n" +
+	"\n" +
+	"hold_cause\x18\n" +
+	" \x01(\tR\tholdCause\"\xaa\x02\n" +
 	"\x0eRecordedChoice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +

@@ -14,6 +14,7 @@ import (
 func (n *node) addInspectionRoutes(routes *server.Routes) {
 	routes.Handle(reprisev1connect.NewInspectionServiceHandler(inspectionService{inspection.Coordinator{Router: routes.Router}}, routes.HandlerOptions))
 	routes.Handle(reprisev1connect.NewGroupInspectionServiceHandler(groupInspectionService{n, routes.Router.GetGroupCount()}, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewRequestServiceHandler(requestService{n}, routes.HandlerOptions))
 }
 
 // inspectionService calls only GroupInspectionService, which never forwards, so no request can circulate.

@@ -23,6 +23,7 @@ const (
 	alarmEndpointMissing
 	alarmEndpointFailing
 	alarmSignature
+	alarmUnresolvedRequest
 	alarmStalled
 	alarmMemory
 	alarmHeld
@@ -33,7 +34,8 @@ const (
 // AlarmKinds holds the name of each kind of alarm.
 var AlarmKinds = [alarmKindCount]string{
 	"diverged", "dissent", "executor", "lost_state", "shard_map", "exclusion", "storage", "restore",
-	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature", "stalled", "memory",
+	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature", "unresolved_request",
+	"stalled", "memory",
 	"held", "overdue",
 }
 

@@ -32,9 +32,8 @@ type configurationHandover struct {
 	leader *leader.Leader
 	// lastSuitableTime is when leader last had no cause to hand over.
 	lastSuitableTime time.Duration
-	// cause is nil until the handover begins. It is then final for the term, because DrainFetches is.
-	cause     error
-	isDrained bool
+	// cause is nil until the handover begins.
+	cause error
 }
 
 // newConfigurationManager must be followed by setFile.
@@ -83,29 +82,25 @@ func (c *configurationManager) updateConfiguration() {
 	c.prepareHandover()
 }
 
-// prepareHandover logs the replies to claimed requests, which a change of leader would turn into unknown outcomes.
-// It first waits for one status interval, in which peers that are reloaded with the leader report their files.
+// prepareHandover waits for one status interval, in which peers that are reloaded with the leader report their files.
 func (c *configurationManager) prepareHandover() {
 	handover, serving, now := &c.handover, c.leadership.leader, c.loop.Now()
 	cause := c.votes.checkEligibility()
-	if serving == nil || handover.leader != serving || (cause == nil && handover.cause == nil) {
+	if serving == nil || handover.leader != serving || cause == nil {
 		*handover = configurationHandover{leader: serving, lastSuitableTime: now}
 		return
 	}
 	if now-handover.lastSuitableTime >= statusInterval {
-		handover.cause, handover.isDrained = cmp.Or(handover.cause, cause), serving.DrainFetches()
+		handover.cause = cause
 	}
 }
 
 // checkEligibility returns an error if this node's file keeps it from leading.
 func (c *configurationManager) checkEligibility() error {
-	switch {
-	case c.leadership.leader == nil:
+	if c.leadership.leader == nil {
 		return c.votes.checkEligibility()
-	case c.handover.isDrained:
-		return c.handover.cause
 	}
-	return nil
+	return c.handover.cause
 }
 
 // propagateSettings passes on the settings in effect. It must follow each change of the state before the history

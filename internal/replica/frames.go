@@ -72,6 +72,9 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, payload []byte) {
 			r.replayer.CheckTask(check)
 		}
 	}
+	if len(frame.AttemptQueries) > 0 && from.Group == r.config.Self.Group {
+		r.reportAttempts(frame.AttemptQueries)
+	}
 	for _, reply := range frame.ReadReplies {
 		r.readCoordinator.ReceiveReply(from.Group, reply)
 	}
@@ -79,6 +82,16 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, payload []byte) {
 	if r.IsLeading() {
 		r.leadership.leader.Receive(from, frame, leaderChanged)
 	}
+}
+
+// reportAttempts sends the leader what the scheduling stage knows about attempts.
+func (r *Replica) reportAttempts(attempts []*peerpb.AttemptReference) {
+	r.config.Stages[platform.StageState].PostTo(platform.StageScheduling, func() {
+		answer := &peerpb.Frame{AttemptReports: r.scheduling.ReportAttempts(attempts)}
+		r.config.Stages[platform.StageScheduling].PostTo(platform.StageState, func() {
+			r.peers.SendToScheduler(r.config.Self.Group, answer)
+		})
+	})
 }
 
 // acceptHeader handles what a frame for either stage says about its sender. No part of the frame may take effect

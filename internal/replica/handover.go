@@ -23,8 +23,6 @@ const (
 	// minOfferInterval counts from the election and from the last offer. A handover delays the group's
 	// transactions too.
 	minOfferInterval = 5 * time.Second
-	// maxClaimPause bounds the delay that one slow request causes for those of all other transactions.
-	maxClaimPause = minOfferInterval
 )
 
 // machineDelays are the delays that do not depend on whether a replica leads.
@@ -75,10 +73,6 @@ type handoverPolicy struct {
 	isStealMeasured bool
 	// lastAdequateTime is when this replica last knew no faster peer.
 	lastAdequateTime, lastOfferTime time.Duration
-	// pauseEndTime limits shutdown.isHandoverPending. attemptCount counts the failed attempts since lastAdequateTime
-	// that have delayed claims.
-	pauseEndTime time.Duration
-	attemptCount int
 }
 
 // handoverConsensus is the part of consensus.Node that handoverPolicy uses.
@@ -122,37 +116,16 @@ func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 func (h *handoverPolicy) handleTick() {
 	now, own := h.loop.Now(), h.getOwnDelays()
 	peers := h.listFasterPeers(own)
-	// The claims stay paused until an offer has succeeded or failed.
-	if !h.leadership.isServing() && h.shutdown.isHandoverPending && h.leadership.leader != nil {
-		return
-	}
-	if len(peers) == 0 || !h.leadership.isServing() {
-		h.lastAdequateTime, h.attemptCount, h.shutdown.isHandoverPending = now, 0, false
-		return
-	}
-	// A handover would turn claimed requests, and their replies that are not yet in the log, into unknown outcomes.
 	switch {
-	case !h.shutdown.isHandoverPending:
-		if now-h.lastAdequateTime >= minSlowerPeriod &&
-			now-max(h.leadership.electedTime, h.lastOfferTime) >= minOfferInterval<<h.attemptCount {
-			h.shutdown.isHandoverPending, h.pauseEndTime = true, now+maxClaimPause
-			h.shutdown.updatePause()
-			if !h.leadership.leader.HasClaimedFetchWithin(minOfferInterval) {
-				h.offerLeadership(own, peers)
-			}
-		}
-	case now >= h.pauseEndTime:
-		h.shutdown.isHandoverPending, h.lastOfferTime = false, h.pauseEndTime
-		if h.leadership.leader.HasClaimedFetchWithin(minOfferInterval) {
-			h.attemptCount++
-		}
-	case h.shutdown.pause != nil && h.shutdown.pause.isDrained:
+	case len(peers) == 0 || !h.leadership.isServing():
+		h.lastAdequateTime = now
+	case now-h.lastAdequateTime >= minSlowerPeriod && now-max(h.leadership.electedTime, h.lastOfferTime) >= minOfferInterval:
 		h.offerLeadership(own, peers)
 	}
 }
 
 func (h *handoverPolicy) offerLeadership(own machineDelays, peers []peerDelays) {
-	h.pauseEndTime = h.loop.Now()
+	h.lastOfferTime = h.loop.Now()
 	// A peer whose disk is stalled or full still reports its earlier writes, but cannot lead.
 	for _, peer := range peers {
 		if h.consensus.OfferLeadership(peer.slot) {

@@ -184,6 +184,10 @@ func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) 
 				deployment.Digest, deployment.OpenTransactionCount))
 		}
 	}
+	if count := serving.GetReport().LostReplyCount; count > 0 {
+		l.addAlarm(alarmUnresolvedRequest, fmt.Sprintf("%d requests may have been processed but have no usable reply; "+
+			"see 'reprise tx requests' and 'reprise tx resolve'", count))
+	}
 	l.addCause(alarmStalled, serving.GetReport().Stall)
 	for fault, kind := range [leader.EndpointFaultCount]alarmKind{
 		leader.EndpointMissing: alarmEndpointMissing, leader.EndpointFailing: alarmEndpointFailing,

@@ -133,8 +133,3 @@ func (r *Replica) IsLeading() bool { return r.leadership.leader != nil }
 
 // IsServing reports whether this replica leads its group and accepts requests.
 func (r *Replica) IsServing() bool { return r.leadership.isServing() }
-
-// DrainFetches is Leader.DrainFetches. It returns true if this replica does not lead.
-func (r *Replica) DrainFetches() (isDrained bool) {
-	return !r.IsLeading() || r.leadership.leader.DrainFetches()
-}

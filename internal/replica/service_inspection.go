@@ -100,6 +100,12 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 		t := i.machine.state.FindTransaction(number)
 		home.CancellationWaits, home.IsProtected = t.GetCancellationWaits(), t.IsProtected()
 		home.SentRequests = i.machine.state.ListSentRequests(t)
+		home.Fetches = map[uint32]leader.FetchProgress{}
+		for _, pending := range t.Pending {
+			if engine.IsFetch(pending) {
+				home.Fetches[pending.Id] = leader.FetchProgress{IdempotencyKey: i.machine.state.GetIdempotencyKey(t, pending)}
+			}
+		}
 		serving.InspectScheduler(home.addProgress, func() { done(home, nil) })
 		return
 	}
@@ -124,11 +130,12 @@ func (home *HomeCopy) addFinalAnswers(scheduler leader.Inspector) {
 // addProgress adds the fetches and the attestations of an open transaction.
 func (home *HomeCopy) addProgress(scheduler leader.Inspector) {
 	t, number := home.Open, home.Number
-	home.Fetches = map[uint32]leader.FetchProgress{}
 	for _, operation := range t.Pending {
 		if engine.IsFetch(operation) {
 			key := stateview.FetchKey{Transaction: number, Operation: operation.Id}
-			home.Fetches[operation.Id] = scheduler.GetFetchProgress(key)
+			progress := scheduler.GetFetchProgress(key)
+			progress.IdempotencyKey = home.Fetches[operation.Id].IdempotencyKey
+			home.Fetches[operation.Id] = progress
 		}
 	}
 	if len(t.Ending.GetCompletion()) == 0 {

@@ -19,8 +19,6 @@ type shutdownCoordinator struct {
 	leadership *leadership
 
 	isStopping bool
-	// isHandoverPending is set while the handoverPolicy needs the claims paused.
-	isHandoverPending bool
 	// pause is nil unless the present Leader's claims are paused.
 	pause *claimPause
 	// probes has an element for each stopping peer, by slot.
@@ -48,7 +46,7 @@ func (c *shutdownCoordinator) updatePause() {
 	if serving == nil {
 		return
 	}
-	switch needsPause := c.isStopping || c.isHandoverPending || c.isMajorityEnding(); {
+	switch needsPause := c.isStopping || c.isMajorityEnding(); {
 	case needsPause && c.pause == nil:
 		pause := &claimPause{leader: serving}
 		c.pause = pause
@@ -58,6 +56,9 @@ func (c *shutdownCoordinator) updatePause() {
 		serving.ResumeClaims()
 	}
 }
+
+// isDrained reports whether the claims are paused, and the result of each is in the log.
+func (c *shutdownCoordinator) isDrained() bool { return c.pause != nil && c.pause.isDrained }
 
 // isMajorityEnding reports whether a peer is stopping, and this replica has no majority that is known to stay.
 func (c *shutdownCoordinator) isMajorityEnding() bool {
@@ -105,9 +106,9 @@ func (c *shutdownCoordinator) fillStatus(status *peerpb.Status) {
 		clear(c.probes[:])
 		return
 	}
-	isDrained := c.pause != nil && c.pause.isDrained
+	status.RequiredSlots = c.leadership.leader.GetReport().ClaimantSlots
 	for slot := range platform.GroupSize {
-		if probe := c.updateProbe(slot); probe == nil || !isDrained && !c.hasRemainingMajority(probe.appliedIndex) {
+		if probe := c.updateProbe(slot); probe == nil || !c.isDrained() && !c.hasRemainingMajority(probe.appliedIndex) {
 			status.RequiredSlots |= 1 << slot
 		}
 	}
@@ -129,7 +130,7 @@ func (r *Replica) PrepareShutdown() (isPrepared bool) {
 		r.broadcastStatus()
 	}
 	if r.IsLeading() {
-		return r.DrainFetches()
+		return r.handover.shutdown.isDrained()
 	}
 	leaderSlot := r.consensus.GetStatus().LeaderSlot
 	if leaderSlot == platform.NoSlot {

@@ -23,7 +23,7 @@ func TestRequestIsNotWrittenAfterItsFetchHasEnded(t *testing.T) {
 	// While handshakeGate is locked, a node's request waits for its TLS handshake.
 	var handshakeGate sync.RWMutex
 	var connectionCount atomic.Int64
-	service := newScriptedService(map[string][]http.HandlerFunc{"cancelled": newReplies(200), "paused": newReplies(200)})
+	service := newScriptedService(map[string][]http.HandlerFunc{"terminated": newReplies(200), "paused": newReplies(200)})
 	server := httptest.NewUnstartedServer(service)
 	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		handshakeGate.RLock()
@@ -42,10 +42,10 @@ func TestRequestIsNotWrittenAfterItsFetchHasEnded(t *testing.T) {
 		Environment: []string{"SSL_CERT_FILE=" + certificatePath},
 		Endpoints:   map[string]topology.Endpoint{"once": {URL: server.URL, Timeout: topology.Duration(time.Minute)}},
 	})
-	endDuringHandshake := func(id string, endFetch func()) {
+	endDuringHandshake := func(id string, timeout time.Duration, endFetch func()) {
 		handshakeGate.Lock()
 		defer handshakeGate.Unlock()
-		c.startAll(newFetchCall(id, "once", 0))
+		c.startAll(newFetchCall(id, "once", timeout))
 		c.waitForCondition("the leader connects", func() bool { return connectionCount.Load() > 0 })
 		endFetch()
 	}
@@ -56,16 +56,16 @@ func TestRequestIsNotWrittenAfterItsFetchHasEnded(t *testing.T) {
 		}
 	}
 
-	endDuringHandshake("cancelled", func() {
-		_, err := c.client.Cancel(c.ctx, "cancelled")
+	endDuringHandshake("terminated", 0, func() {
+		_, err := c.client.Terminate(c.ctx, "terminated")
 		testkit.RequireNoError(t, err)
-		c.requireCode(c.waitForAll(newFetchCall("cancelled", "once", 0))[0], "cancelled")
+		c.requireCode(c.waitForAll(newFetchCall("terminated", "once", 0))[0], "terminated")
 	})
-	checkNotWritten("cancelled")
+	checkNotWritten("terminated")
 
 	leader, err := c.nodes.FindLeader(c.ctx, 0)
 	testkit.RequireNoError(t, err)
-	endDuringHandshake("paused", func() {
+	endDuringHandshake("paused", 5*time.Second, func() {
 		testkit.RequireNoError(t, c.nodes.Pause(leader))
 		c.checkFetchResult("paused", "outcome_unknown")
 	})

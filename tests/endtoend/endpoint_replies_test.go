@@ -62,6 +62,11 @@ func TestFetchReportsAFailureOnlyIfItIsCertain(t *testing.T) {
 		"401 and 429":                  {"once", 0, newReplies(401, 429, 200), success, 3},
 		"every transient status":       {"idempotent", 0, newReplies(401, 429, 308, 408, 500, 200), success, 6},
 		"Retry-After":                  {"once", 0, beginWith(newReply(429, "", "Retry-After", "2"), 200), success, 2},
+		"403 with Retry-After":         {"once", 0, beginWith(newReply(403, "", "Retry-After", "0"), 421, 200), success, 3},
+		"202 with a job":               {"idempotent", 0, beginWith(newReply(202, `{"job":1}`, "Location", "/jobs/1"), 202), success, 2},
+		"byte order mark":              {"once", 0, script{newReply(200, "\uFEFF"+`{"price":7}`)}, success, 1},
+		"invalid UTF-8":                {"once", 0, script{newReply(200, "{\"price\":7,\"name\":\"\xf6\"}")}, "undecodable_reply", 1},
+		"null for a number":            {"once", 0, script{newReply(200, `{"price":null}`)}, "undecodable_reply", 1},
 		"empty body":                   {"once", 0, script{newReply(200, "")}, "undecodable_reply", 1},
 		"null body":                    {"once", 0, script{newReply(200, "null\n")}, "undecodable_reply", 1},
 		"ignored body":                 {"notifications", 0, script{newReply(200, "OK")}, "price 0", 1},
@@ -101,8 +106,8 @@ func TestWaitingFetchesSurviveAChangeOfLeader(t *testing.T) {
 		}
 	}
 	service := newScriptedService(map[string][]http.HandlerFunc{
-		"running":      {withholdReply, refuseUntilRepaired(409)},
-		"rejected":     {withholdReply, newReply(403, "")},
+		"running":      {newReply(504, "", "Retry-After", "3"), refuseUntilRepaired(409)},
+		"rejected":     {newReply(504, "", "Retry-After", "3"), newReply(403, "")},
 		"unauthorized": {refuseUntilRepaired(401)},
 		"deferred":     {newReply(429, "", "Retry-After", "3600")},
 		"barrier":      newReplies(200),

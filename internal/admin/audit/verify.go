@@ -223,8 +223,14 @@ func (v *verification) checkSignatures() {
 		}
 		subject := fmt.Sprintf("choice %d, %s", index, programtext.FormatOperation(request))
 		key := signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, choice.Operation, choice.FetchId)
-		message := signing.AppendSignedMessage(nil, key, request.Body, choice.Value)
+		signedBody := choice.Value
+		if len(choice.SignedBody) > 0 {
+			signedBody = choice.SignedBody
+		}
+		message := signing.AppendSignedMessage(nil, key, request.Body, signedBody)
 		switch verifier := v.trust.Verifiers[request.Endpoint]; {
+		case choice.IsFromOperator:
+			v.checkOperatorAnswer(subject, request.Endpoint, choice)
 		case choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK:
 			v.addCheck("signature", true, "%s: the fetch failed, and endpoints do not sign failures", subject)
 		case verifier == nil && slices.Contains(v.trust.UnsignedEndpoints, request.Endpoint):
@@ -235,6 +241,8 @@ func (v *verification) checkSignatures() {
 			v.addCheck("signature", false, "%s: the record has no signature", subject)
 		case !verifier.Verify(message, choice.Signature):
 			v.addCheck("signature", false, "%s: no given key signed the reply %s for this request, transaction and cluster", subject, choice.Value)
+		case !bytes.Equal(bytes.TrimPrefix(signedBody, []byte("\uFEFF")), bytes.TrimPrefix(choice.Value, []byte("\uFEFF"))):
+			v.checkUnsignedValue(subject, "converted to UTF-8 from the signed bytes", choice)
 		default:
 			v.addCheck("signature", true, "%s: %s", subject, choice.Value)
 		}
@@ -254,5 +262,23 @@ func (v *verification) checkSentRequests() {
 		} else {
 			v.addCheck("request", false, "the replay sends no request to endpoint %s under the key %s", sent.Endpoint, sent.IdempotencyKey)
 		}
+	}
+}
+
+func (v *verification) checkOperatorAnswer(subject, endpoint string, choice *programpb.Choice) {
+	origin := programtext.FormatOperator(choice)
+	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK || slices.Contains(v.trust.UnsignedEndpoints, endpoint) {
+		v.addCheck("signature", true, "%s: %s, %s: %s", subject, programtext.FormatEnum(choice.Status), origin, choice.Value)
+	} else {
+		v.checkUnsignedValue(subject, origin, choice)
+	}
+}
+
+// checkUnsignedValue requires a trusted hash for a reply that no signature covers, because anyone can write it into a file.
+func (v *verification) checkUnsignedValue(subject, origin string, choice *programpb.Choice) {
+	if v.trust.Hash == "" {
+		v.addCheck("signature", false, "%s: the reply %s was %s, which only the trusted hash proves; pass --hash", subject, choice.Value, origin)
+	} else {
+		v.addCheck("signature", true, "%s: %s: %s", subject, origin, choice.Value)
 	}
 }

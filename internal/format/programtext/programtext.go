@@ -160,6 +160,9 @@ func FormatChoice(choice *programpb.Choice) string {
 			rejection.Operation, rejection.Reason)
 	}
 	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatEnum(choice.Kind), FormatEnum(choice.Status))
+	if choice.IsFromOperator {
+		text += ", " + FormatOperator(choice)
+	}
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Number == 0 {
 		return text
 	}
@@ -189,4 +192,12 @@ func FormatChoice(choice *programpb.Choice) string {
 			text, abort.TransactionId, abort.ErrorCode, len(abort.SentRequests))
 	}
 	return text
+}
+
+// FormatOperator names the origin of a choice that has IsFromOperator.
+func FormatOperator(choice *programpb.Choice) string {
+	if choice.Sender == "" {
+		return "given by an operator"
+	}
+	return fmt.Sprintf("given by the operator %q", choice.Sender)
 }

@@ -143,6 +143,9 @@ interface TransactionWait {
 interface FetchProgress {
   endpoint: string;
   body?: string;
+  idempotency_key?: string;
+  may_be_processed: boolean;
+  hold_cause?: string;
   failed_attempt_count: number;
   last_error?: string;
   last_error_time_micros: Int64;

@@ -195,12 +195,23 @@ func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperatio
 		Endpoint: pending.Endpoint, Body: toValidText(string(pending.Body)),
 		FailedAttemptCount: failure.AttemptCount, LastError: failure.Detail, LastErrorTimeMicros: failure.Time,
 		InFlightCount: uint32(progress.InFlightCount), QueuedCount: uint32(progress.QueuedCount),
+		IdempotencyKey: progress.IdempotencyKey, MayBeProcessed: pending.Fetch.GetMayBeProcessed(), HoldCause: pending.Fetch.GetHold().GetDetail(),
 	}
 	if failure.HTTPStatus != 0 {
 		fetch.LastError = fmt.Sprint("HTTP status ", failure.HTTPStatus)
 	}
 	wait.Fetch = fetch
 	wait.Description = programtext.FormatOperation(&programpb.Operation{Kind: pending.Kind, Endpoint: fetch.Endpoint, Body: []byte(fetch.Body)})
+	if !pending.Fetch.GetIsReadOnly() {
+		wait.Description += ", with the key " + fetch.IdempotencyKey
+	}
+	if fetch.MayBeProcessed {
+		wait.Description += "; it may have been processed"
+	}
+	if pending.Fetch.GetHold() != nil {
+		wait.Description += ", and waits for 'reprise tx resolve': " + fetch.HoldCause
+		return
+	}
 	if fetch.FailedAttemptCount > 0 {
 		wait.Description += fmt.Sprintf("; attempt %d failed: %s", fetch.FailedAttemptCount, fetch.LastError)
 	}

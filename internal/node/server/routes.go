@@ -58,3 +58,6 @@ func MayForward(ctx context.Context) bool {
 	call, isCall := connect.CallInfoForHandlerContext(ctx)
 	return !isCall || call.RequestHeader().Get(rpc.NoForwardHeader) == ""
 }
+
+// GetSubject returns the subject of the token with which the handler with the context ctx was called, or "".
+func GetSubject(ctx context.Context) string { return getCaller(ctx).subject }

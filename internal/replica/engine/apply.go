@@ -13,6 +13,8 @@ import (
 type Result struct {
 	// Cancellations has one status per cancellation of the entry, and then one per termination.
 	Cancellations []CancelStatus
+	// Resolutions has one status per resolution of the entry.
+	Resolutions []ResolutionStatus
 	// Runnable lists transactions whose record grew, or whose step was void, and that have taken no step since.
 	Runnable []*Transaction
 	// Resumed lists those of Runnable whose wait for a message, a publication or a timer has ended.
@@ -101,13 +103,14 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	if !entry.PausesAnswers {
 		s.deliverAnswers()
 	}
+	applyEach(s, entry.FetchResolutions, s.applyResolution)
 	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
 	s.applySteps(entry.Steps)
 	// A migration before the steps would void a step that ran on the source deployment.
 	applyEach(s, entry.Migrations, s.applyMigration)
 	// An update can release a claim, and a claim is void while the previous one exists.
 	applyEach(s, entry.FetchUpdates, s.applyFetchUpdate)
-	applyEach(s, entry.FetchClaims, s.applyFetchClaim)
+	applyEach(s, entry.FetchClaims, s.claimFetch)
 	// Decisions follow terminations, so a termination wins against a decision in the same entry. Replay requests
 	// follow decisions, so a decided transaction is not replayed again.
 	applyPrefetched(s, entry.Decisions, s.prefetchDecisions, s.applyDecision)
@@ -172,7 +175,7 @@ func (s *State) beginEntry() {
 	r.Block.Outcomes, r.Block.Messages = truncateSlice(r.Block.Outcomes), truncateSlice(r.Block.Messages)
 	r.Block.Audits, r.EndedFetches = truncateSlice(r.Block.Audits), truncateSlice(r.EndedFetches)
 	r.EncodedBlock, r.LastHeld, r.DeploymentsChanged = nil, nil, false
-	r.Ended, r.FullyAttestedCommitCount = r.Ended[:0], 0
+	r.Ended, r.Resolutions, r.FullyAttestedCommitCount = r.Ended[:0], r.Resolutions[:0], 0
 }
 
 func (s *State) endEntry() {

@@ -20,13 +20,24 @@ func importConfiguration(row *exportpb.Configuration) *enginepb.Configuration {
 	return configuration
 }
 
+// importFetch treats a claim like one of a leader that has crashed.
 func (s *State) importFetch(pending *enginepb.PendingOperation, row *exportpb.PendingOperation) {
 	pending.Endpoint, pending.Body, pending.FetchId, pending.FetchTimeout = row.Endpoint, row.Body, row.FetchId, row.FetchTimeout
-	pending.Claimed = row.IsClaimed
+	declared := s.findEndpoint(row.Endpoint)
+	state := &enginepb.FetchState{IsReadOnly: declared.GetReadOnly(), WasIdempotent: declared.GetIdempotent()}
+	pending.Fetch = state
 	if fetch := row.Fetch; fetch != nil {
-		pending.Fetch = &enginepb.FetchState{FirstSendTime: fetch.FirstSendTime, RetryTime: fetch.RetryTime, DecodesReply: fetch.DecodesReply}
+		state.FirstSendTime, state.RetryTime, state.DecodesReply = fetch.FirstSendTime, fetch.RetryTime, fetch.DecodesReply
+	} else if row.IsClaimed || declared == nil || declared.Idempotent {
+		state.FirstSendTime = s.getSendTime() // Format version 2 has no trace of attempts to an idempotent endpoint.
 	}
 	if reply := row.Fetch.GetUnverifiedReply(); reply != nil {
-		pending.Fetch.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature}
+		state.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature}
 	}
+	if state.IsReadOnly {
+		state.FirstSendTime = 0
+		return
+	}
+	pending.Claimed = row.IsClaimed && state.UnverifiedReply == nil
+	state.MayBeProcessed = !pending.Claimed && state.FirstSendTime != 0
 }

@@ -31,6 +31,9 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	for _, status := range r.Cancellations {
 		buffer = append(buffer, byte(status))
 	}
+	for _, status := range r.Resolutions {
+		buffer = append(buffer, byte(status))
+	}
 	for i := range r.Changes {
 		buffer = appendWord(buffer, uint64(r.Changes[i].Timestamp))
 	}

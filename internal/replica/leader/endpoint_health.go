@@ -45,7 +45,7 @@ type faultSeries struct {
 func (f *fetchScheduler) recordResult(queue *endpointQueue, result platform.FetchResult) {
 	switch status := result.HTTPStatus; {
 	case result.Status == platform.FetchRevoked:
-	case status == http.StatusForbidden || (!httpstatus.IsSuccess(status) && !httpstatus.IsFinalRefusal(status)):
+	case status == http.StatusForbidden || (!httpstatus.IsSuccess(status) && !result.IsFinalRefusal()):
 		f.recordFault(queue, EndpointFailing, describeResult(result))
 	default:
 		queue.faults[EndpointFailing].count = 0

@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -12,9 +13,11 @@ import (
 type fetchAttempt struct {
 	job     *fetchJob
 	request platform.FetchRequest
-	// sendTime is a log time before the call, and publicKeys the endpoint's value at the call.
-	sendTime   int64
+	// publicKeys and timeout are the endpoint's values at the call.
 	publicKeys string
+	timeout    time.Duration
+	// entry is nil unless the attempt has a claim.
+	entry *ledgerEntry
 	// Only isRevoked and revocationCount are read off the loop. isRevoked is set once the operation has ended.
 	isRevoked       atomic.Bool
 	revocationCount uint64
@@ -47,23 +50,29 @@ func (f *fetchScheduler) newRequest(job *fetchJob) platform.FetchRequest {
 
 // sendAttempt sends request once the entries that permit it are confirmed. It need not wait for later ones.
 func (f *fetchScheduler) sendAttempt(job *fetchJob, endpoint *platform.Endpoint) {
-	job.isSent = true
-	if job.firstSendTime == 0 && job.unconfirmedStatus == 0 {
-		job.firstAttempt = attemptTimes{f.state.Time, f.loop.WallTime().UnixMicro(), f.loop.Now()}
+	if job.ownsClaim && !job.MayBeProcessed {
+		job.firstAttempt = attemptTimes{job.FirstSendTime, f.loop.WallTime().UnixMicro(), f.loop.Now()}
 	}
 	attempt := f.takeAttempt()
-	attempt.job, attempt.sendTime, attempt.publicKeys = job, f.state.Time, endpoint.PublicKeys
+	attempt.job, attempt.publicKeys, attempt.timeout = job, endpoint.PublicKeys, endpoint.Timeout
 	attempt.isRevoked.Store(false)
 	attempt.revocationCount = f.attempts.revocationCount.Load()
 	job.attempt = attempt
 	job.queue.usedSlotCount++
 	attempt.request = f.newRequest(job)
-	attempt.request.MaySend, attempt.request.NeedsOwnConnection = attempt.maySend, job.unconfirmedStatus != 0
+	attempt.request.MaySend, attempt.request.NeedsOwnConnection = attempt.maySend, job.needsOwnConnection
 	if f.outputs.IsConfirmed(max(job.index, f.configurationIndex)) {
-		f.fetcher.Fetch(attempt.request, attempt.done)
+		f.beginAttempt(attempt)
 	} else {
-		f.outputs.RunIfConfirmed(func() { f.fetcher.Fetch(attempt.request, attempt.done) })
+		f.outputs.RunIfConfirmed(func() { f.beginAttempt(attempt) })
 	}
+}
+
+func (f *fetchScheduler) beginAttempt(attempt *fetchAttempt) {
+	if job := attempt.job; job.ownsClaim && !job.isOperationEnded {
+		attempt.entry = f.ledger.addAttempt(job, f.loop.Now()+attempt.timeout)
+	}
+	f.fetcher.Fetch(attempt.request, attempt.done)
 }
 
 func (f *fetchScheduler) takeAttempt() (attempt *fetchAttempt) {
@@ -82,12 +91,15 @@ func (f *fetchScheduler) newAttempt(lease *platform.Lease) *fetchAttempt {
 		return isCurrent && !attempt.isRevoked.Load() && lease.IsValid()
 	}
 	attempt.done = func(result platform.FetchResult) {
+		if attempt.entry != nil {
+			attempt.entry.result, attempt.entry = new(result), nil
+		}
 		if f.term.hasEnded() {
 			return
 		}
 		attempt.job.attempt = nil
 		attempt.job.queue.usedSlotCount--
-		f.handleResult(attempt, result)
+		f.handleResult(attempt.job, result, attempt.publicKeys)
 		f.recordResult(attempt.job.queue, result)
 		attempt.job, attempt.request = nil, platform.FetchRequest{}
 		f.attempts.idle = append(f.attempts.idle, attempt)

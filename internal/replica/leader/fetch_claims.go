@@ -9,14 +9,10 @@ import (
 )
 
 func (f *fetchScheduler) proposeClaim(job *fetchJob) {
-	if f.isDraining {
-		f.endJob(job) // The next leader claims it.
-		return
-	}
 	job.queue.proposedClaimCount++
 	f.claims.Push(job)
 	claim := f.newClaims.New()
-	claim.Transaction, claim.Operation = job.Transaction.Number, job.Operation
+	claim.Transaction, claim.Operation, claim.Claimant = job.Transaction.Number, job.Operation, f.ensureLedger().claimant
 	entry := f.proposals.reserveEntry(0)
 	entry.FetchClaims = append(entry.FetchClaims, claim)
 }
@@ -30,12 +26,13 @@ func (f *fetchScheduler) startClaimedFetches(claims []*enginepb.FetchClaim, clai
 		}
 		job.queue.proposedClaimCount--
 		if len(claimed) == 0 || claimed[0] != key {
-			f.endJob(job)
+			f.ensureRetry(job)
+			f.postponeJob(job)
 			continue
 		}
-		job.ownsClaim, claimed = job.IsClaimed, claimed[1:]
-		if job.ownsClaim {
-			f.ownedClaimCount++
+		claimed = claimed[1:]
+		if job.IsClaimed {
+			f.ownClaim(job)
 		}
 		job.queue.claimed.Push(job)
 		endpoint := f.getEndpoint(job.queue.name)
@@ -49,10 +46,39 @@ func (f *fetchScheduler) startClaimedJobs(queue *endpointQueue, endpoint *platfo
 	}
 }
 
+func (f *fetchScheduler) ownClaim(job *fetchJob) {
+	job.ownsClaim = true
+	f.ownedClaimCount++
+}
+
 func (f *fetchScheduler) disownClaim(job *fetchJob) {
 	if job.ownsClaim {
 		job.ownsClaim = false
 		f.ownedClaimCount--
-		f.lastClaimEndTime = f.loop.Now()
 	}
+}
+
+// PauseClaims starts no request with effects until ResumeClaims. done gets true once the result of every claimed attempt
+// is in the log, so that processes may stop.
+func (l *Leader) PauseClaims(done func(isApplied bool)) {
+	callScheduler(l, func(s *scheduler, answer func(bool)) {
+		s.fetches.isClaimingPaused, s.fetches.pauseCallbacks = true, append(s.fetches.pauseCallbacks, answer)
+		s.fetches.completePause()
+	}, done)
+}
+
+// ResumeClaims ends PauseClaims.
+func (l *Leader) ResumeClaims() {
+	l.postToScheduler(func(s *scheduler) { s.fetches.isClaimingPaused = false })
+}
+
+func (f *fetchScheduler) completePause() {
+	if f.claims.Len()+f.ownedClaimCount > 0 {
+		return
+	}
+	for _, done := range f.pauseCallbacks {
+		// Entries are applied in order, so this one follows every reply.
+		f.proposals.reserveEntryWithCallback(0, done)
+	}
+	f.pauseCallbacks = nil
 }

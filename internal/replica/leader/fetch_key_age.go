@@ -12,11 +12,11 @@ type attemptTimes struct {
 	monotonicTime     time.Duration
 }
 
-// getKeyAge bounds the microseconds since the firstSendTime of job. The bounds differ while the clocks disagree.
+// getKeyAge bounds the microseconds since the FirstSendTime of job. The bounds differ while the clocks disagree.
 func (f *fetchScheduler) getKeyAge(job *fetchJob) (minAge, maxAge int64) {
 	now := f.clock.GetTime()
-	minAge, maxAge = now-job.firstSendTime, max(now, f.clock.GetLatestTime(now))-job.firstSendTime
-	if job.firstAttempt.logTime != job.firstSendTime {
+	minAge, maxAge = now-job.FirstSendTime, max(now, f.clock.GetLatestTime(now))-job.FirstSendTime
+	if job.firstAttempt.logTime != job.FirstSendTime {
 		return minAge, maxAge // Another leader has made that attempt.
 	}
 	monotonicAge := (f.loop.Now() - job.firstAttempt.monotonicTime).Microseconds()
@@ -27,7 +27,7 @@ func (f *fetchScheduler) getKeyAge(job *fetchJob) (minAge, maxAge int64) {
 
 // mayForgetKey reports whether an attempt that starts now may arrive after the service has forgotten an earlier one.
 func (f *fetchScheduler) mayForgetKey(job *fetchJob, endpoint *platform.Endpoint) bool {
-	if job.firstSendTime == 0 {
+	if !job.MayBeProcessed {
 		return false
 	}
 	_, maxAge := f.getKeyAge(job)

@@ -1,12 +1,12 @@
 package leader
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -25,57 +25,47 @@ const (
 	statusOutcomeUnknown = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
 )
 
-// handleResult proposes statusFetchFailed only if it is certain that the service has processed no attempt.
-func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.FetchResult) {
-	job := attempt.job
-	job.compareWithUnconfirmedStatus(result)
+// handleResult proposes statusFetchFailed only if it is certain that no attempt has had an effect. publicKeys is the
+// endpoint's value at the attempt, or "" if that is unknown.
+func (f *fetchScheduler) handleResult(job *fetchJob, result platform.FetchResult, publicKeys string) {
 	switch status := result.HTTPStatus; {
 	case job.isOperationEnded:
 		f.endJob(job)
 	case result.Status == platform.FetchReplied && httpstatus.IsSuccess(status):
-		f.proposeResult(job, statusOK, result)
+		f.proposeReply(job, result)
 	case result.Status == platform.FetchRevoked:
 		result.Detail = "the leader's lease had expired, or the configuration had changed"
-		f.retryFetch(job, result)
-	case job.hasUnverifiedReply(), result.Status == platform.FetchNotSent, httpstatus.IsTemporaryRefusal(status):
-		f.retryFetch(job, result)
+		f.retryFetch(job, result, &enginepb.FetchUpdate{})
+	case job.hasUnverifiedReply(), result.Status == platform.FetchNotSent, result.IsTemporaryRefusal():
+		f.retryFetch(job, result, &enginepb.FetchUpdate{})
 	case result.Status == platform.FetchInvalidSignature:
-		job.firstSendTime = cmp.Or(job.firstSendTime, attempt.sendTime)
-		f.keepReply(job, result, attempt.publicKeys)
-		f.proposeUnverifiedReply(job)
-		f.retryFetch(job, result)
+		f.keepReply(job, result, publicKeys)
+		f.retryFetch(job, result, &enginepb.FetchUpdate{MayBeProcessed: true, UnverifiedReply: &enginepb.UnverifiedReply{
+			HttpStatus: uint32(status), Body: result.Body, Signature: result.Signature, SignedBody: result.SignedBody,
+		}})
 	case httpstatus.IsSuccess(status): // The request was processed, but its reply cannot be recorded.
 		f.proposeResult(job, statusOutcomeUnknown, result)
-	case httpstatus.IsFinalRefusal(status) && result.IsConnectionShared:
-		job.unconfirmedStatus, job.unconfirmedSendTime = status, attempt.sendTime
-		f.retryFetch(job, result)
-	case httpstatus.IsFinalRefusal(status) && job.firstSendTime == 0 && job.SourceSendTime != 0:
-		result.Detail = fmt.Sprint("the status is ", status, ", but the source cluster of the restore may have sent the request")
-		f.proposeResult(job, statusOutcomeUnknown, result)
-	case httpstatus.IsFinalRefusal(status) && job.firstSendTime == 0:
+	case needsOwnConnection(result):
+		job.needsOwnConnection = true
+		f.retryFetch(job, result, &enginepb.FetchUpdate{MayBeProcessed: true})
+	case result.IsFinalRefusal() && !job.MayBeProcessed:
 		f.proposeResult(job, statusFetchFailed, result)
 	case status == httpstatus.Conflict && !f.hasConflictPeriodEnded(job):
-		f.retryFetch(job, result)
-	case httpstatus.IsFinalRefusal(status): // It may come from a gateway that does not know the idempotency key.
+		f.retryFetch(job, result, &enginepb.FetchUpdate{})
+	case result.IsFinalRefusal(): // It may come from a gateway that does not know the idempotency key.
 		result.Detail = fmt.Sprint("an attempt before the one with status ", status, " may have been processed")
 		f.proposeResult(job, statusOutcomeUnknown, result)
-	case job.ownsClaim:
+	case !job.IsReadOnly && !job.WasIdempotent:
 		result.Detail = describeResult(result)
 		f.proposeResult(job, statusOutcomeUnknown, result)
 	default:
-		job.firstSendTime = cmp.Or(job.firstSendTime, attempt.sendTime)
-		f.retryFetch(job, result)
+		f.retryFetch(job, result, &enginepb.FetchUpdate{MayBeProcessed: true})
 	}
 }
 
-// compareWithUnconfirmedStatus counts the earlier attempt as possibly processed if the service now treats the request
-// otherwise.
-func (j *fetchJob) compareWithUnconfirmedStatus(result platform.FetchResult) {
-	isUnprocessed := result.Status == platform.FetchNotSent || result.Status == platform.FetchRevoked ||
-		httpstatus.IsTemporaryRefusal(result.HTTPStatus)
-	if !isUnprocessed && result.HTTPStatus != j.unconfirmedStatus {
-		j.firstSendTime = cmp.Or(j.firstSendTime, j.unconfirmedSendTime)
-	}
+// needsOwnConnection reports whether a failure may be that of a shared connection, and not of the request.
+func needsOwnConnection(result platform.FetchResult) bool {
+	return result.IsConnectionShared && (result.Status == platform.FetchLost || result.IsFinalRefusal())
 }
 
 // describeResult returns the cause of an attempt's failure.
@@ -106,12 +96,12 @@ func (f *fetchScheduler) proposeResult(job *fetchJob, status programpb.ChoiceSta
 	}
 	choice := f.newChoices.New()
 	choice.Operation, choice.Status, choice.Number = job.Operation, status, int64(result.HTTPStatus)
-	choice.Value, choice.Signature, choice.Detail = result.Body, result.Signature, result.Detail
-	entry := f.proposals.reserveEntry(len(choice.Value) + len(choice.Signature) + len(choice.Detail))
+	choice.Value, choice.Signature, choice.SignedBody, choice.Detail = result.Body, result.Signature, result.SignedBody, result.Detail
+	entry := f.proposals.reserveEntry(len(choice.Value) + len(choice.Signature) + len(choice.SignedBody) + len(choice.Detail))
 	reply := f.newReplies.New()
 	reply.Transaction, reply.Choice = job.Transaction.Number, choice
 	entry.FetchReplies = append(entry.FetchReplies, reply)
-	if job.predicted != nil && !job.predicted.IsPartial {
+	if job.predicted != nil && !job.predicted.IsPartial && !engine.IsUnusableReply(choice) {
 		f.predictReply(job, choice)
 	}
 }
@@ -121,7 +111,7 @@ func (f *fetchScheduler) predictReply(job *fetchJob, choice *programpb.Choice) {
 	t := job.predicted
 	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
 	choice.FetchId = job.FetchID
-	choice.StrictBody = choice.Status == statusOK && f.state.GetDeployment(t.Deployment).ProtocolVersion > 1
+	engine.SetBodyRules(choice, f.state.GetDeployment(t.Deployment).ProtocolVersion)
 	buffer := f.records.New(len(t.Record) + choice.SizeVT() + binary.MaxVarintLen32 + 1)
 	t.Record = engine.AppendChoice(append(buffer, t.Record...), choice)
 	f.steps.predictStep(t, true)

@@ -29,11 +29,10 @@ type fetchRetry struct {
 	firstConflictTime time.Duration
 	// isStalled is set while the service refuses or defers a job that has waited for minOutageDuration.
 	isStalled bool
-	// hasInternalCause is set if the endpoint has not failed: the next attempt confirms a final refusal from a shared
-	// connection, or replaces a revoked one.
-	hasInternalCause bool
-	// awaitsDecision is set while applyRequestPolicy postpones the job.
-	awaitsDecision bool
+	// hasFailed is not set by a revocation, or by a failure that may be that of a shared connection.
+	hasFailed bool
+	// isRefused is set if the last attempt has got a temporary refusal.
+	isRefused bool
 	// unverifiedReply, unless nil, does not match the value checkedKeys of Endpoint.PublicKeys.
 	unverifiedReply *platform.FetchResult
 	checkedKeys     string
@@ -51,6 +50,8 @@ type FetchFailure struct {
 
 // FetchProgress is what this Leader knows about a pending fetch. The counts cover the whole endpoint.
 type FetchProgress struct {
+	// IdempotencyKey is left to the caller, who has the transaction.
+	IdempotencyKey             string
 	Failure                    FetchFailure
 	InFlightCount, QueuedCount int
 }
@@ -81,7 +82,6 @@ func (f *fetchScheduler) removeRetry(job *fetchJob) {
 		return
 	}
 	job.setStalled(false)
-	job.clearAwaitsDecision()
 	if job.hasUnverifiedReply() {
 		job.queue.unverifiedCount--
 	}
@@ -101,7 +101,7 @@ func (j *fetchJob) setStalled(isStalled bool) {
 func (f *fetchScheduler) takeOverRetry(job *fetchJob) {
 	if reply := job.UnverifiedReply; reply != nil {
 		f.keepReply(job, platform.FetchResult{
-			HTTPStatus: int(reply.HttpStatus), Body: reply.Body, Signature: reply.Signature,
+			HTTPStatus: int(reply.HttpStatus), Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody,
 		}, "")
 	}
 	if retryTime := job.RetryTime; retryTime != 0 {
@@ -110,18 +110,14 @@ func (f *fetchScheduler) takeOverRetry(job *fetchJob) {
 }
 
 func (f *fetchScheduler) recordFailure(job *fetchJob, result platform.FetchResult) {
-	isFirstWait := job.retry == nil
 	retry, now := f.ensureRetry(job), f.loop.Now()
 	attemptCount := retry.failure.AttemptCount + 1
 	retry.failure = FetchFailure{AttemptCount: attemptCount, Detail: result.Detail, Time: f.state.Time}
 	if result.Status == platform.FetchReplied {
 		retry.failure.HTTPStatus = int32(result.HTTPStatus)
 	}
-	if result.Status == platform.FetchRevoked {
-		retry.hasInternalCause = retry.hasInternalCause || isFirstWait
-	} else {
-		retry.hasInternalCause = httpstatus.IsFinalRefusal(result.HTTPStatus) && result.IsConnectionShared && !job.hasUnverifiedReply()
-	}
+	retry.hasFailed = retry.hasFailed || result.Status != platform.FetchRevoked && !needsOwnConnection(result)
+	retry.isRefused = result.IsTemporaryRefusal()
 	retry.earliestTime = max(retry.earliestTime, now+result.RetryAfter)
 	if result.HTTPStatus == httpstatus.Conflict {
 		retry.firstConflictTime = cmp.Or(retry.firstConflictTime, now)
@@ -131,46 +127,35 @@ func (f *fetchScheduler) recordFailure(job *fetchJob, result platform.FetchResul
 	}
 }
 
-// retryFetch postpones job after a failed attempt, and logs what a later leader must know about that attempt.
-func (f *fetchScheduler) retryFetch(job *fetchJob, result platform.FetchResult) {
+// retryFetch postpones job after a failed attempt, which update describes.
+func (f *fetchScheduler) retryFetch(job *fetchJob, result platform.FetchResult, update *enginepb.FetchUpdate) {
 	f.recordFailure(job, result)
-	releasesClaim := f.shouldReleaseClaim(job, result.RetryAfter)
-	if !releasesClaim && result.RetryAfter == 0 {
-		f.postponeJob(job)
-		return
-	}
-	update := &enginepb.FetchUpdate{Transaction: job.Transaction.Number, Operation: job.Operation}
-	update.ReleasesClaim = releasesClaim
 	if result.RetryAfter != 0 {
 		update.RetryTime = f.clock.GetTime() + result.RetryAfter.Microseconds()
 	}
-	if releasesClaim {
-		f.disownClaim(job)
+	f.logAndPostponeJob(job, update)
+}
+
+func (f *fetchScheduler) retryUnsentFetch(job *fetchJob, detail string) {
+	f.retryFetch(job, platform.FetchResult{Status: platform.FetchNotSent, Detail: detail}, &enginepb.FetchUpdate{})
+}
+
+// logAndPostponeJob proposes update if it ends a claim or tells Apply anything new. So the repeated failures of a
+// read-only request cost no command.
+func (f *fetchScheduler) logAndPostponeJob(job *fetchJob, update *enginepb.FetchUpdate) {
+	isFirstFailure := job.IsReadOnly && !job.HasFailed && job.retry.hasFailed
+	if !job.ownsClaim && !isFirstFailure && update.RetryTime == 0 && update.UnverifiedReply == nil {
+		f.postponeJob(job)
+		return
 	}
-	// An attempt that started before the release is applied would be in flight without a claim.
+	f.disownClaim(job)
+	update.Transaction, update.Operation = job.Transaction.Number, job.Operation
 	entry := f.proposals.reserveEntryWithCallback(update.SizeVT(), func(isApplied bool) {
 		if isApplied {
 			f.postponeJob(job)
 		}
 	})
 	entry.FetchUpdates = append(entry.FetchUpdates, update)
-}
-
-// shouldReleaseClaim requires that no attempt was processed. A request to an idempotent endpoint is released only if
-// that can change its result, because each release and the following claim cost two commands in the log.
-func (f *fetchScheduler) shouldReleaseClaim(job *fetchJob, retryAfter time.Duration) bool {
-	claimTime := job.FirstSendTime
-	switch {
-	case job.firstSendTime != 0, job.unconfirmedStatus != 0:
-		return false
-	case job.ownsClaim:
-		return true
-	case claimTime == 0 || job.hasUnknownHistory:
-		return false
-	}
-	endpoint := f.getEndpoint(job.queue.name)
-	claimAge := time.Duration(f.state.Time-claimTime)*time.Microsecond + retryAfter
-	return job.HasTimeout || claimAge > getKeyRetention(&endpoint)/4
 }
 
 func getKeyRetention(endpoint *platform.Endpoint) time.Duration {
@@ -184,14 +169,14 @@ func (f *fetchScheduler) waitForKeyRetention(job *fetchJob) {
 		job.queue.name, assumedKeyRetention)
 	job.queue.lacksKeyRetention = true
 	f.recordFault(job.queue, EndpointMissing, cause)
-	f.retryFetch(job, platform.FetchResult{Status: platform.FetchNotSent, Detail: cause})
+	f.retryUnsentFetch(job, cause)
 }
 
 // postponeJob returns job to the backlog after a growing delay. It checks the job within maxRetryDelay even if no attempt
 // is due by then, so that the job notices new keys and the end of its operation.
 func (f *fetchScheduler) postponeJob(job *fetchJob) {
 	retry, now := job.retry, f.loop.Now()
-	isRefused := httpstatus.IsTemporaryRefusal(int(retry.failure.HTTPStatus)) || now < retry.earliestTime
+	isRefused := retry.isRefused || now < retry.earliestTime
 	job.setStalled(isRefused && !job.hasUnverifiedReply() && now-retry.startTime >= minOutageDuration)
 	if retry.isStalled {
 		f.logFault(job.queue, EndpointFailing)
@@ -211,5 +196,5 @@ func (f *fetchScheduler) postponeJob(job *fetchJob) {
 // awaitsOnlyRetryAfter reports whether startFetch would only postpone job because of its earliestTime.
 func (f *fetchScheduler) awaitsOnlyRetryAfter(job *fetchJob) bool {
 	return f.loop.Now() < job.retry.earliestTime && !job.isOperationEnded && !job.hasUnverifiedReply() &&
-		(!job.IsClaimed || job.ownsClaim) && f.getEndpoint(job.queue.name).Problem == ""
+		f.getEndpoint(job.queue.name).Problem == ""
 }

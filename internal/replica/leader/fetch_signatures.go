@@ -7,7 +7,7 @@ import (
 
 // The first reply with an invalid signature is kept, and verified again whenever the endpoint's keys have changed.
 // An idempotent endpoint also gets the request again, because the wrong key may be the service's own. Only a valid
-// reply, the fetch's timeout or the end of the transaction ends the wait.
+// reply, an operator, the fetch's timeout or the end of the transaction ends the wait.
 
 func (j *fetchJob) hasUnverifiedReply() bool { return j.retry != nil && j.retry.unverifiedReply != nil }
 
@@ -16,18 +16,6 @@ func (f *fetchScheduler) keepReply(job *fetchJob, reply platform.FetchResult, ch
 	retry := f.ensureRetry(job)
 	retry.unverifiedReply, retry.checkedKeys = &reply, checkedKeys
 	job.queue.unverifiedCount++
-}
-
-// proposeUnverifiedReply passes the kept reply on to later leaders, so that a handover need not wait for job.
-func (f *fetchScheduler) proposeUnverifiedReply(job *fetchJob) {
-	reply := job.retry.unverifiedReply
-	f.disownClaim(job)
-	update := &enginepb.FetchUpdate{Transaction: job.Transaction.Number, Operation: job.Operation}
-	update.UnverifiedReply = &enginepb.UnverifiedReply{
-		HttpStatus: uint32(reply.HTTPStatus), Body: reply.Body, Signature: reply.Signature,
-	}
-	entry := f.proposals.reserveEntry(update.SizeVT())
-	entry.FetchUpdates = append(entry.FetchUpdates, update)
 }
 
 func (f *fetchScheduler) verifyReply(job *fetchJob, request platform.FetchRequest, endpoint *platform.Endpoint) {
@@ -40,11 +28,11 @@ func (f *fetchScheduler) verifyReply(job *fetchJob, request platform.FetchReques
 		job.queue.usedSlotCount--
 		if result.Status == platform.FetchReplied {
 			job.queue.faults[EndpointSignatureInvalid].count = 0
-			f.proposeResult(job, statusOK, result)
+			f.proposeReply(job, result)
 			return
 		}
 		f.recordFault(job.queue, EndpointSignatureInvalid, result.Detail)
 		f.recordFailure(job, result)
-		f.postponeJob(job)
+		f.logAndPostponeJob(job, &enginepb.FetchUpdate{})
 	})
 }

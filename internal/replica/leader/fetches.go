@@ -2,7 +2,6 @@ package leader
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -10,14 +9,17 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 // maxFetchRecordBytes bounds the inputs and records that the jobs keep in order to execute ahead of their replies.
@@ -25,6 +27,10 @@ const maxFetchRecordBytes = 32 << 20
 
 type fetchConfig struct {
 	clusterID string
+	self      platform.NodeID
+	tasks     *taskqueue.Queue
+	archive   *ledgerArchive
+	sendFrame func(to platform.NodeID, part *peerpb.Frame)
 	term      *term
 	loop      platform.Loop
 	logger    *slog.Logger
@@ -41,11 +47,10 @@ type fetchConfig struct {
 
 // fetchScheduler sends the requests of committed fetch operations and proposes their replies.
 //
-// A request to an idempotent endpoint is repeated with the same key until it gets a final reply. A request
-// to any other endpoint is claimed in the log first, and only the Leader that proposed the claim sends it.
-// A later Leader that finds a claim cannot know what happened, and records OUTCOME_UNKNOWN. So the claim is
-// released while a request that was certainly not processed waits for its next attempt.
-// A request to an endpoint that is not configured is retried, unclaimed, like one that could not be sent.
+// Each attempt of a request with effects is claimed in the log first, and only the Leader that proposed the claim sends it.
+// A reply or an update ends the claim; fetch_handover.go describes how a later Leader learns which. After an attempt that
+// may have been processed, only a request to an idempotent endpoint is repeated. A request to an endpoint that is not
+// configured is retried, unclaimed, like one that could not be sent.
 type fetchScheduler struct {
 	fetchConfig
 	gate      *attestation.FetchGate[*fetchJob]
@@ -67,12 +72,17 @@ type fetchScheduler struct {
 	secrets       secretVotes
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
 	ownedClaimCount int
-	// lastClaimEndTime is when the last of those jobs ended, or zero.
-	lastClaimEndTime time.Duration
-	// isDraining is set by beginDrain, and isClaimingPaused by Leader.PauseClaims.
-	isDraining, isClaimingPaused bool
-	// drainCallbacks wait until continueDrain passes them to an entry.
-	drainCallbacks []func(isApplied bool)
+	// ledger is nil until the first claim. inherited is indexed by the slot of the claimant.
+	ledger    *attemptLedger
+	inherited [platform.GroupSize]inheritedClaims
+	held      heldRequests
+	// resolutionStatuses are those of the last applied entry.
+	resolutionStatuses []engine.ResolutionStatus
+	// uncheckedCalls wait for the checks of their replies.
+	uncheckedCalls []*resolutionCall
+	// isClaimingPaused is set by Leader.PauseClaims, whose pauseCallbacks wait for completePause.
+	isClaimingPaused bool
+	pauseCallbacks   []func(isApplied bool)
 }
 
 type endpointQueue struct {
@@ -91,8 +101,6 @@ type endpointQueue struct {
 	faults             [EndpointFaultCount]faultSeries
 	// stalledCount counts the jobs whose fetchRetry has isStalled, and unverifiedCount those with an unverifiedReply.
 	stalledCount, unverifiedCount int
-	// heldCount counts the jobs whose fetchRetry has awaitsDecision.
-	heldCount int
 	// lacksKeyRetention is set if waitForKeyRetention has recorded the last EndpointMissing.
 	lacksKeyRetention bool
 }
@@ -102,7 +110,7 @@ func (q *endpointQueue) getStartedCount() int {
 	return q.proposedClaimCount + q.claimed.Len() + q.usedSlotCount
 }
 
-// fetchJob is one pending fetch. It is in the gate, or in exactly one queue, timer, claim or attempt.
+// fetchJob is one pending fetch. It is in the gate, or in exactly one queue, timer, claim, attempt or inheritedClaims.
 type fetchJob struct {
 	// Fetch is the operation after the entry at index, which is the last one that has changed it.
 	stateview.Fetch
@@ -118,19 +126,14 @@ type fetchJob struct {
 	recordByteCount int
 	// attempt is nil unless one is in flight.
 	attempt *fetchAttempt
-	// isSent is set once this Leader has started an attempt.
-	isSent bool
-	// ownsClaim is set while the operation has an exclusive claim of this Leader.
-	ownsClaim bool
-	// hasUnknownHistory is set if an earlier leader has left the operation without a FetchState.
-	hasUnknownHistory bool
-	// firstSendTime is like FirstSendTime, but does not cover an attempt that is in flight or yet to come.
-	firstSendTime int64
+	// ownsClaim is set while this Leader has to end the operation's claim. awaitsReport is set if it has inherited that.
+	ownsClaim, awaitsReport bool
+	// needsAttestation is set for an inherited job until it enters the gate.
+	needsAttestation bool
+	// needsOwnConnection is set after a failure on a shared connection.
+	needsOwnConnection bool
 	// firstAttempt is this Leader's last attempt that began while no earlier one may have been processed.
 	firstAttempt attemptTimes
-	// unconfirmedStatus is a final refusal from a shared connection, and unconfirmedSendTime the time of its attempt.
-	unconfirmedStatus   int
-	unconfirmedSendTime int64
 	// retry is nil until the job has had to wait.
 	retry *fetchRetry
 }
@@ -216,7 +219,7 @@ func (f *fetchScheduler) compactJob(job *fetchJob) {
 // updateJobs takes the present state of pending fetches. Those without a job are inherited from an earlier leader.
 func (f *fetchScheduler) updateJobs(fetches []stateview.Fetch) {
 	for _, fetch := range fetches {
-		if job := f.findJob(fetch.GetKey()); job != nil {
+		if job := f.findJob(fetch.GetKey()); job != nil && !fetch.IsHeld {
 			fetch.Transaction, fetch.Body = job.Transaction, job.Body
 			job.Fetch, job.index = fetch, f.appliedIndex
 		} else {
@@ -235,29 +238,41 @@ func (f *fetchScheduler) takeOverFetches(fetches []stateview.Fetch) {
 }
 
 func (f *fetchScheduler) takeOverFetch(fetch *stateview.Fetch) {
+	if fetch.IsHeld {
+		f.removeJob(fetch.GetKey())
+		f.held.addRequest(fetch)
+		return
+	}
 	job := f.addJob(fetch)
-	job.hasUnknownHistory, job.firstSendTime = !job.HasState, job.FirstSendTime
 	f.takeOverRetry(job)
 	if job.IsClaimed {
-		job.queue.fresh.Push(job) // This Leader never sends it.
+		job.needsAttestation = true
+		f.inheritClaim(job)
 	} else {
 		f.gate.HoldInheritedFetch(job)
 	}
 }
 
-// endOperations also keeps the requests that still wait for their connection from being written.
 func (f *fetchScheduler) endOperations(keys []stateview.FetchKey) {
 	for _, key := range keys {
-		job := f.jobs.Delete(key.GetHash(), key)
-		if job == nil {
-			continue // It has ended in the entry that issued it, or during the pause after a restore.
-		}
-		f.recordByteCount -= job.recordByteCount
-		job.isOperationEnded, job.recordByteCount = true, 0
-		job.clearAwaitsDecision()
-		if job.attempt != nil {
-			job.attempt.isRevoked.Store(true)
-		}
+		f.held.removeRequest(key)
+		f.removeJob(key)
+	}
+}
+
+// removeJob also keeps a request that still waits for its connection from being written.
+func (f *fetchScheduler) removeJob(key stateview.FetchKey) {
+	job := f.jobs.Delete(key.GetHash(), key)
+	if job == nil {
+		return // It is held, has ended in the entry that issued it, or has not been taken over yet.
+	}
+	f.recordByteCount -= job.recordByteCount
+	job.isOperationEnded, job.recordByteCount = true, 0
+	if f.ledger != nil {
+		delete(f.ledger.attempts, key)
+	}
+	if job.attempt != nil {
+		job.attempt.isRevoked.Store(true)
 	}
 }
 
@@ -270,7 +285,13 @@ func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, applied *stateview
 	f.gate.BeginEntry(applied.Index)
 	var previous *fetchJob
 	for i := range applied.NewFetches {
-		job := f.addJob(&applied.NewFetches[i])
+		fetch := &applied.NewFetches[i]
+		if fetch.IsHeld {
+			f.held.addRequest(fetch)
+			continue
+		}
+		f.held.removeRequest(fetch.GetKey())
+		job := f.addJob(fetch)
 		if previous != nil && previous.Transaction.Number == job.Transaction.Number {
 			job.predicted = previous.predicted
 		}
@@ -281,6 +302,13 @@ func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, applied *stateview
 	f.startClaimedFetches(entry.FetchClaims, applied.ClaimedFetches)
 	// The gate drops the attestations of a fetch that it does not hold, so this follows HoldNewFetch.
 	f.gate.ReviewBufferedAttestations()
+}
+
+func (f *fetchScheduler) handleTick(now time.Duration) {
+	f.gate.HandleTick(now)
+	f.queryClaimants()
+	f.completePause()
+	f.removeEndedJobs()
 }
 
 // renewCredit is called for each applied entry, and for each tick without entries.
@@ -305,9 +333,9 @@ func (f *fetchScheduler) startQueuedFetches() {
 func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 	endpoint := f.getEndpoint(queue.name)
 	f.startClaimedJobs(queue, &endpoint)
-	// A request is claimed only for a free slot, because a change of leader gives it an unknown outcome.
+	// A request is claimed only for a free slot, because a claim delays a cancellation, and a crash makes its outcome unknown.
 	maxStartedCount := endpoint.MaxConcurrency
-	if f.isClaimingPaused && !endpoint.Idempotent {
+	if f.isClaimingPaused && !endpoint.ReadOnly {
 		maxStartedCount = 0
 	}
 	for queue.getStartedCount() < maxStartedCount || endpoint.Problem != "" {
@@ -329,55 +357,48 @@ func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 
 // startFetch takes the next action for job. The order of the cases matters: each relies on the earlier ones.
 func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) {
-	if endpoint.Idempotent && !job.ownsClaim && !job.IsHeld {
-		f.addUnloggedAttempts(job)
-	}
 	switch hasReply := job.hasUnverifiedReply(); {
 	case job.isOperationEnded:
 		f.endJob(job)
-	case job.IsClaimed && !job.ownsClaim && !hasReply:
-		f.proposeUnknownOutcome(job, "the leader changed while the request may have been in flight")
+	case job.needsAttestation:
+		job.needsAttestation = false
+		f.gate.HoldInheritedFetch(job)
 	case endpoint.Problem != "":
 		job.queue.lacksKeyRetention = false
 		f.recordFault(job.queue, EndpointMissing, endpoint.Problem)
-		f.retryFetch(job, platform.FetchResult{Status: platform.FetchNotSent, Detail: endpoint.Problem})
+		f.retryUnsentFetch(job, endpoint.Problem)
 	case hasReply && job.retry.checkedKeys != endpoint.PublicKeys:
 		f.verifyReply(job, f.newRequest(job), endpoint)
-	case hasReply && (job.IsClaimed || !endpoint.Idempotent || f.mayForgetKey(job, endpoint)),
+	case hasReply && (!endpoint.Idempotent || f.mayForgetKey(job, endpoint)),
 		job.retry != nil && f.loop.Now() < job.retry.earliestTime:
-		f.postponeJob(job)
-	case job.firstSendTime != 0 && !endpoint.Idempotent:
+		f.logAndPostponeJob(job, &enginepb.FetchUpdate{})
+	case job.MayBeProcessed && !endpoint.Idempotent:
 		f.proposeUnknownOutcome(job, "the endpoint is no longer idempotent, and an earlier attempt may have reached it")
-	case job.IsHeld && endpoint.Idempotent:
-		f.applyRequestPolicy(job)
 	case endpoint.KeyRetention == 0 && f.mayForgetKey(job, endpoint):
 		f.waitForKeyRetention(job)
 	case f.isKeyExpiryUncertain(job, endpoint):
-		f.retryFetch(job, platform.FetchResult{
-			Status: platform.FetchNotSent, Detail: "the nodes' clocks disagree on whether key_retention has passed",
-		})
+		f.retryUnsentFetch(job, "the nodes' clocks disagree on whether key_retention has passed")
 	case f.mayForgetKey(job, endpoint):
 		f.proposeUnknownOutcome(job, fmt.Sprintf(
 			"an earlier attempt may have been processed, and the service remembers its key only for %v",
 			endpoint.KeyRetention))
-	case !endpoint.Idempotent && !job.ownsClaim, job.HasState && job.FirstSendTime == 0:
-		f.proposeClaim(job)
-	default:
+	case job.ownsClaim, job.IsReadOnly && endpoint.ReadOnly:
 		f.sendAttempt(job, endpoint)
-	}
-}
-
-// addUnloggedAttempts accounts for the attempts to an idempotent endpoint of which the log has no trace.
-func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {
-	if job.hasUnknownHistory {
-		job.firstSendTime = cmp.Or(job.firstSendTime, f.state.Time)
-	}
-	if sourceTime := job.SourceSendTime; sourceTime != 0 {
-		job.firstSendTime = min(cmp.Or(job.firstSendTime, sourceTime), sourceTime)
+	default:
+		f.proposeClaim(job)
 	}
 }
 
 func (f *fetchScheduler) endJob(job *fetchJob) {
 	f.disownClaim(job)
 	f.removeRetry(job)
+}
+
+// endTerm lets the attempts that were written finish, and keeps their results for the next leader.
+func (f *fetchScheduler) endTerm() {
+	f.revokeAttempts()
+	f.archive.addLedger(f.ledger)
+	for _, call := range f.uncheckedCalls {
+		call.done(nil)
+	}
 }

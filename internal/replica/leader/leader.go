@@ -108,10 +108,8 @@ type Leader struct {
 	migrator *migrator
 
 	// report is the scheduler's answer to the last call of UpdateGroupStatus.
-	report                  Report
-	isClosed, acceptsWrites bool
-	// isDraining and isDrained are the progress of DrainFetches.
-	isDraining, isDrained                bool
+	report                               Report
+	isClosed, acceptsWrites              bool
 	nextHoldLogTime, nextExpiryCheckTime time.Duration
 	// removalCount counts the removals of expired deployments that are in progress.
 	removalCount int
@@ -151,7 +149,7 @@ func (l *Leader) newLink() stateLink {
 func (l *Leader) startScheduler() {
 	c := &l.config
 	initial := initialState{
-		link: l.link, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
+		link: l.link, archive: &c.Scheduling.archive, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
 		work: copyInheritedWork(l.copier), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
 		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
 	}

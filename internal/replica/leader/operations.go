@@ -114,15 +114,3 @@ func (l *Leader) proposeMigration(migration *enginepb.Migration, handleApplied f
 		}
 	})
 }
-
-// DrainFetches stops claiming requests for the rest of the term, which the caller must end. It reports whether the
-// reply to every claimed request is in the log, so that the next leader records no OUTCOME_UNKNOWN. Call it
-// repeatedly.
-func (l *Leader) DrainFetches() (isDrained bool) {
-	if !l.isDraining {
-		l.isDraining = true
-		beginDrain := func(s *scheduler, answer func(bool)) { s.fetches.beginDrain(answer) }
-		callScheduler(l, beginDrain, func(bool) { l.isDrained = true })
-	}
-	return l.isDrained
-}

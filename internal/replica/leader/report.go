@@ -23,15 +23,19 @@ type Report struct {
 	// ExecutorFailure is taskqueue.Queue.GetFailure for the steps.
 	ExecutorFailure error
 	// Stall is set while a queue of the scheduler has work and finishes none.
-	Stall         error
-	lastClaimTime time.Duration
+	Stall error
+	// ClaimantSlots has a bit for each earlier leader that has yet to report the results of its attempts.
+	ClaimantSlots uint32
+	// LostReplyCount counts the requests that wait for an operator after a lost or unusable reply.
+	LostReplyCount int
 }
 
 func (s *scheduler) newReport() Report {
 	report := Report{
 		WriteBacklog: s.admission.getBacklog().writeCount, TransactionBacklog: s.load.getBusyTransactionCount(),
 		SkippedReplicas: s.collector.ListSkippedReplicas(), ExecutorFailure: s.tasks.GetFailure(ExecutorFailureTimeout),
-		lastClaimTime: s.fetches.getLastClaimTime(), HeldRequestCount: s.fetches.countHeldRequests(),
+		ClaimantSlots:    s.fetches.getClaimantSlots(),
+		HeldRequestCount: s.fetches.held.restoredCount, LostReplyCount: s.fetches.held.getLostReplyCount(),
 	}
 	for fault := range EndpointFaultCount {
 		report.EndpointFaults[fault] = s.fetches.describeFaults(fault)
@@ -45,12 +49,6 @@ func (s *scheduler) newReport() Report {
 
 // GetReport returns the scheduler's answer to the last call of UpdateGroupStatus.
 func (l *Leader) GetReport() Report { return l.report }
-
-// HasClaimedFetchWithin reports whether, by the last Report, a request to an endpoint that is not idempotent was in
-// progress less than period ago.
-func (l *Leader) HasClaimedFetchWithin(period time.Duration) bool {
-	return l.report.lastClaimTime != 0 && l.config.Stage.Now()-l.report.lastClaimTime < period
-}
 
 // Inspector reads the scheduler's knowledge of single transactions.
 type Inspector struct {

@@ -24,7 +24,8 @@ const maxReplayRequests = 128
 
 // initialState is what the Leader hands to its scheduler.
 type initialState struct {
-	link stateLink
+	archive *ledgerArchive
+	link    stateLink
 	// history and confirmOutputs may be used only on the state stage.
 	history        historyReader
 	confirmOutputs func(index, stateHash uint64)
@@ -99,7 +100,7 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 	s.backups = newBackupManager(s.proposals, s.state.BackupEpoch, func() int { return s.status.BackupSlot })
 	s.congestion = newCongestionControl(s.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
 	s.lookahead = newLookahead(s.link, engine.NewStepInspector(initial.shardMap, c.Self.Group))
-	s.createExecutionComponents(c)
+	s.createExecutionComponents(c, initial.archive)
 	s.createEntryComponents(c, initial.history)
 	s.monitors = s.newProgressMonitors()
 
@@ -109,7 +110,7 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 }
 
 // createExecutionComponents creates the components that advance open transactions.
-func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
+func (s *scheduler) createExecutionComponents(c SchedulerConfig, archive *ledgerArchive) {
 	s.steps = newStepScheduler(stepConfig{
 		state: s.state, link: s.link, tasks: s.tasks, proposals: s.proposals, congestion: s.congestion,
 		lookahead: s.lookahead, maxBacklog: c.Settings.MaxBacklog, predictWakeBudget: s.predictWakeBudget,
@@ -126,7 +127,8 @@ func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 	s.fetches = newFetchScheduler(fetchConfig{
 		clusterID: c.ClusterID, term: s.term, loop: s.stage, logger: c.Logger, clock: s.clock, lease: c.Log.GetLease(),
 		fetcher: c.Fetcher, state: s.state, outputs: s.outputs, proposals: s.proposals,
-		getBacklogBudget: s.background.getFetchBudget, steps: s.steps,
+		getBacklogBudget: s.background.getFetchBudget, steps: s.steps, self: c.Self, archive: archive,
+		tasks: s.tasks, sendFrame: s.peers.Send,
 	}, attestation.FetchGateConfig[*fetchJob]{
 		Collector: s.collector, Outputs: s.outputs, Peers: s.peers,
 	})
@@ -259,6 +261,7 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	s.clock.ObserveEntry(s.state.Time)
 	// The fetches are revoked before any answer can tell that they have ended.
 	s.fetches.endOperations(applied.EndedFetches)
+	s.fetches.resolutionStatuses = applied.Resolutions
 	s.outputs.RequireLoggedConfirmations()
 	// The gate is next, so that the outputs of the other components wait for the confirmation of this entry.
 	s.outputs.HandleApplied(index, stateHash)
@@ -300,6 +303,9 @@ func (s *scheduler) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 	for _, received := range frame.FetchAttestations {
 		s.fetches.getGate().ReceiveAttestation(from.Slot, received)
 	}
+	for _, report := range frame.AttemptReports {
+		s.fetches.receiveReport(report)
+	}
 	for _, received := range frame.TaskCheckResults {
 		s.failures.ReceiveResult(from.Slot, received)
 	}
@@ -317,9 +323,7 @@ func (s *scheduler) handleTick() {
 	}
 	s.collector.HandleTick(now)
 	s.failures.HandleTick(now)
-	s.fetches.getGate().HandleTick(now)
-	s.fetches.continueDrain()
-	s.fetches.removeEndedJobs()
+	s.fetches.handleTick(now)
 	s.streams.handleTick(now)
 	s.steps.handleTick()
 	s.admission.handleTick()
@@ -332,7 +336,7 @@ func (s *scheduler) handleTick() {
 
 func (s *scheduler) endTerm() {
 	s.term.markEnded()
-	s.fetches.revokeAttempts()
+	s.fetches.endTerm()
 	// The gate is closed before the answers below pass it, because no further confirmation arrives.
 	s.outputs.Close()
 	s.tasks.Close()

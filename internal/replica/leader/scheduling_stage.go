@@ -12,11 +12,12 @@ type SchedulingStage struct {
 	stage platform.Stage
 	// scheduler is nil unless the replica has a Leader, as far as this stage has learned.
 	scheduler *scheduler
+	archive   ledgerArchive
 }
 
 // NewSchedulingStage takes over the flush function of stage.
 func NewSchedulingStage(stage platform.Stage) *SchedulingStage {
-	s := &SchedulingStage{stage: stage}
+	s := &SchedulingStage{stage: stage, archive: ledgerArchive{loop: stage}}
 	stage.SetFlush(func() {
 		if s.scheduler != nil {
 			s.scheduler.flushOutputs()
@@ -48,4 +49,17 @@ func (s *SchedulingStage) Receive(from platform.NodeID, frame *peerpb.Frame) {
 	if s.scheduler != nil {
 		s.scheduler.receiveFrame(from, frame)
 	}
+}
+
+// ReportAttempts answers a later leader's queries about the claims of this replica's ended terms.
+func (s *SchedulingStage) ReportAttempts(attempts []*peerpb.AttemptReference) (reports []*peerpb.AttemptReport) {
+	for _, attempt := range attempts {
+		if serving := s.scheduler; serving != nil && serving.fetches.ledger != nil && serving.fetches.ledger.claimant == attempt.Claimant {
+			// This stage has yet to learn that the term has ended.
+			reports = append(reports, &peerpb.AttemptReport{Attempt: attempt, IsInFlight: true})
+		} else {
+			reports = append(reports, s.archive.reportAttempt(attempt))
+		}
+	}
+	return reports
 }

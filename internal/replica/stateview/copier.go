@@ -36,6 +36,7 @@ type AppliedEntry struct {
 
 	// The remaining fields are those of engine.Result. No transaction of Replays is partial.
 	Cancellations                []Cancellation
+	Resolutions                  []engine.ResolutionStatus
 	ClaimedFetches, EndedFetches []FetchKey
 	Replays                      []Transaction
 }
@@ -101,6 +102,7 @@ func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, resul
 		Work: c.copyNewWork(entry, result), Index: index, StateHash: stateHash, Summary: c.summary,
 		RandomSeed: c.buffers.Clone(entry.RandomSeed), Replays: make([]Transaction, len(result.Replays)),
 		ClaimedFetches: ListFetchKeys(result.Claimed), EndedFetches: ListFetchKeys(result.EndedFetches),
+		Resolutions: slices.Clone(result.Resolutions),
 	}
 	for i, id := range slices.Concat(entry.Cancellations, entry.Terminations)[:len(result.Cancellations)] {
 		applied.Cancellations = append(applied.Cancellations, c.reader.GetCancellation(id, result.Cancellations[i]))
@@ -131,6 +133,11 @@ func (c *Copier) copyNewWork(entry *enginepb.Entry, result *engine.Result) (work
 	})
 	for _, key := range ListFetchKeys(result.Claimed) {
 		work.PendingFetches = c.appendFetch(work.PendingFetches, key, new(0))
+	}
+	for _, reply := range entry.FetchReplies {
+		if engine.IsUnusableReply(reply.Choice) {
+			work.PendingFetches = c.appendFetch(work.PendingFetches, FetchKey{reply.Transaction, reply.Choice.Operation}, new(0))
+		}
 	}
 	for _, update := range entry.FetchUpdates {
 		work.PendingFetches = c.appendFetch(work.PendingFetches, FetchKey{update.Transaction, update.Operation}, new(0))

@@ -35,19 +35,16 @@ func viewTransaction(t *engine.Transaction) Transaction {
 	return view
 }
 
-func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetch {
+func viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetch {
 	state := operation.Fetch
-	var decodesReply *bool
-	if state != nil {
-		decodesReply = state.DecodesReply
-	}
 	return Fetch{
 		Transaction: viewTransaction(t), Endpoint: operation.Endpoint, Body: operation.Body, Digest: operation.Digest,
-		Operation: operation.Id, IsClaimed: operation.Claimed, HasTimeout: operation.TimeoutTime != 0,
-		HasState: state != nil, FirstSendTime: state.GetFirstSendTime(), RetryTime: state.GetRetryTime(),
-		UnverifiedReply: state.GetUnverifiedReply(), SourceSendTime: r.state.GetSourceSendTime(t.Number),
-		FetchID: operation.FetchId, DecodesReply: decodesReply,
-		IsHeld: r.state.IsRequestHeld(t, operation),
+		Operation: operation.Id, FetchID: operation.FetchId, IsClaimed: operation.Claimed,
+		HoldsUnusableReply: t.HoldsUnusableReply(operation), Deployment: t.Deployment,
+		IsReadOnly: state.IsReadOnly, MayBeProcessed: state.MayBeProcessed, HasFailed: state.HasFailed,
+		WasIdempotent: state.WasIdempotent, IsHeld: state.Hold != nil, IsHeldByRestore: state.Hold.GetIsFromRestore(),
+		ClaimCount: state.ClaimCount, Claimant: state.Claimant, FirstSendTime: state.FirstSendTime, RetryTime: state.RetryTime,
+		UnverifiedReply: state.UnverifiedReply, DecodesReply: state.DecodesReply,
 	}
 }
 
@@ -79,7 +76,7 @@ func (r Reader) GetCancellation(id string, status engine.CancelStatus) Cancellat
 func (r Reader) FindFetch(key FetchKey) (view Fetch, isPending bool) {
 	if t := r.state.FindTransaction(key.Transaction); t != nil {
 		if operation := t.FindPending(key.Operation); operation != nil && engine.IsFetch(operation) {
-			return r.viewFetch(t, operation), true
+			return viewFetch(t, operation), true
 		}
 	}
 	return Fetch{}, false
@@ -90,7 +87,7 @@ func (r Reader) visitPendingFetches(number uint64, visit func(Fetch)) {
 	t := r.state.FindTransaction(number)
 	for _, operation := range t.Pending {
 		if engine.IsFetch(operation) {
-			visit(r.viewFetch(t, operation))
+			visit(viewFetch(t, operation))
 		}
 	}
 }
@@ -143,7 +140,7 @@ func (Reader) visitRunnable(result *engine.Result, visit func(Transaction)) {
 func (r Reader) visitNewFetches(result *engine.Result, visit func(Fetch)) {
 	for _, fetch := range engine.VisitFetches(result.Fetches) {
 		if fetch.Transaction.FindPending(fetch.Operation.Id) == fetch.Operation {
-			visit(r.viewFetch(fetch.Transaction, fetch.Operation))
+			visit(viewFetch(fetch.Transaction, fetch.Operation))
 		}
 	}
 }

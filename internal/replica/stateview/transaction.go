@@ -92,20 +92,21 @@ type Fetch struct {
 	Endpoint    string
 	Body        []byte
 	// Digest and FetchID are the operation's, which its choice repeats.
-	Digest, FetchID       uint64
-	Operation             uint32
-	IsClaimed, HasTimeout bool
+	Digest, FetchID uint64
+	Operation       uint32
+	IsClaimed       bool
+	// HoldsUnusableReply and Deployment are those of the engine.Transaction.
+	HoldsUnusableReply bool
+	Deployment         uint32
 
-	// HasState is set if the operation has an enginepb.FetchState, from which the next three fields are taken.
-	HasState                 bool
-	FirstSendTime, RetryTime int64
-	UnverifiedReply          *enginepb.UnverifiedReply
-	// DecodesReply is that of the enginepb.FetchState. It is immutable.
-	DecodesReply *bool
-	// SourceSendTime is engine.State.GetSourceSendTime.
-	SourceSendTime int64
-	// IsHeld is engine.State.IsRequestHeld.
-	IsHeld bool
+	// The remaining fields are those of the enginepb.FetchState. DecodesReply is immutable.
+	IsReadOnly, MayBeProcessed, HasFailed, WasIdempotent bool
+	IsHeld, IsHeldByRestore                              bool
+	ClaimCount                                           uint32
+	Claimant                                             uint64
+	FirstSendTime, RetryTime                             int64
+	UnverifiedReply                                      *enginepb.UnverifiedReply
+	DecodesReply                                         *bool
 }
 
 // GetKey returns the key of the operation.

@@ -12,7 +12,7 @@ func declareEndpoints() (declarations []*enginepb.EndpointDeclaration) {
 	for _, name := range slices.Sorted(maps.Keys(endpoints)) {
 		endpoint := endpoints[name]
 		declarations = append(declarations, &enginepb.EndpointDeclaration{
-			Name: name, Idempotent: endpoint.Idempotent, MaxConcurrency: uint32(endpoint.MaxConcurrency),
+			Name: name, ReadOnly: endpoint.ReadOnly, Idempotent: endpoint.Idempotent, MaxConcurrency: uint32(endpoint.MaxConcurrency),
 		})
 	}
 	return declarations

@@ -42,17 +42,19 @@ type FetchFaults struct {
 	HTTPStatus int
 	// RetryAfter is set in the replies with HTTPStatus.
 	RetryAfter time.Duration
-	// SurplusHTTPStatus, unless zero, is read from a shared connection in place of the reply.
+	// SurplusHTTPStatus, unless zero, is read from a shared connection in place of the reply. Only read-only requests
+	// share connections.
 	SurplusHTTPStatus int
 	// ReplyDelay is added to the delay of every reply.
 	ReplyDelay time.Duration
-	// KeyRetention is the setting of every endpoint.
-	KeyRetention time.Duration
+	// KeyRetention and Timeout are the settings of every endpoint. No attempt ends by Timeout.
+	KeyRetention, Timeout time.Duration
 }
 
 // endpoints have few slots, so that requests queue.
 var endpoints = map[string]platform.Endpoint{
-	settlement.FuelPriceEndpoint: {Idempotent: true, MaxConcurrency: 16},
+	script.ReadOnlyEndpoint:      {ReadOnly: true, Idempotent: true, MaxConcurrency: 2},
+	settlement.FuelPriceEndpoint: {ReadOnly: true, Idempotent: true, MaxConcurrency: 16},
 	script.IdempotentEndpoint:    {Idempotent: true, MaxConcurrency: 2},
 	script.OneShotEndpoint:       {MaxConcurrency: 2},
 }
@@ -69,7 +71,7 @@ func (f fetcher) SetConfiguration(*enginepb.Configuration) {}
 func (f fetcher) GetEndpoint(name string) (platform.Endpoint, bool) {
 	endpoint, isConfigured := endpoints[name]
 	endpoint.PublicKeys = strconv.Itoa(int(f.node.cluster.World.Now() / keyChangeInterval))
-	endpoint.KeyRetention = f.node.cluster.FetchFaults.KeyRetention
+	endpoint.KeyRetention, endpoint.Timeout = f.node.cluster.FetchFaults.KeyRetention, f.node.cluster.FetchFaults.Timeout
 	return endpoint, isConfigured
 }
 
@@ -127,8 +129,7 @@ func (f fetcher) serveRequest(request platform.FetchRequest) platform.FetchResul
 	c, isIdempotent := f.node.cluster, endpoints[request.Endpoint].Idempotent
 	result, isKnown := c.replies[request.IdempotencyKey]
 	if !isKnown {
-		body := fmt.Appendf(nil, `{"price":%d,"serial":%d}`, 1+c.random.IntN(MaxPrice), c.random.Uint32())
-		result = platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: http.StatusOK, Body: body}
+		result = platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: http.StatusOK, Body: c.drawQuote()}
 	}
 	if isIdempotent {
 		c.replies[request.IdempotencyKey] = result
@@ -144,10 +145,14 @@ func (f fetcher) serveRequest(request platform.FetchRequest) platform.FetchResul
 		c.Checker.ObserveFetch(f.node.ID, request, isIdempotent, result)
 		f.runHook(FetchServed, request)
 	}
-	if status := c.FetchFaults.SurplusHTTPStatus; status != 0 && isIdempotent && !request.NeedsOwnConnection {
+	if status := c.FetchFaults.SurplusHTTPStatus; status != 0 && endpoints[request.Endpoint].ReadOnly && !request.NeedsOwnConnection {
 		return platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: status, IsConnectionShared: true}
 	}
 	return result
+}
+
+func (c *Cluster) drawQuote() []byte {
+	return fmt.Appendf(nil, `{"price":%d,"serial":%d}`, 1+c.random.IntN(MaxPrice), c.random.Uint32())
 }
 
 func (f fetcher) drawFailure(body []byte) platform.FetchResult {

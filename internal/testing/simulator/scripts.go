@@ -78,7 +78,7 @@ func (w *workload) drawInstruction(depth int, hasDeadline bool) script.Instructi
 		}
 		instruction.IsUntyped = destination.Key != checker.OrderedTopic.Key && w.drawRejection(0.15)
 	case script.KindFetch:
-		instruction.Key = drawElement(w.random, script.IdempotentEndpoint, script.OneShotEndpoint, script.OneShotEndpoint)
+		instruction.Key = drawElement(w.random, script.ReadOnlyEndpoint, script.IdempotentEndpoint, script.OneShotEndpoint, script.OneShotEndpoint)
 		if w.drawChance(0.3) {
 			instruction.Duration = w.drawDelay()
 		}

@@ -55,6 +55,7 @@ func startWorkload(c *Cluster, duration time.Duration, actionCount int) {
 		w.startDeposit(account, initialBalance)
 	}
 	w.scheduleRebuild(duration)
+	w.scheduleReconciliations(duration)
 	actions := drawSubset(c.random, 0.75, workloadActions)
 	maxBurstSize := drawElement(c.random, 1, 4, 12)
 	for actionCount > 0 {

@@ -53,30 +53,12 @@ func checkMaintenanceAborts(x *index, e *Evaluation) {
 		}
 		if maintenance := x.getMaintenance(t.outcome.Received); maintenance != nil {
 			code := t.getCode()
-			hasLostReply := code == "outcome_unknown" && !t.hasUnusableReply() && !x.mayBeRejectedAfterHandover(t) && !t.mayHaveFetchTimeout()
+			hasLostReply := code == "outcome_unknown" && !t.hasUnusableReply() && !t.mayHaveFetchTimeout()
 			isUnsent := code == "fetch_failed" && len(t.fetches) == 0 && !t.mayHaveFetchTimeout()
 			hasFailed := code == "lock_timeout" || hasLostReply || isUnsent || code != "" && !x.isAbortJustified(t)
 			e.require(!hasFailed, "%s aborted at %v with %s during %s, after %d requests: %s", t.id, t.outcome.Received, code, maintenance.Name, len(t.fetches), t.outcome.Error)
 		}
 	}
-}
-
-// mayBeRejectedAfterHandover reports whether t's idempotent request was rejected, and its group's term may have changed
-// while t was runnable. A handover does not wait for such a request, so the next leader cannot rule out that it was processed.
-func (x *index) mayBeRejectedAfterHandover(t *transaction) bool {
-	if t.start.Input.Endpoint == schema.AtMostOnceFeed || !t.hasRejectedRequest() {
-		return false
-	}
-	resumed, termBefore := t.getEarliestResumption(), uint64(0)
-	for _, status := range x.Statuses {
-		if status.Node.Group == t.outcome.Group && status.Serving && status.Role == "leader" && status.Received < resumed {
-			termBefore = max(termBefore, status.Term)
-		}
-	}
-	return !slices.ContainsFunc(x.Statuses, func(status *record.Status) bool {
-		return status.Node.Group == t.outcome.Group && status.Serving && status.Role == "leader" &&
-			status.Term == termBefore && t.outcome.Received < status.Sent
-	})
 }
 
 // checkMaintenanceCalls requires that the Go client's valid writes and its reads succeed during maintenance.

@@ -1,10 +1,8 @@
 package checker
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
@@ -34,21 +32,9 @@ func rejectMaintainedContract(termIncrement uint64) func(*fixture) {
 	}
 }
 
-// A graceful handover does not wait for idempotent requests, so operations.no-abort has to accept this abort.
-func TestKnownIssueMaintenanceMayMakeARejectionUncertain(t *testing.T) {
-	f := newFixture()
-	rejectMaintainedContract(1)(f)
-	var evaluation Evaluation
-	checkMaintenanceAborts(buildIndex(&f.History), &evaluation)
-	var violation error
-	if evaluation.ViolationCount == 0 {
-		violation = errors.New("the checker accepts outcome_unknown after a handover, although no reply was lost")
-	}
-	testkit.ExpectFailure(t, violation)
-}
-
 // operationDefects are the defects for the claims on security, operations, inspection, monitoring and backups.
 var operationDefects = []defect{
+	{"operations.no-abort", "rejection that a handover makes uncertain", rejectMaintainedContract(1)},
 	{"security.valid-admitted", "valid token denied", setAccessCode(2300, "unauthenticated")},
 	{"security.valid-admitted", "early expiry", setAccessCode(100, "unauthenticated")},
 	{"security.valid-admitted", "application denied", func(f *fixture) { f.getWrite("refused").Code = "permission_denied" }},

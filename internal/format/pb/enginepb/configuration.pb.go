@@ -169,7 +169,6 @@ type EndpointDeclaration struct {
 	// Ed25519 keys of 32 bytes.
 	PublicKeys     [][]byte `protobuf:"bytes,4,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
 	MaxConcurrency uint32   `protobuf:"varint,5,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
-	PipelineDepth  uint32   `protobuf:"varint,6,opt,name=pipeline_depth,json=pipelineDepth,proto3" json:"pipeline_depth,omitempty"`
 	Timeout        int64    `protobuf:"varint,7,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// How long the service remembers an idempotency key.
 	KeyRetention int64 `protobuf:"varint,8,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
@@ -246,13 +245,6 @@ func (x *EndpointDeclaration) GetMaxConcurrency() uint32 {
 	return 0
 }
 
-func (x *EndpointDeclaration) GetPipelineDepth() uint32 {
-	if x != nil {
-		return x.PipelineDepth
-	}
-	return 0
-}
-
 func (x *EndpointDeclaration) GetTimeout() int64 {
 	if x != nil {
 		return x.Timeout
@@ -297,7 +289,7 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId\"\xcb\x02\n" +
+	" \x01(\tR\tclusterId\"\xaa\x02\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +
@@ -306,13 +298,12 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"idempotent\x12\x1f\n" +
 	"\vpublic_keys\x18\x04 \x03(\fR\n" +
 	"publicKeys\x12'\n" +
-	"\x0fmax_concurrency\x18\x05 \x01(\rR\x0emaxConcurrency\x12%\n" +
-	"\x0epipeline_depth\x18\x06 \x01(\rR\rpipelineDepth\x12\x18\n" +
+	"\x0fmax_concurrency\x18\x05 \x01(\rR\x0emaxConcurrency\x12\x18\n" +
 	"\atimeout\x18\a \x01(\x03R\atimeout\x12#\n" +
 	"\rkey_retention\x18\b \x01(\x03R\fkeyRetention\x12!\n" +
 	"\fsecret_names\x18\t \x03(\tR\vsecretNames\x12\x1b\n" +
 	"\tread_only\x18\n" +
-	" \x01(\bR\breadOnlyB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	" \x01(\bR\breadOnlyJ\x04\b\x06\x10\aB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_configuration_proto_rawDescOnce sync.Once

@@ -190,11 +190,6 @@ func (m *EndpointDeclaration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.PipelineDepth != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PipelineDepth))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.MaxConcurrency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxConcurrency))
 		i--
@@ -307,9 +302,6 @@ func (m *EndpointDeclaration) SizeVT() (n int) {
 	}
 	if m.MaxConcurrency != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxConcurrency))
-	}
-	if m.PipelineDepth != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PipelineDepth))
 	}
 	if m.Timeout != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timeout))
@@ -768,25 +760,6 @@ func (m *EndpointDeclaration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxConcurrency |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PipelineDepth", wireType)
-			}
-			m.PipelineDepth = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PipelineDepth |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1349,25 +1322,6 @@ func (m *EndpointDeclaration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxConcurrency |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PipelineDepth", wireType)
-			}
-			m.PipelineDepth = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PipelineDepth |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -82,12 +82,11 @@ func (ResolutionAction) EnumDescriptor() ([]byte, []int) {
 	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{0}
 }
 
-// FetchState is what a later leader must know about a pending fetch. A fetch that was issued before its group had a
-// Configuration has none.
+// FetchState is what Apply and a later leader know about a pending fetch.
 type FetchState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No attempt that the service may have processed was sent before this time. Zero means that there is no such
-	// attempt, and that the next one needs a FetchClaim.
+	// attempt.
 	FirstSendTime   int64            `protobuf:"varint,1,opt,name=first_send_time,json=firstSendTime,proto3" json:"first_send_time,omitempty"`
 	UnverifiedReply *UnverifiedReply `protobuf:"bytes,2,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
 	// The service has asked for no attempt before this time.
@@ -100,6 +99,13 @@ type FetchState struct {
 	HasFailed bool `protobuf:"varint,6,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
 	// If set, no attempt starts until a FetchResolution ends the hold.
 	Hold *RequestHold `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
+	// The number of granted claims, and FetchClaim.claimant of the last one.
+	ClaimCount uint32 `protobuf:"varint,8,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	Claimant   uint64 `protobuf:"fixed64,9,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	// The endpoint was idempotent at the last claim. Otherwise the service may not know the key of that attempt.
+	WasIdempotent bool `protobuf:"varint,10,opt,name=was_idempotent,json=wasIdempotent,proto3" json:"was_idempotent,omitempty"`
+	// FetchResolution.call_id of the last RESOLUTION_ACTION_SEND.
+	SendCallId uint64 `protobuf:"fixed64,11,opt,name=send_call_id,json=sendCallId,proto3" json:"send_call_id,omitempty"`
 	// Operation.decodes_reply. From format version 4.
 	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
 	// The fetch was in a backup, or was issued while the policy of a restore was to hold. From format version 4.
@@ -187,6 +193,34 @@ func (x *FetchState) GetHold() *RequestHold {
 	return nil
 }
 
+func (x *FetchState) GetClaimCount() uint32 {
+	if x != nil {
+		return x.ClaimCount
+	}
+	return 0
+}
+
+func (x *FetchState) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
+	}
+	return 0
+}
+
+func (x *FetchState) GetWasIdempotent() bool {
+	if x != nil {
+		return x.WasIdempotent
+	}
+	return false
+}
+
+func (x *FetchState) GetSendCallId() uint64 {
+	if x != nil {
+		return x.SendCallId
+	}
+	return 0
+}
+
 func (x *FetchState) GetDecodesReply() bool {
 	if x != nil && x.DecodesReply != nil {
 		return *x.DecodesReply
@@ -203,10 +237,12 @@ func (x *FetchState) GetPrecedesRelease() bool {
 
 // UnverifiedReply is a 2xx reply whose signature matched none of the endpoint's keys.
 type UnverifiedReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HttpStatus    uint32                 `protobuf:"varint,1,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
-	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	HttpStatus uint32                 `protobuf:"varint,1,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
+	Body       []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	Signature  []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Like Choice.signed_body.
+	SignedBody    []byte `protobuf:"bytes,4,opt,name=signed_body,json=signedBody,proto3" json:"signed_body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,7 +298,14 @@ func (x *UnverifiedReply) GetSignature() []byte {
 	return nil
 }
 
-// FetchUpdate changes the FetchState of a pending fetch.
+func (x *UnverifiedReply) GetSignedBody() []byte {
+	if x != nil {
+		return x.SignedBody
+	}
+	return nil
+}
+
+// FetchUpdate reports that an attempt has failed or cannot start. It ends the claim.
 type FetchUpdate struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -270,10 +313,9 @@ type FetchUpdate struct {
 	// These replace the fields of the same name unless they are zero.
 	UnverifiedReply *UnverifiedReply `protobuf:"bytes,3,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
 	RetryTime       int64            `protobuf:"varint,4,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
-	// No attempt was processed, and none is in flight.
-	ReleasesClaim bool `protobuf:"varint,5,opt,name=releases_claim,json=releasesClaim,proto3" json:"releases_claim,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayBeProcessed  bool             `protobuf:"varint,6,opt,name=may_be_processed,json=mayBeProcessed,proto3" json:"may_be_processed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FetchUpdate) Reset() {
@@ -334,9 +376,9 @@ func (x *FetchUpdate) GetRetryTime() int64 {
 	return 0
 }
 
-func (x *FetchUpdate) GetReleasesClaim() bool {
+func (x *FetchUpdate) GetMayBeProcessed() bool {
 	if x != nil {
-		return x.ReleasesClaim
+		return x.MayBeProcessed
 	}
 	return false
 }
@@ -406,14 +448,17 @@ func (x *RequestHold) GetIsFromRestore() bool {
 
 // FetchResolution is an operator's answer to a pending fetch.
 type FetchResolution struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	Operation     uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
-	Action        ResolutionAction       `protobuf:"varint,3,opt,name=action,proto3,enum=reprise.engine.v1.ResolutionAction" json:"action,omitempty"`
-	// The JSON body, for RESOLUTION_ACTION_REPLY.
-	Reply []byte `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId  string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	IdempotencyKey string                 `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	Action         ResolutionAction       `protobuf:"varint,3,opt,name=action,proto3,enum=reprise.engine.v1.ResolutionAction" json:"action,omitempty"`
+	// The body and the status that the service has answered, or zero values.
+	Reply      []byte `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
+	HttpStatus uint32 `protobuf:"varint,6,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
 	// The authenticated subject, or empty in a cluster without credentials.
-	Operator      string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	Operator string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	// It is the same in each repetition of a call, and not zero.
+	CallId        uint64 `protobuf:"fixed64,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,11 +500,11 @@ func (x *FetchResolution) GetTransactionId() string {
 	return ""
 }
 
-func (x *FetchResolution) GetOperation() uint32 {
+func (x *FetchResolution) GetIdempotencyKey() string {
 	if x != nil {
-		return x.Operation
+		return x.IdempotencyKey
 	}
-	return 0
+	return ""
 }
 
 func (x *FetchResolution) GetAction() ResolutionAction {
@@ -476,6 +521,13 @@ func (x *FetchResolution) GetReply() []byte {
 	return nil
 }
 
+func (x *FetchResolution) GetHttpStatus() uint32 {
+	if x != nil {
+		return x.HttpStatus
+	}
+	return 0
+}
+
 func (x *FetchResolution) GetOperator() string {
 	if x != nil {
 		return x.Operator
@@ -483,11 +535,18 @@ func (x *FetchResolution) GetOperator() string {
 	return ""
 }
 
+func (x *FetchResolution) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
 var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xa8\x03\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xae\x04\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
@@ -499,33 +558,45 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\x10may_be_processed\x18\x05 \x01(\bR\x0emayBeProcessed\x12\x1d\n" +
 	"\n" +
 	"has_failed\x18\x06 \x01(\bR\thasFailed\x122\n" +
-	"\x04hold\x18\a \x01(\v2\x1e.reprise.engine.v1.RequestHoldR\x04hold\x12(\n" +
+	"\x04hold\x18\a \x01(\v2\x1e.reprise.engine.v1.RequestHoldR\x04hold\x12\x1f\n" +
+	"\vclaim_count\x18\b \x01(\rR\n" +
+	"claimCount\x12\x1a\n" +
+	"\bclaimant\x18\t \x01(\x06R\bclaimant\x12%\n" +
+	"\x0ewas_idempotent\x18\n" +
+	" \x01(\bR\rwasIdempotent\x12 \n" +
+	"\fsend_call_id\x18\v \x01(\x06R\n" +
+	"sendCallId\x12(\n" +
 	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12)\n" +
 	"\x10precedes_release\x18\x0f \x01(\bR\x0fprecedesReleaseB\x10\n" +
-	"\x0e_decodes_reply\"d\n" +
+	"\x0e_decodes_reply\"\x85\x01\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xe2\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vsigned_body\x18\x04 \x01(\fR\n" +
+	"signedBody\"\xeb\x01\n" +
 	"\vFetchUpdate\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12M\n" +
 	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
-	"retry_time\x18\x04 \x01(\x03R\tretryTime\x12%\n" +
-	"\x0ereleases_claim\x18\x05 \x01(\bR\rreleasesClaim\"n\n" +
+	"retry_time\x18\x04 \x01(\x03R\tretryTime\x12(\n" +
+	"\x10may_be_processed\x18\x06 \x01(\bR\x0emayBeProcessedJ\x04\b\x05\x10\x06\"n\n" +
 	"\vRequestHold\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12&\n" +
-	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\"\xc5\x01\n" +
+	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\"\x8a\x02\n" +
 	"\x0fFetchResolution\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\rR\toperation\x12;\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12;\n" +
 	"\x06action\x18\x03 \x01(\x0e2#.reprise.engine.v1.ResolutionActionR\x06action\x12\x14\n" +
-	"\x05reply\x18\x04 \x01(\fR\x05reply\x12\x1a\n" +
-	"\boperator\x18\x05 \x01(\tR\boperator*\xa9\x01\n" +
+	"\x05reply\x18\x04 \x01(\fR\x05reply\x12\x1f\n" +
+	"\vhttp_status\x18\x06 \x01(\rR\n" +
+	"httpStatus\x12\x1a\n" +
+	"\boperator\x18\x05 \x01(\tR\boperator\x12\x17\n" +
+	"\acall_id\x18\a \x01(\x06R\x06callId*\xa9\x01\n" +
 	"\x10ResolutionAction\x12!\n" +
 	"\x1dRESOLUTION_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RESOLUTION_ACTION_REPLY\x10\x01\x12\x1a\n" +

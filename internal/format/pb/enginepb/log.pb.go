@@ -310,16 +310,17 @@ type Entry struct {
 	Acknowledgments   []*Acknowledgment   `protobuf:"bytes,6,rep,name=acknowledgments,proto3" json:"acknowledgments,omitempty"`
 	Starts            []*Start            `protobuf:"bytes,7,rep,name=starts,proto3" json:"starts,omitempty"`
 	// Scheduled starts that the leader has resolved, whether or not they are in starts.
-	ResolvedScheduledStarts []uint64      `protobuf:"varint,8,rep,packed,name=resolved_scheduled_starts,json=resolvedScheduledStarts,proto3" json:"resolved_scheduled_starts,omitempty"`
-	Messages                []*Message    `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
-	Cancellations           []string      `protobuf:"bytes,10,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
-	Terminations            []string      `protobuf:"bytes,80,rep,name=terminations,proto3" json:"terminations,omitempty"`
-	Chunks                  []*Chunk      `protobuf:"bytes,11,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	FetchReplies            []*FetchReply `protobuf:"bytes,12,rep,name=fetch_replies,json=fetchReplies,proto3" json:"fetch_replies,omitempty"`
-	Steps                   []*Step       `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
-	Migrations              []*Migration  `protobuf:"bytes,30,rep,name=migrations,proto3" json:"migrations,omitempty"`
-	FetchClaims             []*FetchClaim `protobuf:"bytes,14,rep,name=fetch_claims,json=fetchClaims,proto3" json:"fetch_claims,omitempty"`
-	Decisions               []*Decision   `protobuf:"bytes,15,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	ResolvedScheduledStarts []uint64           `protobuf:"varint,8,rep,packed,name=resolved_scheduled_starts,json=resolvedScheduledStarts,proto3" json:"resolved_scheduled_starts,omitempty"`
+	Messages                []*Message         `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
+	Cancellations           []string           `protobuf:"bytes,10,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
+	Terminations            []string           `protobuf:"bytes,80,rep,name=terminations,proto3" json:"terminations,omitempty"`
+	Chunks                  []*Chunk           `protobuf:"bytes,11,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	FetchResolutions        []*FetchResolution `protobuf:"bytes,110,rep,name=fetch_resolutions,json=fetchResolutions,proto3" json:"fetch_resolutions,omitempty"`
+	FetchReplies            []*FetchReply      `protobuf:"bytes,12,rep,name=fetch_replies,json=fetchReplies,proto3" json:"fetch_replies,omitempty"`
+	Steps                   []*Step            `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
+	Migrations              []*Migration       `protobuf:"bytes,30,rep,name=migrations,proto3" json:"migrations,omitempty"`
+	FetchClaims             []*FetchClaim      `protobuf:"bytes,14,rep,name=fetch_claims,json=fetchClaims,proto3" json:"fetch_claims,omitempty"`
+	Decisions               []*Decision        `protobuf:"bytes,15,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// Finished transactions that every replica replays again.
 	ReplayRequests []uint64 `protobuf:"varint,16,rep,packed,name=replay_requests,json=replayRequests,proto3" json:"replay_requests,omitempty"`
 	// How many due timers fire, and how many waiters of mass wake-ups are visited.
@@ -477,6 +478,13 @@ func (x *Entry) GetTerminations() []string {
 func (x *Entry) GetChunks() []*Chunk {
 	if x != nil {
 		return x.Chunks
+	}
+	return nil
+}
+
+func (x *Entry) GetFetchResolutions() []*FetchResolution {
+	if x != nil {
+		return x.FetchResolutions
 	}
 	return nil
 }
@@ -2336,12 +2344,13 @@ func (x *FetchReply) GetChoice() *programpb.Choice {
 	return nil
 }
 
-// FetchClaim allows the process that proposed it to send one request to an endpoint that is not
-// idempotent. Only the first claim of an operation succeeds.
+// FetchClaim allows the leader that proposed it one attempt of a request with effects. It is void while another claim exists.
 type FetchClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Operation     uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Operation   uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Identifies the leader's node and term.
+	Claimant      uint64 `protobuf:"fixed64,3,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2386,6 +2395,13 @@ func (x *FetchClaim) GetTransaction() uint64 {
 func (x *FetchClaim) GetOperation() uint32 {
 	if x != nil {
 		return x.Operation
+	}
+	return 0
+}
+
+func (x *FetchClaim) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
 	}
 	return 0
 }
@@ -2564,7 +2580,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa8\x0e\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xf9\x0e\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2581,7 +2597,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\rcancellations\x18\n" +
 	" \x03(\tR\rcancellations\x12\"\n" +
 	"\fterminations\x18P \x03(\tR\fterminations\x120\n" +
-	"\x06chunks\x18\v \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x12B\n" +
+	"\x06chunks\x18\v \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x12O\n" +
+	"\x11fetch_resolutions\x18n \x03(\v2\".reprise.engine.v1.FetchResolutionR\x10fetchResolutions\x12B\n" +
 	"\rfetch_replies\x18\f \x03(\v2\x1d.reprise.engine.v1.FetchReplyR\ffetchReplies\x12-\n" +
 	"\x05steps\x18\r \x03(\v2\x17.reprise.engine.v1.StepR\x05steps\x12<\n" +
 	"\n" +
@@ -2763,11 +2780,12 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"FetchReply\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x122\n" +
-	"\x06choice\x18\x02 \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\"L\n" +
+	"\x06choice\x18\x02 \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\"h\n" +
 	"\n" +
 	"FetchClaim\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\rR\toperation\"\x81\x02\n" +
+	"\toperation\x18\x02 \x01(\rR\toperation\x12\x1a\n" +
+	"\bclaimant\x18\x03 \x01(\x06R\bclaimant\"\x81\x02\n" +
 	"\x04Step\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1e\n" +
 	"\n" +
@@ -2874,16 +2892,17 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*FetchClaim)(nil),          // 25: reprise.engine.v1.FetchClaim
 	(*Step)(nil),                // 26: reprise.engine.v1.Step
 	(*Decision)(nil),            // 27: reprise.engine.v1.Decision
-	(*ShardMap)(nil),            // 28: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 29: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 30: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 31: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 32: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 33: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 34: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 35: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 36: reprise.program.v1.Choice
-	(*WaitCheck)(nil),           // 37: reprise.engine.v1.WaitCheck
+	(*FetchResolution)(nil),     // 28: reprise.engine.v1.FetchResolution
+	(*ShardMap)(nil),            // 29: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 30: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 31: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 32: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 33: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 34: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 35: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 36: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 37: reprise.program.v1.Choice
+	(*WaitCheck)(nil),           // 38: reprise.engine.v1.WaitCheck
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	8,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
@@ -2892,47 +2911,48 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	12, // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
 	13, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
 	15, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	24, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	26, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
-	9,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	25, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	27, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
-	5,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	6,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
-	28, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	29, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	30, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	31, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	4,  // 17: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
-	0,  // 18: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	7,  // 19: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	0,  // 20: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	32, // 21: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	1,  // 22: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	26, // 23: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	14, // 24: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	33, // 25: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	17, // 26: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	2,  // 27: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	34, // 28: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	35, // 29: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	36, // 30: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	37, // 31: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	23, // 32: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	22, // 33: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	18, // 34: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	21, // 35: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	20, // 36: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	19, // 37: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
-	20, // 38: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
-	14, // 39: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	36, // 40: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	23, // 41: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	28, // 6: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
+	24, // 7: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	26, // 8: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	9,  // 9: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
+	25, // 10: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	27, // 11: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	5,  // 12: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	6,  // 13: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
+	29, // 14: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	30, // 15: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	31, // 16: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	32, // 17: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	4,  // 18: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
+	0,  // 19: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	7,  // 20: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	0,  // 21: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	33, // 22: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	1,  // 23: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	26, // 24: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	14, // 25: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	34, // 26: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	17, // 27: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	2,  // 28: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	35, // 29: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	36, // 30: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	37, // 31: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	38, // 32: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	23, // 33: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	22, // 34: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	18, // 35: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	21, // 36: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	20, // 37: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	19, // 38: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
+	20, // 39: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
+	14, // 40: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	37, // 41: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	23, // 42: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }

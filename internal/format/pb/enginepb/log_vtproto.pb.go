@@ -53,6 +53,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FetchResolutions) > 0 {
+		for iNdEx := len(m.FetchResolutions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FetchResolutions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.EvictionBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictionBytes))
 		i--
@@ -2076,6 +2090,12 @@ func (m *FetchClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Claimant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Claimant))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Operation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Operation))
 		i--
@@ -2284,6 +2304,10 @@ func (m *Entry) ResetVT() {
 		f16 := m.Migrations[:0]
 		f17 := m.BarrierGroups[:0]
 		f18 := m.Terminations[:0]
+		for _, mm := range m.FetchResolutions {
+			mm.Reset()
+		}
+		f19 := m.FetchResolutions[:0]
 		m.Reset()
 		m.DeploymentChanges = f0
 		m.Acknowledgments = f1
@@ -2304,6 +2328,7 @@ func (m *Entry) ResetVT() {
 		m.Migrations = f16
 		m.BarrierGroups = f17
 		m.Terminations = f18
+		m.FetchResolutions = f19
 	}
 }
 func (m *Entry) ReturnToVTPool() {
@@ -2495,6 +2520,12 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.EvictionBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictionBytes))
+	}
+	if len(m.FetchResolutions) > 0 {
+		for _, e := range m.FetchResolutions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3134,6 +3165,9 @@ func (m *FetchClaim) SizeVT() (n int) {
 	}
 	if m.Operation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Operation))
+	}
+	if m.Claimant != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4521,6 +4555,47 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchResolutions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.FetchResolutions) == cap(m.FetchResolutions) {
+				m.FetchResolutions = append(m.FetchResolutions, &FetchResolution{})
+			} else {
+				m.FetchResolutions = m.FetchResolutions[:len(m.FetchResolutions)+1]
+				if m.FetchResolutions[len(m.FetchResolutions)-1] == nil {
+					m.FetchResolutions[len(m.FetchResolutions)-1] = &FetchResolution{}
+				}
+			}
+			if err := m.FetchResolutions[len(m.FetchResolutions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8407,6 +8482,16 @@ func (m *FetchClaim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claimant", wireType)
+			}
+			m.Claimant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Claimant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10103,6 +10188,47 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchResolutions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.FetchResolutions) == cap(m.FetchResolutions) {
+				m.FetchResolutions = append(m.FetchResolutions, &FetchResolution{})
+			} else {
+				m.FetchResolutions = m.FetchResolutions[:len(m.FetchResolutions)+1]
+				if m.FetchResolutions[len(m.FetchResolutions)-1] == nil {
+					m.FetchResolutions[len(m.FetchResolutions)-1] = &FetchResolution{}
+				}
+			}
+			if err := m.FetchResolutions[len(m.FetchResolutions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14000,6 +14126,16 @@ func (m *FetchClaim) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claimant", wireType)
+			}
+			m.Claimant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Claimant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,6 +49,9 @@ type Frame struct {
 	// From the leader: tasks that have failed on it. A node whose max_format_version is below 4 ignores them.
 	TaskChecks       []*TaskCheck       `protobuf:"bytes,30,rep,name=task_checks,json=taskChecks,proto3" json:"task_checks,omitempty"`
 	TaskCheckResults []*TaskCheckResult `protobuf:"bytes,31,rep,name=task_check_results,json=taskCheckResults,proto3" json:"task_check_results,omitempty"`
+	// From the leader to an earlier one, and the answers.
+	AttemptQueries []*AttemptReference `protobuf:"bytes,70,rep,name=attempt_queries,json=attemptQueries,proto3" json:"attempt_queries,omitempty"`
+	AttemptReports []*AttemptReport    `protobuf:"bytes,71,rep,name=attempt_reports,json=attemptReports,proto3" json:"attempt_reports,omitempty"`
 	// Between the leaders of two groups.
 	Chunks []*enginepb.Chunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The release of format version 3 may have sent some messages of the chunks before, under lower numbers.
@@ -186,6 +189,20 @@ func (x *Frame) GetTaskChecks() []*TaskCheck {
 func (x *Frame) GetTaskCheckResults() []*TaskCheckResult {
 	if x != nil {
 		return x.TaskCheckResults
+	}
+	return nil
+}
+
+func (x *Frame) GetAttemptQueries() []*AttemptReference {
+	if x != nil {
+		return x.AttemptQueries
+	}
+	return nil
+}
+
+func (x *Frame) GetAttemptReports() []*AttemptReport {
+	if x != nil {
+		return x.AttemptReports
 	}
 	return nil
 }
@@ -1286,12 +1303,191 @@ func (x *ReadReply) GetIsFinal() bool {
 	return false
 }
 
+// AttemptReference identifies a claimed attempt of a fetch by the fields of its FetchState.
+type AttemptReference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Operation     uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	Claimant      uint64                 `protobuf:"fixed64,3,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	ClaimCount    uint32                 `protobuf:"varint,4,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptReference) Reset() {
+	*x = AttemptReference{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptReference) ProtoMessage() {}
+
+func (x *AttemptReference) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptReference.ProtoReflect.Descriptor instead.
+func (*AttemptReference) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AttemptReference) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *AttemptReference) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *AttemptReference) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
+	}
+	return 0
+}
+
+func (x *AttemptReference) GetClaimCount() uint32 {
+	if x != nil {
+		return x.ClaimCount
+	}
+	return 0
+}
+
+// AttemptReport tells a later leader what became of a claimed attempt.
+type AttemptReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *AttemptReference      `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Unless it is set, the remaining fields are those of platform.FetchResult.
+	IsInFlight bool   `protobuf:"varint,2,opt,name=is_in_flight,json=isInFlight,proto3" json:"is_in_flight,omitempty"`
+	Status     uint32 `protobuf:"varint,3,opt,name=status,proto3" json:"status,omitempty"`
+	HttpStatus uint32 `protobuf:"varint,4,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
+	Body       []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	Signature  []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	SignedBody []byte `protobuf:"bytes,7,opt,name=signed_body,json=signedBody,proto3" json:"signed_body,omitempty"`
+	// In nanoseconds.
+	RetryAfter    int64  `protobuf:"varint,8,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	Detail        string `protobuf:"bytes,9,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptReport) Reset() {
+	*x = AttemptReport{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptReport) ProtoMessage() {}
+
+func (x *AttemptReport) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
+func (*AttemptReport) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AttemptReport) GetAttempt() *AttemptReference {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *AttemptReport) GetIsInFlight() bool {
+	if x != nil {
+		return x.IsInFlight
+	}
+	return false
+}
+
+func (x *AttemptReport) GetStatus() uint32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+func (x *AttemptReport) GetHttpStatus() uint32 {
+	if x != nil {
+		return x.HttpStatus
+	}
+	return 0
+}
+
+func (x *AttemptReport) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *AttemptReport) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *AttemptReport) GetSignedBody() []byte {
+	if x != nil {
+		return x.SignedBody
+	}
+	return nil
+}
+
+func (x *AttemptReport) GetRetryAfter() int64 {
+	if x != nil {
+		return x.RetryAfter
+	}
+	return 0
+}
+
+func (x *AttemptReport) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\x88\n" +
-	"\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\x9d\v\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1306,7 +1502,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x12fetch_attestations\x18\x11 \x03(\v2!.reprise.peer.v1.FetchAttestationR\x11fetchAttestations\x12;\n" +
 	"\vtask_checks\x18\x1e \x03(\v2\x1a.reprise.peer.v1.TaskCheckR\n" +
 	"taskChecks\x12N\n" +
-	"\x12task_check_results\x18\x1f \x03(\v2 .reprise.peer.v1.TaskCheckResultR\x10taskCheckResults\x120\n" +
+	"\x12task_check_results\x18\x1f \x03(\v2 .reprise.peer.v1.TaskCheckResultR\x10taskCheckResults\x12J\n" +
+	"\x0fattempt_queries\x18F \x03(\v2!.reprise.peer.v1.AttemptReferenceR\x0eattemptQueries\x12G\n" +
+	"\x0fattempt_reports\x18G \x03(\v2\x1e.reprise.peer.v1.AttemptReportR\x0eattemptReports\x120\n" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x12*\n" +
 	"\x11chunks_may_repeat\x18< \x01(\bR\x0fchunksMayRepeat\x12A\n" +
 	"\x0frepaired_chunks\x18= \x03(\v2\x18.reprise.engine.v1.ChunkR\x0erepairedChunks\x123\n" +
@@ -1414,7 +1612,27 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
-	"\bis_final\x18\x05 \x01(\bR\aisFinalB=Z;github.com/gendry-freight/reprise/internal/format/pb/peerpbb\x06proto3"
+	"\bis_final\x18\x05 \x01(\bR\aisFinal\"\x8f\x01\n" +
+	"\x10AttemptReference\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
+	"\toperation\x18\x02 \x01(\rR\toperation\x12\x1a\n" +
+	"\bclaimant\x18\x03 \x01(\x06R\bclaimant\x12\x1f\n" +
+	"\vclaim_count\x18\x04 \x01(\rR\n" +
+	"claimCount\"\xb3\x02\n" +
+	"\rAttemptReport\x12;\n" +
+	"\aattempt\x18\x01 \x01(\v2!.reprise.peer.v1.AttemptReferenceR\aattempt\x12 \n" +
+	"\fis_in_flight\x18\x02 \x01(\bR\n" +
+	"isInFlight\x12\x16\n" +
+	"\x06status\x18\x03 \x01(\rR\x06status\x12\x1f\n" +
+	"\vhttp_status\x18\x04 \x01(\rR\n" +
+	"httpStatus\x12\x12\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vsigned_body\x18\a \x01(\fR\n" +
+	"signedBody\x12\x1f\n" +
+	"\vretry_after\x18\b \x01(\x03R\n" +
+	"retryAfter\x12\x16\n" +
+	"\x06detail\x18\t \x01(\tR\x06detailB=Z;github.com/gendry-freight/reprise/internal/format/pb/peerpbb\x06proto3"
 
 var (
 	file_reprise_peer_v1_peer_proto_rawDescOnce sync.Once
@@ -1428,7 +1646,7 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_peer_proto_rawDescData
 }
 
-var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
 	(*Packet)(nil),                 // 1: reprise.peer.v1.Packet
@@ -1443,8 +1661,10 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Mismatch)(nil),               // 10: reprise.peer.v1.Mismatch
 	(*ReadRequest)(nil),            // 11: reprise.peer.v1.ReadRequest
 	(*ReadReply)(nil),              // 12: reprise.peer.v1.ReadReply
-	(*enginepb.Chunk)(nil),         // 13: reprise.engine.v1.Chunk
-	(*enginepb.Configuration)(nil), // 14: reprise.engine.v1.Configuration
+	(*AttemptReference)(nil),       // 13: reprise.peer.v1.AttemptReference
+	(*AttemptReport)(nil),          // 14: reprise.peer.v1.AttemptReport
+	(*enginepb.Chunk)(nil),         // 15: reprise.engine.v1.Chunk
+	(*enginepb.Configuration)(nil), // 16: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -1454,21 +1674,24 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	7,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
 	8,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
 	9,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
-	13, // 7: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	13, // 8: reprise.peer.v1.Frame.repaired_chunks:type_name -> reprise.engine.v1.Chunk
-	11, // 9: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	12, // 10: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	1,  // 11: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	4,  // 12: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	4,  // 13: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
-	14, // 14: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	3,  // 15: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
-	10, // 16: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 7: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
+	14, // 8: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
+	15, // 9: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	15, // 10: reprise.peer.v1.Frame.repaired_chunks:type_name -> reprise.engine.v1.Chunk
+	11, // 11: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	12, // 12: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	1,  // 13: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	4,  // 14: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	4,  // 15: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
+	16, // 16: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	3,  // 17: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
+	10, // 18: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	13, // 19: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1485,7 +1708,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_peer_proto_rawDesc), len(file_reprise_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -239,6 +239,8 @@ const (
 	TaskKind_TASK_KIND_REPLAY TaskKind = 3
 	// Checks that program name accepts input, without running it. Earlier SDKs reject this kind.
 	TaskKind_TASK_KIND_VALIDATE_INPUT TaskKind = 4
+	// Checks that input, a JSON body, decodes as a reply type of endpoint name. Earlier SDKs reject this kind.
+	TaskKind_TASK_KIND_VALIDATE_REPLY TaskKind = 8
 )
 
 // Enum value maps for TaskKind.
@@ -249,6 +251,7 @@ var (
 		2: "TASK_KIND_VALIDATE_PUBLICATION",
 		3: "TASK_KIND_REPLAY",
 		4: "TASK_KIND_VALIDATE_INPUT",
+		8: "TASK_KIND_VALIDATE_REPLY",
 	}
 	TaskKind_value = map[string]int32{
 		"TASK_KIND_STEP":                 0,
@@ -256,6 +259,7 @@ var (
 		"TASK_KIND_VALIDATE_PUBLICATION": 2,
 		"TASK_KIND_REPLAY":               3,
 		"TASK_KIND_VALIDATE_INPUT":       4,
+		"TASK_KIND_VALIDATE_REPLY":       8,
 	}
 )
 
@@ -596,7 +600,13 @@ type Choice struct {
 	Sender     string       `protobuf:"bytes,9,opt,name=sender,proto3" json:"sender,omitempty"`
 	Attributes []*Attribute `protobuf:"bytes,10,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	Signature  []byte       `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The cause of a failed fetch, or of a lock timeout that ended a deadlock.
+	// FETCH: the bytes that signature covers, if value is their conversion to UTF-8.
+	SignedBody []byte `protobuf:"bytes,40,opt,name=signed_body,json=signedBody,proto3" json:"signed_body,omitempty"`
+	// FETCH: an operator has given the answer. sender is the operator's subject.
+	IsFromOperator bool `protobuf:"varint,41,opt,name=is_from_operator,json=isFromOperator,proto3" json:"is_from_operator,omitempty"`
+	// FETCH: null for a number makes the reply undecodable. Earlier SDKs ignore it.
+	RefusesNullNumbers bool `protobuf:"varint,42,opt,name=refuses_null_numbers,json=refusesNullNumbers,proto3" json:"refuses_null_numbers,omitempty"`
+	// The cause of a failed fetch, of an undecodable reply, or of a lock timeout that ended a deadlock.
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// If set, this is the only field, and the element is a marker instead of an answer: every later execution skips
 	// that message, even on a deployment that could decode it. From worker protocol 2.
@@ -714,6 +724,27 @@ func (x *Choice) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Choice) GetSignedBody() []byte {
+	if x != nil {
+		return x.SignedBody
+	}
+	return nil
+}
+
+func (x *Choice) GetIsFromOperator() bool {
+	if x != nil {
+		return x.IsFromOperator
+	}
+	return false
+}
+
+func (x *Choice) GetRefusesNullNumbers() bool {
+	if x != nil {
+		return x.RefusesNullNumbers
+	}
+	return false
 }
 
 func (x *Choice) GetDetail() string {
@@ -1943,7 +1974,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xa1\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x9e\x05\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1960,7 +1991,11 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"attributes\x18\n" +
 	" \x03(\v2\x1d.reprise.program.v1.AttributeR\n" +
 	"attributes\x12\x1c\n" +
-	"\tsignature\x18\v \x01(\fR\tsignature\x12\x16\n" +
+	"\tsignature\x18\v \x01(\fR\tsignature\x12\x1f\n" +
+	"\vsigned_body\x18( \x01(\fR\n" +
+	"signedBody\x12(\n" +
+	"\x10is_from_operator\x18) \x01(\bR\x0eisFromOperator\x120\n" +
+	"\x14refuses_null_numbers\x18* \x01(\bR\x12refusesNullNumbers\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12\x1f\n" +
 	"\vstrict_body\x18\r \x01(\bR\n" +
 	"strictBody\x12;\n" +
@@ -2096,13 +2131,14 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0fEFFECT_KIND_ADD\x10\x01\x12\x15\n" +
 	"\x11EFFECT_KIND_WRITE\x10\x02\x12\x17\n" +
 	"\x13EFFECT_KIND_MESSAGE\x10\x03\x12\x15\n" +
-	"\x11EFFECT_KIND_START\x10\x04*\x96\x01\n" +
+	"\x11EFFECT_KIND_START\x10\x04*\xb4\x01\n" +
 	"\bTaskKind\x12\x12\n" +
 	"\x0eTASK_KIND_STEP\x10\x00\x12\x1e\n" +
 	"\x1aTASK_KIND_VALIDATE_MESSAGE\x10\x01\x12\"\n" +
 	"\x1eTASK_KIND_VALIDATE_PUBLICATION\x10\x02\x12\x14\n" +
 	"\x10TASK_KIND_REPLAY\x10\x03\x12\x1c\n" +
-	"\x18TASK_KIND_VALIDATE_INPUT\x10\x04B@Z>github.com/gendry-freight/reprise/internal/format/pb/programpbb\x06proto3"
+	"\x18TASK_KIND_VALIDATE_INPUT\x10\x04\x12\x1c\n" +
+	"\x18TASK_KIND_VALIDATE_REPLY\x10\bB@Z>github.com/gendry-freight/reprise/internal/format/pb/programpbb\x06proto3"
 
 var (
 	file_reprise_program_v1_program_proto_rawDescOnce sync.Once

@@ -30,6 +30,9 @@ function renderFetch(fetch) {
   return renderFields({
     Endpoint: [renderName(fetch.endpoint), renderMuted(` ${fetch.in_flight_count} requests in flight, ${fetch.queued_count} queued`)],
     Request: fetch.body && createElement("pre", {}, fetch.body),
+    "Idempotency key": fetch.idempotency_key && renderName(fetch.idempotency_key),
+    "May be processed": fetch.may_be_processed && "yes",
+    "Waits for an operator": fetch.hold_cause && createElement("div", { class: "problem" }, fetch.hold_cause),
     "Failed attempts": formatInteger(fetch.failed_attempt_count),
     "Last error": fetch.last_error && [
       createElement("div", { class: "problem" }, fetch.last_error),

@@ -82,6 +82,7 @@ func (c *Checker) ObserveRequestWrite(node platform.NodeID, request platform.Fet
 		Fail(CheckFetch, "node %v writes the request %s to the endpoint %q, which correct code does not issue",
 			node, request.Body, request.Endpoint)
 	}
+	c.checkClaimedWrite(request.Endpoint, request.IdempotencyKey)
 	if !isIdempotent && c.getFetch(request.Body).isAnswered {
 		Fail(CheckFetch, "node %v writes the request %s after its answer was recorded", node, request.Body)
 	}
@@ -98,6 +99,10 @@ func (c *Checker) addFetchIntent(t *transaction, body []byte) {
 
 // checkFetchChoice requires that the recorded answer follows from what the endpoint did with this request.
 func (c *Checker) checkFetchChoice(t *transaction, operation *programpb.Operation, choice *programpb.Choice) {
+	if choice.IsFromOperator {
+		c.checkOperatorChoice(t, choice)
+		return
+	}
 	f, hasTimeout := c.getFetch(operation.Body), operation.Timeout != 0
 	timerStart := t.operations[operationKey{operation.Id, operation.Digest}].timerStart
 	isExpired := hasTimeout && c.hasElapsed(timerStart, operation.Timeout, c.groups[t.home].time.wall)
@@ -113,8 +118,7 @@ func (c *Checker) checkFetchChoice(t *transaction, operation *programpb.Operatio
 		isJustified = choice.Number == http.StatusOK && hasResult(platform.FetchReplied)
 	case programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN:
 		c.countEvent("fetch with unknown outcome")
-		isJustified = f.claimCount > 0 || isExpired || hasResult(platform.FetchReplyTooLarge) ||
-			(isFinalStatus(choice.Number) && hasResult(platform.FetchReplied)) || (c.HasKeyRetention && len(f.results) > 0)
+		isJustified = f.claimCount > 0 && (hasTimeout || !t.mayBeProtected())
 	case programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT: // Format version 2 records it for an unknown outcome.
 		isJustified = isExpired
 	case programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE:
@@ -122,9 +126,10 @@ func (c *Checker) checkFetchChoice(t *transaction, operation *programpb.Operatio
 			return result.Status == platform.FetchInvalidSignature
 		})
 	case programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED:
-		f.hasFailed = f.intentCount == 1
-		isJustified = len(f.processedKeys) < f.intentCount &&
-			((isExpired && choice.Number == 0) || (isFinalStatus(choice.Number) && hasResult(platform.FetchReplied)))
+		hasEffects := script.HasEffects(operation.Endpoint)
+		f.hasFailed = f.intentCount == 1 && hasEffects
+		isJustified = (!hasEffects || len(f.processedKeys) < f.intentCount) && (isExpired && choice.Number == 0 ||
+			isFinalStatus(choice.Number) && hasResult(platform.FetchReplied) || hasResult(platform.FetchReplyTooLarge))
 	}
 	// Another replica may apply a timeout before the leader does.
 	f.isAnswered = f.intentCount == 1 && !hasTimeout

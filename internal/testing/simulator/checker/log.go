@@ -27,9 +27,10 @@ const (
 
 // groupLog is the committed log of one group, and the state that results from it.
 type groupLog struct {
-	group int
-	state *engine.State
-	data  *memoryData
+	attempts attemptLogs
+	group    int
+	state    *engine.State
+	data     *memoryData
 	// cuts is in order of epoch.
 	cuts []*backupCut
 	// entries holds every index that a replica has applied, up to lastIndex.
@@ -277,11 +278,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 			c.addFollowUp(g, stored, timerStart)
 		}
 	}
-	for _, fetch := range result.Fetches {
-		c.addFetchIntent(c.transactions[fetch.Transaction.Id], fetch.Operation.Body)
-		c.classifyRequest(g, fetch)
-		c.transactions[fetch.Transaction.Id].checkRequestPrecedesCancellation(fetch.Operation)
-	}
+	c.applyFetchCommands(g, entry, result)
 	c.applyCancellations(entry, result.Cancellations)
 	for _, fetch := range result.Claimed {
 		c.getFetch(fetch.Operation.Body).claimCount++

@@ -55,7 +55,7 @@ func TestSnapshotIsNotConfirmedAfterItsDamageHasEnded(t *testing.T) {
 		// The size of the start triggers a snapshot. The transaction ends before the next audit.
 		s.FetchFaults.HTTPStatus = http.StatusTooManyRequests
 		id := s.startScript(0, script.Instruction{
-			Kind: script.KindFetch, Key: script.IdempotentEndpoint, Destination: newIncompressibleText(8 << 10),
+			Kind: script.KindFetch, Key: script.ReadOnlyEndpoint, Destination: newIncompressibleText(8 << 10),
 		})
 		s.runUntil("the start is applied", func() bool { return damaged.GetStatus().OpenTransactionCount > 0 })
 		damaged.DamageState(simulator.DamagedRequests)

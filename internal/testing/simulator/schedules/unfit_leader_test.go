@@ -1,7 +1,6 @@
 package schedules
 
 import (
-	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -85,22 +83,22 @@ func TestLeaderWithSlowDiskHandsOverBetweenClaimedRequests(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLongClaimedRequestsPreventHandover(t *testing.T) {
+func TestLeaderWithSlowDiskHandsOverDuringLongClaimedRequests(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		leader := s.WaitForLeader(0)
 		setStealPercent(0, s.listPeers(leader)...)
 		s.FetchFaults.ReplyDelay = 12 * time.Second
+		var ids []string
 		for index := range 7 {
 			if index == 2 {
 				leader.SetDiskDelay(100 * time.Millisecond)
 			}
-			s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+			ids = append(ids, s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint}))
 			s.World.RunFor(6 * time.Second)
 		}
-		var violation error
-		if s.WaitForLeader(0) == leader {
-			violation = errors.New("the node with the slow disk leads after 30 s")
+		s.require(s.WaitForLeader(0) != leader, "the node with the slow disk leads after 30 s")
+		for _, id := range ids {
+			s.requireFetchStatus(id, fetchSucceeded)
 		}
-		testkit.ExpectFailure(s.t, violation)
 	})
 }

@@ -19,6 +19,7 @@ var (
 	untypedSources = declareSources[any]()
 	endpoints      = map[string]reprise.Endpoint[FetchRequest, settlement.Quote]{
 		IdempotentEndpoint: reprise.NewEndpoint[FetchRequest, settlement.Quote](IdempotentEndpoint),
+		ReadOnlyEndpoint:   reprise.NewEndpoint[FetchRequest, settlement.Quote](ReadOnlyEndpoint),
 		OneShotEndpoint:    reprise.NewEndpoint[FetchRequest, settlement.Quote](OneShotEndpoint),
 	}
 )

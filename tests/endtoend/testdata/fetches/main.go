@@ -12,6 +12,8 @@ import (
 type input struct {
 	Endpoint string
 	Timeout  time.Duration
+	// ForbidsAbort leaves a request without a usable reply to an operator.
+	ForbidsAbort bool
 }
 
 type quote struct {
@@ -29,6 +31,9 @@ var (
 )
 
 func callEndpoint(tx *reprise.Tx, in input) (string, error) {
+	if !in.ForbidsAbort {
+		tx.AllowAbort()
+	}
 	endpoint := endpoints[in.Endpoint]
 	if in.Timeout > 0 {
 		endpoint = endpoint.WithTimeout(in.Timeout)

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
+)
+
+// UnresolvedRequest is a request with effects that the service may have processed, and that has no recorded answer.
+type UnresolvedRequest struct {
+	TransactionID string
+	Operation     uint32
+	// Key is the header Idempotency-Key.
+	Key      string
+	Endpoint string
+	Body     json.RawMessage
+	// IsHeld means that no further attempt starts. Cause says why.
+	IsHeld bool
+	Cause  string
+	// IsInFlight means that a retry is in progress, during which Resolve is refused.
+	IsInFlight bool
+	// IsFromRestore means that the source cluster of a restore may have sent it.
+	IsFromRestore bool
+	// FirstSendTime is that of the first attempt that may have been processed, or zero if it is unknown.
+	FirstSendTime time.Time
+}
+
+// ResolutionAction is what an operator has found out about a request.
+type ResolutionAction string
+
+// The values of ResolutionAction.
+const (
+	// ResolveReply gives the program Resolution.Reply as the service's answer.
+	ResolveReply ResolutionAction = "reply"
+	// ResolveFailed states that the request had no effect. The program gets ErrFetchFailed.
+	ResolveFailed ResolutionAction = "failed"
+	// ResolveUnknown gives the program ErrOutcomeUnknown.
+	ResolveUnknown ResolutionAction = "unknown"
+	// ResolveSend states that a held request had no effect, and sends it again with the same key.
+	ResolveSend ResolutionAction = "send"
+)
+
+// Resolution is an operator's answer to the request with the idempotency key Key.
+type Resolution struct {
+	TransactionID, Key string
+	Action             ResolutionAction
+	// Reply and HTTPStatus are what the service has answered. For ResolveReply the status defaults to 200. With a final
+	// 4xx status, the program gets ErrFetchFailed with a StatusError.
+	Reply      json.RawMessage
+	HTTPStatus int
+}
+
+// ListUnresolvedRequests yields the unresolved requests of all groups, except those whose first attempt is in flight.
+// It ends after an error. It needs the scope admin, and a connection to each leader.
+func (c *Client) ListUnresolvedRequests(ctx context.Context) iter.Seq2[UnresolvedRequest, error] {
+	return func(yield func(UnresolvedRequest, error) bool) {
+		for group, cursor := 0, uint64(0); group < c.router.GetGroupCount(); {
+			page, err := callRequestService(ctx, c, group, reprisev1connect.RequestServiceClient.ListUnresolvedRequests,
+				&reprisev1.ListUnresolvedRequestsRequest{Cursor: cursor})
+			if err != nil {
+				yield(UnresolvedRequest{}, err)
+				return
+			}
+			for _, request := range page.Requests {
+				if !yield(convertUnresolvedRequest(request), nil) {
+					return
+				}
+			}
+			cursor = page.Cursor
+			if cursor == 0 {
+				group++
+			}
+		}
+	}
+}
+
+func convertUnresolvedRequest(request *reprisev1.UnresolvedRequest) UnresolvedRequest {
+	converted := UnresolvedRequest{
+		TransactionID: request.TransactionId, Operation: request.Operation, Key: request.Key, Endpoint: request.Endpoint,
+		Body: request.Body, IsHeld: request.IsHeld, Cause: request.Cause, IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore,
+	}
+	if request.FirstSendTimeMicros != 0 {
+		converted.FirstSendTime = time.UnixMicro(request.FirstSendTimeMicros)
+	}
+	return converted
+}
+
+// Resolve records an answer to a waiting request, and stops its attempts. It fails with ErrFailedPrecondition while an
+// attempt is in flight or if the request has another answer, and with ErrNotFound if the transaction is not open.
+func (c *Client) Resolve(ctx context.Context, resolution Resolution) error {
+	return c.ResolveAll(ctx, []Resolution{resolution})[0]
+}
+
+// ResolveAll is Resolve for any number of requests. It returns one error or nil for each.
+func (c *Client) ResolveAll(ctx context.Context, resolutions []Resolution) []error {
+	failures, groupCount := make([]error, len(resolutions)), c.router.GetGroupCount()
+	messages, indexesByGroup := make([]*reprisev1.Resolution, len(resolutions)), make([][]int, groupCount)
+	for index, resolution := range resolutions {
+		messages[index], failures[index] = resolution.encodeMessage(), resolution.Validate()
+		if group := keyspace.GetHome(resolution.TransactionID, groupCount); failures[index] == nil {
+			indexesByGroup[group] = append(indexesByGroup[group], index)
+		}
+	}
+	c.router.CallAllGroups(func(group int) (err error) {
+		for indexes := indexesByGroup[group]; len(indexes) > 0; {
+			request := newResolutionBatch(messages, indexes)
+			var response *reprisev1.ResolveRequestsResponse
+			response, err = callRequestService(ctx, c, group, reprisev1connect.RequestServiceClient.ResolveRequests, request)
+			for position, index := range indexes[:len(request.Resolutions)] {
+				failures[index] = err
+				if err == nil && response.Results[position].Error != nil {
+					failures[index] = newError(response.Results[position].Error, nil)
+				}
+			}
+			indexes = indexes[len(request.Resolutions):]
+		}
+		return nil
+	})
+	return failures
+}
+
+// Validate returns the ErrInvalidArgument with which Resolve would refuse r before any call, or nil.
+func (r Resolution) Validate() error {
+	if _, err := validation.ParseResolution(r.encodeMessage()); err != nil {
+		return newError(err, nil)
+	}
+	return nil
+}
+
+func (r Resolution) encodeMessage() *reprisev1.Resolution {
+	return &reprisev1.Resolution{
+		TransactionId: r.TransactionID, Key: r.Key, Action: string(r.Action), Reply: r.Reply, HttpStatus: uint32(r.HTTPStatus),
+	}
+}
+
+// newResolutionBatch takes as many of the messages at indexes as fit into one call.
+func newResolutionBatch(messages []*reprisev1.Resolution, indexes []int) *reprisev1.ResolveRequestsRequest {
+	request, byteCount := &reprisev1.ResolveRequestsRequest{CallId: rand.Uint64() | 1}, 0
+	for _, index := range indexes[:min(len(indexes), validation.MaxResolutionCount)] {
+		byteCount += len(messages[index].Reply)
+		if byteCount > validation.MaxResolutionBytes {
+			break
+		}
+		request.Resolutions = append(request.Resolutions, messages[index])
+	}
+	return request
+}
+
+func callRequestService[Request, Response any](ctx context.Context, c *Client, group int,
+	method func(reprisev1connect.RequestServiceClient, context.Context, Request) (*Response, error), request Request) (*Response, error) {
+	return runCall(ctx, c, func(ctx context.Context, request Request) (*Response, error) {
+		return routing.CallLeader(ctx, c.router, group, 0, reprisev1connect.NewRequestServiceClient,
+			func(ctx context.Context, service reprisev1connect.RequestServiceClient) (*Response, error) {
+				return method(service, ctx, request)
+			})
+	}, request)
+}

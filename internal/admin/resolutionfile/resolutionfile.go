@@ -1,0 +1,85 @@
+// Package resolutionfile reads the JSON Lines files in which an operator answers unresolved requests.
+package resolutionfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/platform/textfile"
+)
+
+// Line is a listed request, to which the operator adds Action, Reply and Status.
+type Line struct {
+	Transaction string          `json:"transaction"`
+	Key         string          `json:"key"`
+	Action      string          `json:"action,omitempty"`
+	Reply       json.RawMessage `json:"reply,omitempty"`
+	Status      uint16          `json:"status,omitempty"`
+
+	// These fields only inform the operator.
+	Endpoint      string          `json:"endpoint"`
+	Body          json.RawMessage `json:"body"`
+	Operation     uint32          `json:"operation"`
+	FirstSendTime time.Time       `json:"first_send_time,omitzero"`
+	IsHeld        bool            `json:"held"`
+	Cause         string          `json:"cause,omitempty"`
+	IsInFlight    bool            `json:"in_flight,omitempty"`
+	IsFromRestore bool            `json:"from_restore,omitempty"`
+
+	// Number counts the lines of the file from 1.
+	Number int `json:"-"`
+}
+
+// NewLine returns the line that lists request.
+func NewLine(request client.UnresolvedRequest) Line {
+	return Line{
+		Transaction: request.TransactionID, Key: request.Key, Endpoint: request.Endpoint, Body: request.Body,
+		Operation: request.Operation, FirstSendTime: request.FirstSendTime.UTC(), IsHeld: request.IsHeld, Cause: request.Cause,
+		IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore,
+	}
+}
+
+// ToResolution returns the answer in l.
+func (l Line) ToResolution() client.Resolution {
+	return client.Resolution{
+		TransactionID: l.Transaction, Key: l.Key, Action: client.ResolutionAction(strings.ToLower(l.Action)),
+		Reply: l.Reply, HTTPStatus: int(l.Status),
+	}
+}
+
+// Read returns the lines of source that are not blank. It fails unless each is a valid answer to a distinct request.
+func Read(source io.Reader) (lines []Line, err error) {
+	content, err := io.ReadAll(source)
+	if err == nil {
+		content, err = textfile.Decode(content)
+	}
+	if err != nil {
+		return nil, err
+	}
+	numbersByKey := map[string]int{}
+	for index, text := range bytes.Split(content, []byte("\n")) {
+		if len(bytes.TrimSpace(text)) == 0 {
+			continue
+		}
+		line := Line{Number: index + 1}
+		err := jsonv2.Unmarshal(text, &line, jsonv2.RejectUnknownMembers(true), jsonv2.MatchCaseInsensitiveNames(true))
+		if err == nil {
+			err = line.ToResolution().Validate()
+		}
+		if earlier := numbersByKey[line.Key]; err == nil && earlier != 0 {
+			err = fmt.Errorf("line %d has already answered the key %q", earlier, line.Key)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		}
+		lines, numbersByKey[line.Key] = append(lines, line), line.Number
+	}
+	return lines, nil
+}

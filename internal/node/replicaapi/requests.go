@@ -1,0 +1,39 @@
+package replicaapi
+
+import (
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// ListUnresolvedRequests is the Handler of ListUnresolvedRequests.
+func ListUnresolvedRequests(r *replica.Replica, cursor uint64, done Callback[*reprisev1.ListUnresolvedRequestsResponse]) {
+	r.Transactions.ListUnresolvedRequests(cursor, convertAnswer(done, convertUnresolvedPage))
+}
+
+func convertUnresolvedPage(page engine.UnresolvedPage) *reprisev1.ListUnresolvedRequestsResponse {
+	response := &reprisev1.ListUnresolvedRequestsResponse{Cursor: page.NextNumber}
+	for _, unresolved := range page.Requests {
+		pending, hold := unresolved.Pending, unresolved.Pending.Fetch.Hold
+		response.Requests = append(response.Requests, &reprisev1.UnresolvedRequest{
+			TransactionId: unresolved.TransactionID, Operation: pending.Id, Key: unresolved.IdempotencyKey,
+			Endpoint: pending.Endpoint, Body: pending.Body, IsHeld: hold != nil, Cause: hold.GetDetail(),
+			IsInFlight: pending.Claimed, IsFromRestore: hold.GetIsFromRestore(), FirstSendTimeMicros: pending.Fetch.FirstSendTime,
+		})
+	}
+	return response
+}
+
+// ResolveRequests is the Handler of ResolveRequests.
+func ResolveRequests(r *replica.Replica, commands []*enginepb.FetchResolution, done Callback[*reprisev1.ResolveRequestsResponse]) {
+	r.Transactions.ResolveRequests(commands, convertAnswer(done, func(refusals []*request.Error) *reprisev1.ResolveRequestsResponse {
+		response := &reprisev1.ResolveRequestsResponse{}
+		for _, refusal := range refusals {
+			response.Results = append(response.Results, &reprisev1.ResolutionResult{Error: rpc.ToAPIError(refusal)})
+		}
+		return response
+	}))
+}

@@ -1,0 +1,60 @@
+package simulator
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
+	"github.com/gendry-freight/reprise/internal/replica"
+)
+
+// reconciliationCount is how often a workload's operator answers the unresolved requests of each group.
+const reconciliationCount = 8
+
+// ListUnresolvedRequests passes the first page of the group's unresolved requests to done.
+func (c *Cluster) ListUnresolvedRequests(group int, done func([]*reprisev1.UnresolvedRequest)) {
+	callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, requestTimeout,
+		func(r *replica.Replica, reply func(*reprisev1.ListUnresolvedRequestsResponse, *reprisev1.Error)) {
+			replicaapi.ListUnresolvedRequests(r, 0, reply)
+		}, func(page *reprisev1.ListUnresolvedRequestsResponse) { done(page.Requests) })
+}
+
+// Resolve makes one attempt to submit resolution, and passes its error or refusal to done.
+func (c *Cluster) Resolve(resolution *enginepb.FetchResolution, done func(*reprisev1.Error)) {
+	resolution.CallId = c.random.Uint64() | 1
+	callNode(c, c.drawTarget(keyspace.GetHome(resolution.TransactionId, len(c.groups))), requestTimeout,
+		func(r *replica.Replica, reply func(*reprisev1.ResolveRequestsResponse, *reprisev1.Error)) {
+			replicaapi.ResolveRequests(r, []*enginepb.FetchResolution{resolution}, reply)
+		}, func(response *reprisev1.ResolveRequestsResponse, err *reprisev1.Error) {
+			if err == nil {
+				err = response.Results[0].Error
+			}
+			done(err)
+		})
+}
+
+// scheduleReconciliations answers unresolved requests at random, so that resolutions race with attempts and each other.
+func (w *workload) scheduleReconciliations(duration time.Duration) {
+	for index := range reconciliationCount * len(w.groups) {
+		w.Schedule(w.drawDuration(0, duration), func() {
+			w.ListUnresolvedRequests(index%len(w.groups), func(requests []*reprisev1.UnresolvedRequest) {
+				for _, request := range requests {
+					w.Schedule(w.drawDelay(), func() { w.Resolve(w.drawResolution(request), func(*reprisev1.Error) {}) })
+				}
+			})
+		})
+	}
+}
+
+func (w *workload) drawResolution(request *reprisev1.UnresolvedRequest) *enginepb.FetchResolution {
+	resolution := &enginepb.FetchResolution{TransactionId: request.TransactionId, IdempotencyKey: request.Key, Action: drawElement(w.random,
+		enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY, enginepb.ResolutionAction_RESOLUTION_ACTION_FAIL,
+		enginepb.ResolutionAction_RESOLUTION_ACTION_UNKNOWN, enginepb.ResolutionAction_RESOLUTION_ACTION_SEND)}
+	if resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY {
+		resolution.HttpStatus, resolution.Reply = http.StatusOK, w.drawQuote()
+	}
+	return resolution
+}

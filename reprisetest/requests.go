@@ -1,0 +1,87 @@
+package reprisetest
+
+import (
+	"cmp"
+	"encoding/json"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// UnresolvedRequest is a request that waits for an operator, because its reply was lost or unusable.
+type UnresolvedRequest struct {
+	// Key is the idempotency key, and Body the JSON request.
+	Endpoint, Key, Body string
+	// Cause describes the reply.
+	Cause string
+
+	cluster       *Cluster
+	transactionID string
+	callID        uint64
+}
+
+// ListUnresolvedRequests returns the requests of the transaction that "reprise tx requests" would list.
+func (x *Transaction) ListUnresolvedRequests() (requests []UnresolvedRequest) {
+	state := x.cluster.getHome(x.id).state
+	number, isOpen := state.FindTransactionNumber(x.id)
+	if !isOpen {
+		return nil
+	}
+	t := state.FindTransaction(number)
+	for _, pending := range t.Pending {
+		if pending.Fetch.GetMayBeProcessed() {
+			requests = append(requests, UnresolvedRequest{
+				Endpoint: pending.Endpoint, Key: state.GetIdempotencyKey(t, pending), Body: string(pending.Body),
+				Cause: pending.Fetch.Hold.GetDetail(), cluster: x.cluster, transactionID: x.id, callID: uint64(pending.Fetch.ClaimCount),
+			})
+		}
+	}
+	return requests
+}
+
+// Resolve answers the request like "reprise tx resolve". reply and err have the meaning of a mock's results.
+func (r UnresolvedRequest) Resolve(reply any, err error) {
+	r.cluster.t.Helper()
+	resolution := &enginepb.FetchResolution{Action: enginepb.ResolutionAction_RESOLUTION_ACTION_UNKNOWN}
+	if err == nil {
+		resolution.Action, resolution.HttpStatus = enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY, httpStatusOK
+		resolution.Reply, err = json.Marshal(reply)
+		r.cluster.requireNoError(err)
+	} else if failure := convertFailure(err); failure.Status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED {
+		resolution.Action = enginepb.ResolutionAction_RESOLUTION_ACTION_FAIL
+		resolution.HttpStatus, resolution.Reply = uint32(failure.Number), failure.Value
+	}
+	r.applyResolution(resolution)
+}
+
+// Send passes the request to its mock again, like "reprise tx resolve --send".
+func (r UnresolvedRequest) Send() {
+	r.cluster.t.Helper()
+	r.applyResolution(&enginepb.FetchResolution{Action: enginepb.ResolutionAction_RESOLUTION_ACTION_SEND})
+}
+
+func (r UnresolvedRequest) applyResolution(resolution *enginepb.FetchResolution) {
+	c, home := r.cluster, r.cluster.getHome(r.transactionID)
+	c.t.Helper()
+	resolution.TransactionId, resolution.IdempotencyKey, resolution.CallId = r.transactionID, r.Key, r.callID
+	if deployment, task := home.state.NewResolutionCheck(resolution); task != nil {
+		if fault := c.checkReply(deployment, task); fault != "" {
+			c.t.Fatalf("reprisetest: transaction %q: %s", r.transactionID, fault)
+		}
+	}
+	home.nextEntry.FetchResolutions = append(home.nextEntry.FetchResolutions, resolution)
+	c.runUntilIdle()
+}
+
+// checkReply returns the result of engine.FindReplyFault for task.
+func (c *Cluster) checkReply(deployment uint32, task *programpb.Task) string {
+	return engine.FindReplyFault(c.runtimes[deployment-1].Execute(task))
+}
+
+func (c *Cluster) checkResolutions(statuses []engine.ResolutionStatus) {
+	c.t.Helper()
+	if refusal := cmp.Or(statuses...).DescribeRefusal(); refusal != "" {
+		c.t.Fatalf("reprisetest: the request cannot be resolved: its transaction %s", refusal)
+	}
+}

@@ -1,0 +1,48 @@
+package reprisetest_test
+
+import (
+	"testing"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/reprisetest"
+)
+
+func TestLostReplyWaitsForAResolution(t *testing.T) {
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (int, error) { return doubler.Fetch(tx, 1) })
+	var failure error
+	mock := reprisetest.MockEndpoint(c, doubler, func(int) (int, error) { return 2, failure })
+	startUnresolved := func(id string, err error) (*reprisetest.Transaction, reprisetest.UnresolvedRequest) {
+		failure = err
+		transaction := c.Start(id, "p", nil)
+		requests := transaction.ListUnresolvedRequests()
+		if len(requests) != 1 || requests[0].Body != "1" || requests[0].Cause == "" {
+			t.Fatalf("the unresolved requests of %s are %+v, expected one", id, requests)
+		}
+		return transaction, requests[0]
+	}
+	paid, request := startUnresolved("paid", reprise.ErrOutcomeUnknown)
+	request.Resolve(7, nil)
+	paid.RequireCommit(7)
+
+	declined, request := startUnresolved("declined", &reprise.StatusError{StatusCode: 502})
+	request.Resolve(nil, &reprise.StatusError{StatusCode: 402})
+	requireText(t, declined.RequireAbort("fetch_failed"), "402")
+
+	unknown, request := startUnresolved("unknown", reprise.ErrInvalidSignature)
+	request.Resolve(nil, reprise.ErrOutcomeUnknown)
+	unknown.RequireAbort("outcome_unknown")
+
+	resent, request := startUnresolved("resent", reprise.ErrOutcomeUnknown)
+	failure = nil
+	request.Send()
+	resent.RequireCommit(2)
+	if len(mock.Requests) != 5 {
+		t.Errorf("the mock has got %d requests, expected 5", len(mock.Requests))
+	}
+}
+
+func TestLostReplyOfAReadOnlyEndpointIsAFailure(t *testing.T) {
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (int, error) { return doubler.Fetch(tx, 1) })
+	reprisetest.MockReadOnlyEndpoint(c, doubler, func(int) (int, error) { return 0, reprise.ErrOutcomeUnknown })
+	c.Start("quote", "p", nil).RequireAbort("fetch_failed")
+}
