@@ -65,6 +65,7 @@ var claims = []claim{
 	{"aborts-justified", checkAborts},
 	{"time-accurate", checkTime},
 	{"cancellation-disabled", checkDisabledCancellations},
+	{"aborts-list-requests", checkAbortsAfterRequests},
 	{"effects-at-commit", checkRelays},
 	{"error-codes-documented", checkErrorCodes},
 	{"malformed-refused", checkMalformedMessages},

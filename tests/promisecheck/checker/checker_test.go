@@ -43,7 +43,7 @@ func TestPreviousBehaviorPassesBeforeTheUpgrade(t *testing.T) {
 	f.getWriteAt(150).Answer, f.getWrite("forged").Input.FetchTimeoutMillis = record.Duplicate, 0
 	f.addWrite(600, record.Duplicate, record.Write{Kind: record.Cancel, ID: "paid"})
 	evaluations, table := checkFixture(f)
-	if len(GetFailures(evaluations, []string{"1.start-conflicts-refused"})) > 0 {
+	if len(GetFailures(evaluations, []string{"1.start-conflicts-refused", "aborts-list-requests"})) > 0 {
 		t.Errorf("the correct history fails:\n%s", table)
 	}
 }
@@ -185,6 +185,13 @@ var defects = []defect{
 	{"aborts-justified", "invalid signature without a timeout", func(f *fixture) { f.getWrite("forged").Input.FetchTimeoutMillis = 0 }},
 	{"aborts-justified", "early fetch timeout", func(f *fixture) { f.getWrite("forged").Input.FetchTimeoutMillis = 1000 }},
 	{"time-accurate", "wrong clock", func(f *fixture) { f.getFetch(710).Request.NowMicros += 3600e6 }},
+	{"aborts-list-requests", "unlisted request", func(f *fixture) {
+		f.changeOutcome("forged", func(o *record.Observation) { o.SentKeys = nil })
+	}},
+	{"aborts-list-requests", "cancelled without AllowAbort", func(f *fixture) {
+		f.getWrite("forged").Input.ForbidsAbort = true
+		f.changeOutcome("forged", setStatus(record.Aborted, "cancelled"))
+	}},
 	{"cancellation-disabled", "cancelled after its request", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "cancelled")) }},
 	{"cancellation-disabled", "refused before the last request", func(f *fixture) {
 		f.addWrite(412, record.Refused, record.Write{Kind: record.Cancel, ID: "paid"}).Code = "failed_precondition"

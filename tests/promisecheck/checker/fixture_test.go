@@ -66,6 +66,11 @@ func (f *fixture) addOutcome(millis int64, id, code string, result schema.Result
 	if code == "" {
 		outcome.Status, outcome.Timestamp = record.Committed, millis
 	}
+	for _, fetch := range f.Fetches {
+		if code != "" && fetch.Request.Contract == id && fetch.MayBeProcessed() {
+			outcome.SentKeys = append(outcome.SentKeys, fetch.IdempotencyKey)
+		}
+	}
 	f.addObservation(millis, record.Stream, outcome)
 	f.addObservation(50_000, record.Drained, outcome)
 	outcome.Audit = &record.Audit{Attempt: f.getWrite(id).Input.Attempt, Deployment: "first", Record: []byte{1, 2}, Hash: "hash", Attesters: []uint32{2, 3, 4}}

@@ -110,7 +110,7 @@ func isRefusedAsTooLate(write *record.Write) bool {
 // does so only after its wait for a message, and then is never cancelled.
 func (x *index) mayBeTooLate(cancel *record.Write) bool {
 	t := x.byID[cancel.ID]
-	return t != nil && (t.start.Input.DisablesCancellation || t.mayHaveCommittedBy(cancel.Received)) &&
+	return t != nil && (t.mayRefuseCancellation() || t.mayHaveCommittedBy(cancel.Received)) &&
 		t.getEarliestResumption() <= cancel.Received && t.getCode() != "cancelled"
 }
 
@@ -135,6 +135,31 @@ func checkDisabledCancellations(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if t.start.Input.DisablesCancellation && len(t.fetches) > 0 && len(t.cancels) > 0 {
 			e.require(t.getCode() != "cancelled", "%s disabled cancellation before its request at %v, and was cancelled", t.id, t.fetches[0].Received)
+		}
+	}
+}
+
+// mayRefuseCancellation reports whether t can refuse a cancellation while it is open.
+func (t *transaction) mayRefuseCancellation() bool {
+	return t.start.Input.DisablesCancellation || t.start.Input.ForbidsAbort
+}
+
+// checkAbortsAfterRequests requires that an abort lists each request that the feed may have processed, and that a
+// contract without AllowAbort is not cancelled after one.
+func checkAbortsAfterRequests(x *index, e *Evaluation) {
+	for _, t := range x.transactions {
+		if t.getCode() == "" || t.getEarliestResumption() <= x.upgraded {
+			continue
+		}
+		for _, fetch := range t.fetches {
+			if !fetch.MayBeProcessed() {
+				continue
+			}
+			e.require(slices.Contains(t.outcome.SentKeys, fetch.IdempotencyKey),
+				"%s aborted with %s, and does not list its request %s", t.id, t.getCode(), fetch.IdempotencyKey)
+			if t.start.Input.ForbidsAbort && t.getCode() == "cancelled" {
+				e.addViolation("%s was cancelled after its request at %v, although it allows no abort", t.id, fetch.Received)
+			}
 		}
 	}
 }

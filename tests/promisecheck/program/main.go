@@ -59,6 +59,9 @@ func newMarkedProgram(name string, function func(*reprise.Tx, schema.Input) (sch
 }
 
 func settleContract(tx *reprise.Tx, input schema.Input) (schema.Result, error) {
+	if !input.ForbidsAbort {
+		tx.AllowAbort()
+	}
 	escrow, err := accounts.Reserve(tx, input.Payer, input.Amount)
 	if err != nil {
 		return schema.Result{}, err

@@ -160,6 +160,8 @@ type Observation struct {
 	Error          string        `json:"error,omitempty"`
 	ReleasePending bool          `json:"release_pending,omitempty"`
 	Audit          *Audit        `json:"audit,omitempty"`
+	// SentKeys has the idempotency keys of the requests that an abort lists.
+	SentKeys []string `json:"sent_keys,omitempty"`
 }
 
 // IsFinished reports whether the transaction has committed or aborted.

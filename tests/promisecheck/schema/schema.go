@@ -116,6 +116,8 @@ type Input struct {
 	DivergingSlots []int    `json:"diverging_slots,omitempty"`
 	// DisablesCancellation makes a contract disable cancellation before its first request.
 	DisablesCancellation bool `json:"disables_cancellation,omitempty"`
+	// ForbidsAbort makes a contract omit AllowAbort. The previous release's program rejects it.
+	ForbidsAbort bool `json:"forbids_abort,omitempty"`
 	// PadsValues makes IncrementProgram store values from NewSequence, which the previous release's program cannot read.
 	PadsValues bool `json:"pads_values,omitempty"`
 	// ExpectedCode, if not empty, is the only correct way for the transaction to end.

@@ -130,11 +130,15 @@ func newMessageRequest(message client.Message) *reprisev1.MessageRequest {
 }
 
 func convertTransaction(transaction *reprisev1.Transaction) client.Transaction {
+	var sentRequests []client.SentRequest
+	for _, request := range transaction.Abort.GetSentRequests() {
+		sentRequests = append(sentRequests, client.SentRequest{IdempotencyKey: request.IdempotencyKey})
+	}
 	return client.Transaction{
 		ID: transaction.Id, Status: client.Status(formatEnum(transaction.Status.String(), "TRANSACTION_STATUS_")),
 		Group: int(transaction.Group), Result: apipayload.GetBytes(transaction.Result), Timestamp: transaction.Timestamp,
 		ErrorCode: transaction.ErrorCode, ErrorMessage: transaction.ErrorMessage,
-		ReleasePending: transaction.ReleasePending, Audit: transaction.Audit,
+		ReleasePending: transaction.ReleasePending, Audit: transaction.Audit, SentRequests: sentRequests,
 	}
 }
 

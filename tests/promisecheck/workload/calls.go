@@ -157,6 +157,9 @@ func (w *Workload) recordTransaction(call record.Call, source record.Source, tra
 		Timestamp: transaction.Timestamp, Code: transaction.ErrorCode, Error: transaction.ErrorMessage,
 		ReleasePending: transaction.ReleasePending,
 	}
+	for _, request := range transaction.SentRequests {
+		observation.SentKeys = append(observation.SentKeys, request.IdempotencyKey)
+	}
 	w.decodeIfPresent(transaction.Result, &observation.Result)
 	if audit := transaction.Audit; audit != nil {
 		var input schema.Input

@@ -83,6 +83,9 @@ func (w *Workload) newContendedContract() record.Write {
 	}
 	if w.isUpgraded.Load() {
 		addFetchHazards(&input)
+		// Any other request can stay unresolved until an operator answers it.
+		isAlwaysAnswered := input.Endpoint == schema.IdempotentFeed && (input.Behavior == "" || input.Behavior == schema.Slow)
+		input.ForbidsAbort = isAlwaysAnswered && isChosen(50)
 	}
 	if isChosen(10) {
 		input.Payer = poorShipper

@@ -17,7 +17,7 @@ const (
 func (c *Checker) checkEntryBound(g *groupLog, entryBytes, previousOutboxBytes int, result *engine.Result) {
 	outputBytes := len(result.EncodedBlock) + max(0, g.state.GetUsage().OutboxBytes-previousOutboxBytes)
 	for _, stored := range result.Runnable {
-		outputBytes += len(stored.Record) - len(c.transactions[stored.Id].record)
+		outputBytes += len(stored.Record) - len(c.getTransaction(stored.Id).record)
 	}
 	limit := c.config.GetWorkBudget(g.state)*outputBytesPerWork + outputAllowanceBytes + len(c.groups)*entryBytes
 	if outputBytes > limit {

@@ -74,32 +74,13 @@ func TestCancellationWaitsForConfirmationOfRefusal(t *testing.T) {
 					requestCount++
 				}
 			}
-			id := s.startSuspended(0, newReceive("key"), newPayment(script.IdempotentEndpoint, 0))
+			id := s.startSuspended(0, newReceive("key"), quote)
 			s.requireProofAccepted("key")
 			s.Cancel(id)
 			s.requireOutcome(id, expectedCode)
 			s.require(requestCount == 2, "requestCount is %d, expected 2", requestCount)
 		})
 	}
-}
-
-func TestCancellationWithoutMessageInterruptsConfirmationOfRefusal(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		s.FetchFaults = simulator.FetchFaults{SurplusHTTPStatus: http.StatusNotFound, HTTPStatus: http.StatusNotFound, ReplyDelay: time.Second}
-		id := s.startSuspended(0, newPayment(script.IdempotentEndpoint, 0))
-		s.World.RunFor(settleTime)
-		retryCount := 0
-		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
-			switch stage {
-			case simulator.FetchDelivered:
-				s.cancelWithoutTimeout(id)
-			case simulator.FetchSending:
-				retryCount++
-			}
-		}
-		s.requireOutcome(id, abortcode.Cancelled)
-		s.require(retryCount == 0, "retryCount is %d, expected 0", retryCount)
-	})
 }
 
 func TestCancelledWaiterWithFailedRequestGetsNoLock(t *testing.T) {
