@@ -247,7 +247,7 @@ type ResolveRequestsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Resolutions []*Resolution          `protobuf:"bytes,1,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	// A random number that is the same in each repetition of the call, so that "send" takes effect once. It is not zero.
-	CallId        uint64 `protobuf:"fixed64,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId        uint64 `protobuf:"varint,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,7 +491,7 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	" \x01(\x03R\x13firstSendTimeMicros\"k\n" +
 	"\x16ResolveRequestsRequest\x128\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x16.reprise.v1.ResolutionR\vresolutions\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\x06R\x06callId\"\x94\x01\n" +
+	"\acall_id\x18\x02 \x01(\x04R\x06callId\"\x94\x01\n" +
 	"\n" +
 	"Resolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x10\n" +

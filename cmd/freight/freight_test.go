@@ -205,7 +205,7 @@ func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
 	address, publicKey := startFeed(t)
 	cluster, err := localcluster.Start(t.Context(), localcluster.Config{
 		Binary: filepath.Join(binaryDirectory, "reprise"), Directory: t.TempDir(), GroupCount: 1,
-		Endpoints: map[string]topology.Endpoint{"fuel-price": {URL: "http://" + address + "/quote", Idempotent: true, PublicKeys: []string{publicKey}}},
+		Endpoints: map[string]topology.Endpoint{"fuel-price": {URL: "http://" + address + "/quote", ReadOnly: new(true), PublicKeys: []string{publicKey}}},
 	})
 	testkit.RequireNoError(t, err)
 	defer cluster.Stop()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,13 +13,14 @@ import (
 
 // endpointFlags describes endpoints on the command line. Each flag is repeatable.
 type endpointFlags struct {
-	urls, keys, headers, idempotentNames, readOnlyNames []string
+	urls, keys, headers, publicHeaders, idempotentNames, readOnlyNames []string
 }
 
 func (f *endpointFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.urls, "endpoint", nil, "an endpoint that programs can fetch from, as `NAME=URL`; repeatable")
 	flags.StringArrayVar(&f.keys, "endpoint-key", nil, "an Ed25519 key that signs the endpoint's replies, as `NAME=BASE64`; repeatable")
-	flags.StringArrayVar(&f.headers, "endpoint-header", nil, "a header for the endpoint's requests, as `NAME=HEADER:VALUE`; repeatable")
+	flags.StringArrayVar(&f.headers, "endpoint-header", nil, "a credential for the endpoint's requests, as `NAME=HEADER:VALUE`; repeatable")
+	flags.StringArrayVar(&f.publicHeaders, "endpoint-public-header", nil, "a header that is no secret, as `NAME=HEADER:VALUE`; repeatable")
 	flags.StringArrayVar(&f.idempotentNames, "endpoint-idempotent", nil, "the `NAME` of an endpoint to which requests may be resent; repeatable")
 	flags.StringArrayVar(&f.readOnlyNames, "endpoint-read-only", nil, "the `NAME` of an endpoint whose requests have no effect; repeatable")
 }
@@ -34,7 +36,7 @@ func (f *endpointFlags) parseEndpoints() (map[string]topology.Endpoint, error) {
 		if _, isDefined := endpoints[name]; isDefined {
 			return nil, fmt.Errorf("--endpoint defines %q twice", name)
 		}
-		endpoints[name] = topology.Endpoint{URL: url, Headers: map[string]string{}}
+		endpoints[name] = topology.Endpoint{URL: url, Headers: map[string]string{}, PublicHeaders: map[string]string{}}
 	}
 	for _, option := range []struct {
 		flag, form string
@@ -46,9 +48,10 @@ func (f *endpointFlags) parseEndpoints() (map[string]topology.Endpoint, error) {
 			return true
 		}},
 		{"--endpoint-header", "NAME=HEADER:VALUE", f.headers, func(endpoint *topology.Endpoint, header string) bool {
-			name, value, ok := strings.Cut(header, ":")
-			endpoint.Headers[name] = strings.TrimSpace(value)
-			return ok
+			return addHeader(endpoint.Headers, header)
+		}},
+		{"--endpoint-public-header", "NAME=HEADER:VALUE", f.publicHeaders, func(endpoint *topology.Endpoint, header string) bool {
+			return addHeader(endpoint.PublicHeaders, header)
 		}},
 		{"--endpoint-idempotent", "NAME", f.idempotentNames, func(endpoint *topology.Endpoint, value string) bool {
 			endpoint.Idempotent = true
@@ -68,5 +71,11 @@ func (f *endpointFlags) parseEndpoints() (map[string]topology.Endpoint, error) {
 			endpoints[name] = endpoint
 		}
 	}
-	return endpoints, topology.ValidateEndpoints(endpoints)
+	return endpoints, cmp.Or(topology.ValidateEndpoints(endpoints), topology.CheckSecrets(endpoints))
+}
+
+func addHeader(headers map[string]string, line string) (isValid bool) {
+	name, value, isValid := strings.Cut(line, ":")
+	headers[name] = strings.TrimSpace(value)
+	return isValid
 }

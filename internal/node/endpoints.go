@@ -27,13 +27,8 @@ type configuration struct {
 // newConfiguration checks that the secrets and certificates of endpoints can be read.
 func newConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings) (*configuration, error) {
 	hash := sha256.New()
-	for name, endpoint := range endpoints {
-		if _, err := endpoint.ResolveHeaders(name); err != nil {
-			return nil, err
-		}
-		if _, err := endpoint.ReadAuthorities(name); err != nil {
-			return nil, err
-		}
+	if err := topology.CheckSecrets(endpoints); err != nil {
+		return nil, err
 	}
 	if len(endpoints) > 0 {
 		if err := json.NewEncoder(hash).Encode(endpoints); err != nil {
@@ -110,10 +105,9 @@ func (n *node) followConfiguration(
 		scheduling := target.loop.GetStage(platform.StageScheduling)
 		scheduling.Post(func() {
 			activate()
-			secrets := fetcher.ListSecrets()
+			fingerprints := fetcher.GetFingerprints()
 			scheduling.PostTo(platform.StageState, func() {
-				target.replica.SetFileSecrets(secrets)
-				target.replica.SetFileConfiguration(next.endpoints, next.settings)
+				target.replica.SetFileConfiguration(topology.DeclareEndpoints(next.endpoints), fingerprints, next.settings)
 			})
 		})
 	}

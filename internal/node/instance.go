@@ -76,9 +76,8 @@ func (n *node) runInstance(ctx context.Context) error {
 	stages := n.connectStages(loop)
 	opened, err := replica.Open(replica.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups),
-		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints),
-		InlineSecretsHash: topology.HashInlineSecrets(configured.endpoints),
-		StoreShardMap:     n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
+		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints), Fingerprints: fetcher.GetFingerprints(),
+		StoreShardMap: n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
 		Stages: stages, Loop: loop, Network: loop, GetReceivedBytes: n.transport.GetReceivedBytes, Logger: config.Logger,
 		GetDisconnectCount: n.transport.GetDisconnectCount,
 		Executor:           workers, SchedulingExecutor: workers.BindTo(scheduling.Post),
@@ -99,7 +98,6 @@ func (n *node) runInstance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	opened.SetFileSecrets(fetcher.ListSecrets())
 	running := &instance{loop, opened}
 	watchers.Go(func() { n.followConfiguration(ctx, configured, fetcher, running) })
 	n.instance.Store(running)

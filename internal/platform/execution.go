@@ -41,8 +41,6 @@ type Endpoint struct {
 	KeyRetention time.Duration
 	// PublicKeys differs whenever the set of keys that verify replies does. It is never empty.
 	PublicKeys string
-	// SecretsHash is topology.Endpoint.HashSecrets of the endpoint in this node's file, or zero if that lacks it.
-	SecretsHash uint32
 	// Problem, unless empty, says why this node cannot send to the endpoint. It contains no secret.
 	Problem string
 }

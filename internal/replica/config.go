@@ -15,10 +15,10 @@ type Config struct {
 	ClusterID  string
 	Self       platform.NodeID
 	GroupCount int
-	// Settings, Endpoints and InlineSecretsHash are those of the node's topology file.
-	Settings          topology.Settings
-	Endpoints         []*enginepb.EndpointDeclaration
-	InlineSecretsHash uint32
+	// Settings, Endpoints and Fingerprints, by endpoint name, are those of the node's topology file.
+	Settings     topology.Settings
+	Endpoints    []*enginepb.EndpointDeclaration
+	Fingerprints map[string]topology.Fingerprint
 	// StoreShardMap is nil if Directory is known to have the shard map of GroupCount. Otherwise the replica calls it
 	// once it has verified that.
 	StoreShardMap func() error

@@ -2,8 +2,9 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/history"
@@ -57,26 +58,37 @@ func newFileConfiguration(
 	}
 }
 
+// addDefaultFingerprints returns copies of endpoints in which one that lists no fingerprint accepts only this node's.
+func addDefaultFingerprints(
+	endpoints []*enginepb.EndpointDeclaration, fingerprints map[string]topology.Fingerprint,
+) (completed []*enginepb.EndpointDeclaration) {
+	for _, declaration := range endpoints {
+		if own := fingerprints[declaration.Name]; own != 0 && len(declaration.SecretFingerprints) == 0 {
+			declaration = proto.CloneOf(declaration)
+			declaration.SecretFingerprints = []uint32{uint32(own)}
+		}
+		completed = append(completed, declaration)
+	}
+	return completed
+}
+
 // setFile replaces this node's vote.
 func (c *configurationManager) setFile(
-	endpoints []*enginepb.EndpointDeclaration, settings topology.Settings, inlineSecretsHash uint32,
+	endpoints []*enginepb.EndpointDeclaration, fingerprints map[string]topology.Fingerprint, settings topology.Settings,
 ) {
+	endpoints = addDefaultFingerprints(endpoints, fingerprints)
 	c.prepareHandover() // A difference begins now, not at the last tick.
 	configuration := newFileConfiguration(endpoints, settings)
 	configuration.ClusterId = c.clusterID
+	c.votes.fingerprints = fingerprints
 	c.votes.file = newDigestedConfiguration(configuration)
-	c.votes.inlineSecretsHash = inlineSecretsHash
 }
 
 // updateConfiguration counts the votes. It runs at each tick, and before a new leader's first entry.
 func (c *configurationManager) updateConfiguration() {
-	c.votes.outdatedStatuses = c.statuses.listOutdatedStatuses()
 	c.votes.countVotes(c.statuses.listStatuses())
-	if serving := c.leadership.leader; serving != nil {
-		serving.SetSecretVotes(c.votes.secrets, slices.Concat(c.votes.outvotedEndpoints, c.votes.tiedEndpoints))
-		if c.votes.agreed.content != nil {
-			serving.SetConfiguration(c.votes.agreed.content)
-		}
+	if serving := c.leadership.leader; serving != nil && c.votes.agreed.content != nil {
+		serving.SetConfiguration(c.votes.agreed.content)
 	}
 	c.propagateSettings()
 	c.prepareHandover()

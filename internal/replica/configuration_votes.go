@@ -37,16 +37,10 @@ type configurationVotes struct {
 	file, agreed, replicated digestedConfiguration
 	// peerDigests are those of the peers' files as of the last count.
 	peerDigests []uint64
-	// inlineSecretsHash is that of this node's file. hasMinoritySecrets is set if a majority shares another.
-	inlineSecretsHash  uint32
-	hasMinoritySecrets bool
-	// secrets are this node's. outvotedEndpoints names those for which more nodes share others. Both are immutable.
-	secrets           []*peerpb.EndpointSecrets
-	outvotedEndpoints []string
-	// tiedEndpoints names those for which as many nodes share other secrets.
-	tiedEndpoints []string
-	// outdatedStatuses are the last ones of the unreachable peers. They only break a tie between secrets.
-	outdatedStatuses []*peerpb.Status
+	// hasAcceptedPeer is set if the configuration in effect accepts all secrets of one peer.
+	hasAcceptedPeer bool
+	// fingerprints are those of this node's secrets, by endpoint name.
+	fingerprints map[string]topology.Fingerprint
 }
 
 func (v *configurationVotes) setReplicated(content *enginepb.Configuration) {
@@ -56,8 +50,8 @@ func (v *configurationVotes) setReplicated(content *enginepb.Configuration) {
 }
 
 func (v *configurationVotes) fillStatus(status *peerpb.Status) {
-	status.FileConfigurationDigest, status.InlineSecretsHash = v.file.digest, v.inlineSecretsHash
-	status.EndpointSecrets = v.secrets
+	status.FileConfigurationDigest = v.file.digest
+	status.HasAcceptedSecrets = v.checkFingerprints(v.replicated.content) == nil
 	if v.file.digest != v.replicated.digest {
 		status.FileConfiguration = v.file.content
 	}
@@ -65,7 +59,7 @@ func (v *configurationVotes) fillStatus(status *peerpb.Status) {
 
 // countVotes takes the recent statuses of the peers.
 func (v *configurationVotes) countVotes(statuses []*peerpb.Status) {
-	v.compareInlineSecrets(statuses)
+	v.hasAcceptedPeer = slices.ContainsFunc(statuses, (*peerpb.Status).GetHasAcceptedSecrets)
 	candidates := []digestedConfiguration{v.file, v.replicated}
 	voteCounts := map[uint64]int{v.file.digest: 1}
 	v.agreed, v.peerDigests = digestedConfiguration{}, v.peerDigests[:0]
@@ -80,18 +74,6 @@ func (v *configurationVotes) countVotes(statuses []*peerpb.Status) {
 			break
 		}
 	}
-	v.compareSecrets(statuses)
-}
-
-func (v *configurationVotes) compareInlineSecrets(statuses []*peerpb.Status) {
-	v.hasMinoritySecrets = false
-	nodeCounts := map[uint32]int{}
-	for _, status := range statuses {
-		if hash := status.InlineSecretsHash; hash != 0 && hash != v.inlineSecretsHash {
-			nodeCounts[hash]++
-			v.hasMinoritySecrets = v.hasMinoritySecrets || nodeCounts[hash] >= platform.Majority
-		}
-	}
 }
 
 // checkFileInEffect returns an error if this node's file is not in effect.
@@ -100,13 +82,35 @@ func (v *configurationVotes) checkFileInEffect() error {
 	switch {
 	case effective.content == nil:
 		return errors.New("no majority of the group has the same endpoints and settings in its topology files; " +
-			"until then, fetches wait and no result expires")
+			"until then, fetches wait and no result expires" + v.describeFingerprints())
 	case effective.digest == v.file.digest:
-		return errors.Join(v.checkSecrets(), v.checkTies())
+		return v.checkFingerprints(effective.content)
 	}
 	return fmt.Errorf("the topology file differs from the group's configuration in %s; "+
-		"a change takes effect once a majority of the group has loaded it",
-		strings.Join(listDifferences(v.file.content, effective.content), ", "))
+		"a change takes effect once a majority of the group has loaded it%s",
+		strings.Join(listDifferences(v.file.content, effective.content), ", "), v.describeFingerprints())
+}
+
+// checkFingerprints returns an error if configuration does not accept a secret of this node.
+func (v *configurationVotes) checkFingerprints(configuration *enginepb.Configuration) error {
+	for _, declaration := range configuration.GetEndpoints() {
+		if own := v.fingerprints[declaration.Name]; !own.IsAcceptedBy(declaration) {
+			return fmt.Errorf("the header values, the query and the ca_file of endpoint %q have the fingerprint %v, "+
+				"but the group accepts only %08x", declaration.Name, own, declaration.SecretFingerprints)
+		}
+	}
+	return nil
+}
+
+// describeFingerprints tells an operator what to list in secret_fingerprints if each node has its own secrets.
+func (v *configurationVotes) describeFingerprints() (text string) {
+	for _, declaration := range v.file.content.GetEndpoints() {
+		own, accepted := v.fingerprints[declaration.Name], findDeclaration(v.replicated.content, declaration.Name).GetSecretFingerprints()
+		if own != 0 && !slices.Contains(accepted, uint32(own)) {
+			text += fmt.Sprintf("; this node's secrets for endpoint %q have the fingerprint %v", declaration.Name, own)
+		}
+	}
+	return text
 }
 
 func listDifferences(file, effective *enginepb.Configuration) (differences []string) {
@@ -141,16 +145,15 @@ func findDeclaration(configuration *enginepb.Configuration, name string) *engine
 
 // checkEligibility returns an error if a peer whose file is in effect should fetch instead of this node.
 func (v *configurationVotes) checkEligibility() error {
-	if v.hasMinoritySecrets {
-		return errors.New("its topology file has other queries or headers than the majority's")
-	}
-	if err := v.checkSecrets(); err != nil {
-		return err
-	}
 	effective := v.replicated
-	isFileAccepted := v.file.digest == effective.digest || v.file.digest == v.agreed.digest
-	if effective.content == nil || isFileAccepted || !slices.Contains(v.peerDigests, effective.digest) {
+	if effective.content == nil || !slices.Contains(v.peerDigests, effective.digest) {
 		return nil
+	}
+	if v.file.digest == v.agreed.digest {
+		effective = v.agreed // It takes effect with this node's first entry.
+	}
+	if err := v.checkFingerprints(effective.content); err != nil && v.hasAcceptedPeer {
+		return err
 	}
 	for _, declaration := range effective.content.Endpoints {
 		if !hasSecrets(findDeclaration(v.file.content, declaration.Name), declaration) {

@@ -73,16 +73,6 @@ func (s *peerStatuses) listStatuses() (statuses []*peerpb.Status) {
 	return statuses
 }
 
-// listOutdatedStatuses returns the last status of each peer that has no recent one.
-func (s *peerStatuses) listOutdatedStatuses() (statuses []*peerpb.Status) {
-	for slot := range s.peers {
-		if status := s.peers[slot].status; status != nil && s.getStatus(slot) == nil {
-			statuses = append(statuses, status)
-		}
-	}
-	return statuses
-}
-
 // countPeers returns the number of other replicas whose recent status satisfies condition.
 func (s *peerStatuses) countPeers(condition func(*peerpb.Status) bool) (count int) {
 	for _, status := range s.listStatuses() {

@@ -208,7 +208,7 @@ func (r *Replica) createComponents(env environment) {
 	})
 	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
 	r.configuration = newConfigurationManager(env, clusterid.GetOrigin(r.config.ClusterID), r.machine, r.history, r.statuses, r.leadership)
-	r.configuration.setFile(config.Endpoints, config.Settings, config.InlineSecretsHash)
+	r.configuration.setFile(config.Endpoints, config.Fingerprints, config.Settings)
 	r.handover = newHandoverPolicy(env, r.consensus, r.statuses, r.leadership)
 	r.lostState = newLostStateDetector(env, config.GroupCount, r.machine, r.peers, r.alarms, r.leadership)
 	r.checkpoints = newCheckpointer(

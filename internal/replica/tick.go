@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
@@ -109,9 +110,11 @@ func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
 
 // SetFileConfiguration takes the endpoints and the replicated settings of a reloaded file. They take effect once a
 // majority of the group has them.
-func (r *Replica) SetFileConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings) {
+func (r *Replica) SetFileConfiguration(
+	endpoints []*enginepb.EndpointDeclaration, fingerprints map[string]topology.Fingerprint, settings topology.Settings,
+) {
 	settings = settings.ApplyDefaults()
-	r.configuration.setFile(topology.DeclareEndpoints(endpoints), settings, topology.HashInlineSecrets(endpoints))
+	r.configuration.setFile(endpoints, fingerprints, settings)
 	r.configuration.updateConfiguration()
 	// Nodes that are reloaded together must not count as a minority until the next regular status.
 	if !r.isStopped {

@@ -98,31 +98,3 @@ func TestLeaderAcceptsOnlyItsOwnIDsAndKeys(t *testing.T) {
 		}
 	}
 }
-
-func TestSecretsOfMoreNodesOutvoteThisNode(t *testing.T) {
-	file := newBankConfiguration("https://bank/pay")
-	for name, test := range map[string]struct {
-		// hashes has one element per running node, and begins with this node's.
-		hashes     []uint32
-		isOutvoted bool
-	}{
-		"one outdated file":       {[]uint32{2, 1, 1, 1, 1}, true},
-		"two nodes are down":      {[]uint32{2, 1, 1}, true},
-		"no ca_file":              {[]uint32{0, 1, 1, 1}, true},
-		"two outdated peers":      {[]uint32{1, 2, 2, 1, 1}, false},
-		"one credential per node": {[]uint32{1, 2, 3, 4, 5}, false},
-	} {
-		var statuses []*peerpb.Status
-		for _, hash := range test.hashes {
-			statuses = append(statuses, &peerpb.Status{
-				FileConfigurationDigest: file.digest, EndpointSecrets: []*peerpb.EndpointSecrets{{Name: "bank", Hash: hash}},
-			})
-		}
-		votes := &configurationVotes{file: file, replicated: file, secrets: statuses[0].EndpointSecrets}
-		votes.countVotes(statuses[1:])
-		refusal, alarm := votes.checkEligibility(), votes.checkFileInEffect()
-		if (refusal != nil) != test.isOutvoted || (alarm != nil) != test.isOutvoted {
-			t.Errorf("%s: checkEligibility returned %v and checkFileInEffect %v, expected errors: %t", name, refusal, alarm, test.isOutvoted)
-		}
-	}
-}

@@ -2,11 +2,7 @@ package topology
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
-	"encoding/pem"
-	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -48,44 +44,25 @@ func (e Endpoint) newDeclaration(name string) *enginepb.EndpointDeclaration {
 		}
 	}
 	slices.Sort(declaration.SecretNames)
+	declaration.PublicHeaders = formatHeaders(e.PublicHeaders)
+	for _, fingerprint := range slices.Sorted(slices.Values(e.SecretFingerprints)) {
+		declaration.SecretFingerprints = append(declaration.SecretFingerprints, uint32(fingerprint))
+	}
 	return declaration
+}
+
+// formatHeaders returns sorted lines of the form "Name: value".
+func formatHeaders(headers map[string]string) (lines []string) {
+	for _, name := range slices.Sorted(maps.Keys(headers)) {
+		lines = append(lines, http.CanonicalHeaderKey(name)+": "+headers[name])
+	}
+	slices.Sort(lines)
+	return lines
 }
 
 // GetMicroseconds returns zero, which selects a default, only if d is zero.
 func (d Duration) GetMicroseconds() int64 {
 	return max(time.Duration(d).Microseconds(), min(int64(d), 1))
-}
-
-// HashSecrets covers what a node adds to the declaration of e. headers and authorities are the results of
-// ResolveHeaders and ReadAuthorities. The result is zero only if there is nothing to add.
-func (e Endpoint) HashSecrets(headers map[string]string, authorities []byte) uint32 {
-	_, query := e.splitURL()
-	if len(query)+len(headers)+len(authorities) == 0 {
-		return 0
-	}
-	var lines []string
-	for _, name := range slices.Sorted(maps.Keys(headers)) {
-		lines = append(lines, http.CanonicalHeaderKey(name)+": "+headers[name])
-	}
-	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
-		lines = append(lines, string(block.Bytes))
-	}
-	slices.Sort(lines)
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q", query, lines))
-	return max(1, binary.BigEndian.Uint32(hash[:]))
-}
-
-// HashInlineSecrets covers the queries and the header values in the file. Nodes that support only format version 3
-// report it in place of HashSecrets. The result is never zero.
-func HashInlineSecrets(endpoints map[string]Endpoint) uint32 {
-	hash := sha256.New()
-	for _, name := range slices.Sorted(maps.Keys(endpoints)) {
-		endpoint := endpoints[name]
-		if _, query := endpoint.splitURL(); query != "" || len(endpoint.Headers) > 0 {
-			fmt.Fprintf(hash, "%q %q %q\n", name, query, endpoint.Headers) // A map is printed in order of key.
-		}
-	}
-	return max(1, binary.BigEndian.Uint32(hash.Sum(nil)))
 }
 
 func (e Endpoint) splitURL() (publicURL, query string) {

@@ -40,7 +40,9 @@ type Endpoint struct {
 	Idempotent bool `toml:"idempotent,omitempty"`
 	// PublicKeys are Ed25519 keys in standard base64. If there is any, each reply must be signed by one.
 	PublicKeys []string `toml:"public_keys,omitempty"`
-	// Headers are added to each request. They may hold credentials.
+	// PublicHeaders are added to each request. The value of every other header is a secret.
+	PublicHeaders map[string]string `toml:"public_headers,omitempty" json:",omitempty"`
+	// Headers holds credentials in the file itself.
 	Headers map[string]string `toml:"headers,omitempty"`
 	// HeaderFiles and HeaderVariables give a header the content of a file or of an environment variable on each node.
 	HeaderFiles     map[string]string `toml:"header_files,omitempty"`
@@ -48,6 +50,8 @@ type Endpoint struct {
 	// CAFile is a file on each node with the PEM certificates that replace the system's roots for this endpoint.
 	// Its JSON tag has the same reason as that of KeyRetention.
 	CAFile string `toml:"ca_file,omitempty" json:",omitempty"`
+	// SecretFingerprints lists the accepted secrets if each node has its own. By default, only those of a majority are.
+	SecretFingerprints []Fingerprint `toml:"secret_fingerprints,omitempty" json:",omitempty"`
 	// MaxConcurrency limits the requests in flight per group.
 	MaxConcurrency int `toml:"max_concurrency,omitempty"`
 	// PipelineDepth is ignored. Files of earlier releases may have it.

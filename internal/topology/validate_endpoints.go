@@ -108,7 +108,7 @@ func (e Endpoint) validateHeaders(endpointField string) error {
 	for _, table := range []struct {
 		name    string
 		headers map[string]string
-	}{{"headers", e.Headers}, {"header_files", e.HeaderFiles}, {"header_variables", e.HeaderVariables}} {
+	}{{"public_headers", e.PublicHeaders}, {"headers", e.Headers}, {"header_files", e.HeaderFiles}, {"header_variables", e.HeaderVariables}} {
 		for _, name := range slices.Sorted(maps.Keys(table.headers)) {
 			canonicalName, value := http.CanonicalHeaderKey(name), table.headers[name]
 			switch field := endpointField + "." + table.name + "." + name; {

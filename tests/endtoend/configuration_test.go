@@ -62,7 +62,7 @@ func TestEndpointsInTheLeadersFileAloneHaveNoEffect(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		requestCount.Add(1)
 		switch {
-		case request.URL.Path != "/quote" || request.Header.Get("X-Key") != "secret":
+		case request.URL.Path != "/quote" || request.Header.Get("X-Key") != "api-secret":
 			t.Errorf("a request has the path %q and the key %q", request.URL.Path, request.Header.Get("X-Key"))
 			response.WriteHeader(http.StatusNotFound)
 		case isFailing.Swap(false):
@@ -72,7 +72,7 @@ func TestEndpointsInTheLeadersFileAloneHaveNoEffect(t *testing.T) {
 		}
 	}))
 	t.Cleanup(server.Close)
-	headers := map[string]string{"X-Key": "secret"}
+	headers := map[string]string{"X-Key": "api-secret"}
 	endpoints := newFeedEndpoints(topology.Endpoint{URL: server.URL + "/quote", Headers: headers})
 	h := startCluster(t, localcluster.Config{Endpoints: endpoints})
 	h.depositFunds("account-0", loadDeposit)
@@ -81,17 +81,14 @@ func TestEndpointsInTheLeadersFileAloneHaveNoEffect(t *testing.T) {
 		{URL: server.URL + "/qoute", Headers: headers},
 		{URL: server.URL + "/quote", Headers: headers, Idempotent: true},
 		{URL: server.URL + "/quote"},
-		{URL: server.URL + "/quote", Headers: map[string]string{"X-Key": "secert"}},
+		{URL: server.URL + "/quote", Headers: map[string]string{"X-Key": "api-secert"}},
 	} {
 		expectedProblem := "has the alarm configuration_differs: " +
 			"the topology file differs from the group's configuration in endpoints.fuel-price"
-		if endpoint.Headers["X-Key"] == "secert" {
-			expectedProblem = "has other endpoints"
-		}
 		leader := h.reloadLeader(expectedProblem, func(file *topology.Topology) {
 			file.Endpoints = newFeedEndpoints(endpoint)
 		})
-		if endpoint.Headers["X-Key"] != "secret" {
+		if endpoint.Headers["X-Key"] != "api-secret" {
 			h.waitUntil("the node without the credentials has handed over", func() bool {
 				next, err := h.cluster.FindLeader(h.ctx, 0)
 				return err == nil && next != leader
@@ -166,7 +163,7 @@ func TestLeaderThatIsReloadedFirstLosesNoReply(t *testing.T) {
 	h := startCluster(t, localcluster.Config{Endpoints: newFeedEndpoints(endpoint)})
 	load := startContractLoad(h)
 	load.waitForCommits(100)
-	endpoint.Headers = map[string]string{"X-Tenant": "tenant"}
+	endpoint.Headers = map[string]string{"X-Tenant-Key": "tenant-secret"}
 	leader := h.reloadLeader("has other endpoints", func(file *topology.Topology) {
 		file.Endpoints = newFeedEndpoints(endpoint)
 	})

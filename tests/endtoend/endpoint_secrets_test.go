@@ -53,7 +53,7 @@ func TestEndpointSecretsAreInNoFileLogOrAnswer(t *testing.T) {
 	})
 	h.depositFunds("shipper", 100_000)
 	startContract := func(id string) {
-		h.startTransaction(id, "settle", settlement.Contract{Shipper: "shipper", Carrier: "carrier", Lane: "CNSHA-NLRTM", Base: 1, Escrow: 5000})
+		h.startTransaction(id, "settle", settlement.Contract{Shipper: "shipper", Carrier: "carrier", Lane: "CNSHA-NLRTM", Base: 1, Escrow: 5000, QuoteTimeoutMillis: 600_000})
 		_, err := h.client.Send(h.ctx, client.Message{ID: "p", Name: "proofs", Key: []string{id}, Sender: "carrier"})
 		h.requireNoError(err)
 	}

@@ -130,7 +130,7 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 	}))
 	defer feed.Close()
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 2, Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: {
-		URL: feed.URL + "/?key=secret", Headers: map[string]string{"Authorization": "secret"}, Idempotent: true,
+		URL: feed.URL + "/?key=secret", Headers: map[string]string{"Authorization": "Bearer secret"}, ReadOnly: new(true),
 	}}})
 
 	// A contract whose reservation is in another group gets a proof and an arrival from the wrong sender.
@@ -205,7 +205,7 @@ func TestDescribeShowsWaitingCancellation(t *testing.T) {
 	defer feed.Close()
 	defer close(releaseReply)
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 1, Endpoints: map[string]topology.Endpoint{
-		settlement.FuelPriceEndpoint: {URL: feed.URL, Idempotent: true},
+		settlement.FuelPriceEndpoint: {URL: feed.URL, ReadOnly: new(true)},
 	}})
 	h.depositFunds("shipper", 1000)
 	h.startTransaction("contract", settlement.SettleProgram, settlement.Contract{Shipper: "shipper", Carrier: "carrier", Base: 100, FuelLitres: 10, Escrow: 300})

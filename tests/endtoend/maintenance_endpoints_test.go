@@ -120,7 +120,7 @@ func TestEndpointsAndKeysChangeUnderLoad(t *testing.T) {
 	for index, isIdempotent := range []bool{true, false} {
 		tenant := fmt.Sprint("tenant-", index)
 		saveEndpoint(topology.Endpoint{
-			URL: secondFeed.url, PublicKeys: []string{newPublicKey}, Idempotent: isIdempotent, MaxConcurrency: 8, Headers: map[string]string{"X-Tenant": tenant},
+			URL: secondFeed.url, PublicKeys: []string{newPublicKey}, Idempotent: isIdempotent, MaxConcurrency: 8, PublicHeaders: map[string]string{"X-Tenant": tenant},
 		})
 		reload(ids...)
 		waitForNewHash()

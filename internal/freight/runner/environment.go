@@ -208,6 +208,10 @@ func (e *Environment) connectFeed(ctx context.Context, executable string) (endpo
 		const forgedQuoteTimeout = 5 * time.Second
 		e.quoteTimeout = forgedQuoteTimeout
 	}
+	if e.isFeedNonIdempotent && e.quoteTimeout == 0 {
+		// A contract whose quote is lost would otherwise wait for an operator.
+		e.quoteTimeout = time.Hour
+	}
 	endpoint = topology.Endpoint{
 		URL: e.feed.GetQuoteURL(), Idempotent: !e.isFeedNonIdempotent, PublicKeys: []string{status.PublicKey}, MaxConcurrency: e.FetchConcurrency,
 	}

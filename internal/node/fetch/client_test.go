@@ -27,7 +27,7 @@ func TestHTTPSRequestCarriesKeyHeadersAndBody(t *testing.T) {
 	}))
 	server.StartTLS()
 	defer server.Close()
-	settings := topology.Endpoint{URL: server.URL + "/a b?c=d", Headers: map[string]string{"authorization": "Bearer x"}}
+	settings := topology.Endpoint{URL: server.URL + "/a b?c=d", PublicHeaders: map[string]string{"authorization": "Bearer x"}}
 	settings.CAFile = writeCAFile(t, encodeCertificate(server))
 	client := newClient(t, Config{}, settings)
 	first := expectStatus(t, startFetch(client, "é 1"), platform.FetchReplied)

@@ -3,27 +3,26 @@ package fetch
 import (
 	"encoding/base64"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // resolvedSettings describe an endpoint whose secrets have been read.
 type resolvedSettings struct {
 	topology.Endpoint
-	// headers includes those from files and variables.
+	// headers holds the secret ones, including those from files and variables.
 	headers map[string]string
 	// authorities is the content of CAFile, or nil for the system's root certificates.
 	authorities []byte
-	// problem and secretsHash are those of platform.Endpoint.
+	// problem is that of platform.Endpoint.
 	problem     string
-	secretsHash uint32
+	fingerprint topology.Fingerprint
 }
 
 // PrepareEndpoints validates the settings of this node's topology file and reads their secrets. activate replaces the
@@ -44,9 +43,11 @@ func (c *Client) PrepareEndpoints(settings map[string]topology.Endpoint) (activa
 		if err != nil {
 			return nil, err
 		}
-		local[name] = resolvedSettings{
-			Endpoint: endpoint, headers: headers, authorities: authorities, secretsHash: endpoint.HashSecrets(headers, authorities),
+		fingerprint, err := endpoint.ComputeFingerprint(name, headers, authorities)
+		if err != nil {
+			return nil, err
 		}
+		local[name] = resolvedSettings{Endpoint: endpoint, headers: headers, authorities: authorities, fingerprint: fingerprint}
 	}
 	return func() {
 		c.localSettings = local
@@ -54,12 +55,13 @@ func (c *Client) PrepareEndpoints(settings map[string]topology.Endpoint) (activa
 	}, nil
 }
 
-// ListSecrets describes the secrets that were last activated, in order of name. Call it on the loop.
-func (c *Client) ListSecrets() (secrets []*peerpb.EndpointSecrets) {
-	for _, name := range slices.Sorted(maps.Keys(c.localSettings)) {
-		secrets = append(secrets, &peerpb.EndpointSecrets{Name: name, Hash: c.localSettings[name].secretsHash})
+// GetFingerprints describes the secrets that were last activated, by endpoint name. Call it on the loop.
+func (c *Client) GetFingerprints() map[string]topology.Fingerprint {
+	fingerprints := map[string]topology.Fingerprint{}
+	for name, settings := range c.localSettings {
+		fingerprints[name] = settings.fingerprint
 	}
-	return secrets
+	return fingerprints
 }
 
 // SetConfiguration implements platform.Fetcher.
@@ -100,6 +102,11 @@ func convertDeclaration(declared *enginepb.EndpointDeclaration) topology.Endpoin
 		Timeout:        topology.Duration(time.Duration(declared.Timeout) * time.Microsecond),
 		KeyRetention:   topology.Duration(time.Duration(declared.KeyRetention) * time.Microsecond),
 	}
+	endpoint.PublicHeaders = map[string]string{}
+	for _, line := range declared.PublicHeaders {
+		name, value, _ := strings.Cut(line, ": ")
+		endpoint.PublicHeaders[name] = value
+	}
 	for _, key := range declared.PublicKeys {
 		endpoint.PublicKeys = append(endpoint.PublicKeys, base64.StdEncoding.EncodeToString(key))
 	}
@@ -110,7 +117,10 @@ func convertDeclaration(declared *enginepb.EndpointDeclaration) topology.Endpoin
 // No secret goes to another origin than the one that this file names for it, and no request is sent without one of its
 // secrets, because the service's refusal could be final.
 func addSecrets(declared *enginepb.EndpointDeclaration, local resolvedSettings) resolvedSettings {
-	settings := resolvedSettings{Endpoint: convertDeclaration(declared), headers: map[string]string{}, secretsHash: local.secretsHash}
+	settings := resolvedSettings{Endpoint: convertDeclaration(declared), headers: map[string]string{}}
+	if !local.fingerprint.IsAcceptedBy(declared) {
+		settings.problem = fmt.Sprintf("the group does not accept the leader's secrets for endpoint %q", declared.Name)
+	}
 	missingNames := slices.Clone(declared.SecretNames)
 	takeName := func(name string) (isDeclared bool) {
 		missingNames = slices.DeleteFunc(missingNames, func(missing string) bool { return missing == name })
@@ -119,7 +129,7 @@ func addSecrets(declared *enginepb.EndpointDeclaration, local resolvedSettings) 
 	location, err := url.Parse(declared.Url)
 	localLocation, localErr := url.Parse(local.URL)
 	if err == nil && localErr == nil && topology.HasSameOrigin(declared.Url, local.URL) {
-		settings.Headers, settings.authorities = local.Headers, local.authorities
+		settings.authorities = local.authorities
 		for name, value := range local.headers {
 			isDeclared := takeName(http.CanonicalHeaderKey(name))
 			if isDeclared {

@@ -23,11 +23,11 @@ func declareEndpoint(client *Client, declared *enginepb.EndpointDeclaration) {
 func TestDeclarationGetsLocalSecretsOnlyForTheirOrigin(t *testing.T) {
 	requests := make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		requests <- fmt.Sprint(request.URL, " ", request.Header["Authorization"], request.Header["X-Local"])
+		requests <- fmt.Sprint(request.URL, " ", request.Header["Authorization"], request.Header["X-Local-Key"])
 	}))
 	t.Cleanup(server.Close)
 	otherURL, _ := startScriptedServer(t)
-	headers := map[string]string{"authorization": "token", "X-Local": "1"}
+	headers := map[string]string{"authorization": "Bearer token", "X-Local-Key": "undeclared"}
 	secretNames := []string{"?", "Authorization"}
 	for name, test := range map[string]struct {
 		localURL    string
@@ -35,7 +35,7 @@ func TestDeclarationGetsLocalSecretsOnlyForTheirOrigin(t *testing.T) {
 		// expectedRequest is empty if nothing may be sent.
 		expectedRequest string
 	}{
-		"another path":                 {server.URL + "/mistyped?key=1", secretNames, "/pay?key=1 [token] []"},
+		"another path":                 {server.URL + "/mistyped?key=1", secretNames, "/pay?key=1 [Bearer token] []"},
 		"another port without secrets": {otherURL, nil, "/pay [] []"},
 		"another port":                 {otherURL, secretNames, ""},
 		"another scheme":               {strings.Replace(server.URL, "http", "https", 1) + "/pay?key=1", secretNames, ""},

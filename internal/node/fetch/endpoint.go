@@ -59,7 +59,6 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 			Timeout:        cmp.Or(time.Duration(settings.Timeout), topology.DefaultEndpointTimeout),
 			KeyRetention:   time.Duration(settings.KeyRetention),
 			PublicKeys:     fmt.Sprint(settings.PublicKeys),
-			SecretsHash:    settings.secretsHash,
 			Problem:        settings.problem,
 		},
 		client:   client,

@@ -42,7 +42,7 @@ func newRequestTemplate(settings resolvedSettings) (*requestTemplate, error) {
 		return nil, err
 	}
 	t := &requestTemplate{location: location, address: getAddress(location)}
-	t.secrets = newSecrets(settings.Endpoint, settings.headers, location)
+	t.secrets = newSecrets(settings.headers, location)
 	if location.Scheme == "https" {
 		t.tlsConfig = &tls.Config{ServerName: location.Hostname()}
 		if settings.authorities != nil {
@@ -53,8 +53,10 @@ func newRequestTemplate(settings resolvedSettings) (*requestTemplate, error) {
 	}
 
 	t.headers = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"reprise"}, "Accept-Encoding": {"identity"}}
-	for name, value := range settings.headers {
-		t.headers.Set(name, value)
+	for _, headers := range []map[string]string{settings.PublicHeaders, settings.headers} {
+		for name, value := range headers {
+			t.headers.Set(name, value)
+		}
 	}
 	prefix := bytes.NewBuffer(fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\n", location.RequestURI(), location.Host))
 	err = t.headers.Write(prefix)

@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"net/textproto"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,11 +14,9 @@ import (
 const (
 	// minMaskedBytes keeps values such as "1" or "json" from garbling error replies.
 	minMaskedBytes = 6
-	// minCredentialBytes keeps a reply from being refused for a value that it contains by coincidence.
-	minCredentialBytes = 16
+	// minMaskedSegmentBytes does the same for the words of a path.
+	minMaskedSegmentBytes = 16
 )
-
-var credentialNamePattern = regexp.MustCompile(`(?i)auth|key|token|secret|passw|cookie|signature`)
 
 // secrets keeps an endpoint's headers, path and query out of records. Services quote them in replies, as in
 // "invalid key KEY" or "no route for /quote?key=KEY". It is immutable.
@@ -31,19 +28,17 @@ type secrets struct {
 	credentials []secretValue
 }
 
-// newSecrets takes the resolved headers of settings.
-func newSecrets(settings topology.Endpoint, headers map[string]string, location *url.URL) secrets {
+// newSecrets takes the secret headers.
+func newSecrets(headers map[string]string, location *url.URL) secrets {
 	var s secrets
-	for name, value := range headers {
-		_, isInline := settings.Headers[name]
-		isCredential := !isInline || credentialNamePattern.MatchString(name)
+	for _, value := range headers {
 		value = textproto.TrimString(value) // As http.Header.Write sends it.
 		// Services also quote the part after a scheme such as "Bearer", and the password of "Basic".
 		lastWord := value[strings.LastIndexAny(value, " \t")+1:]
-		s.addValues(isCredential, value, lastWord)
+		s.addValues(true, value, lastWord)
 		if decoded, err := base64.StdEncoding.DecodeString(lastWord); err == nil && strings.HasPrefix(strings.ToLower(value), "basic ") {
 			_, password, _ := strings.Cut(string(decoded), ":")
-			s.addValues(isCredential, password)
+			s.addValues(true, password)
 		}
 	}
 	for parameter := range strings.SplitSeq(location.RawQuery, "&") {
@@ -52,11 +47,11 @@ func newSecrets(settings topology.Endpoint, headers map[string]string, location 
 			value = name
 		}
 		decoded, _ := url.QueryUnescape(value) // Without a valid encoding only the raw form can be quoted.
-		s.addValues(credentialNamePattern.MatchString(name), value, decoded)
+		s.addValues(topology.IsCredentialName(name), value, decoded)
 	}
 	for segment := range strings.SplitSeq(location.EscapedPath(), "/") {
 		decoded, _ := url.PathUnescape(segment) // EscapedPath returns a valid encoding.
-		if len(decoded) >= minCredentialBytes {
+		if len(decoded) >= minMaskedSegmentBytes {
 			s.addValues(false, decoded)
 		}
 	}
@@ -69,7 +64,7 @@ func (s *secrets) addValues(isCredential bool, values ...string) {
 		if len(value) >= minMaskedBytes {
 			s.values = append(s.values, newSecretValue(value))
 		}
-		if isCredential && len(value) >= minCredentialBytes {
+		if isCredential && len(value) >= topology.MinSecretBytes {
 			s.credentials = append(s.credentials, newSecretValue(value))
 		}
 	}
@@ -81,7 +76,9 @@ func (s secrets) filterReply(reply platform.FetchResult) platform.FetchResult {
 		for _, value := range s.values {
 			value.maskOccurrences(reply.Body)
 		}
-	} else if slices.ContainsFunc(s.credentials, func(value secretValue) bool { return value.occursIn(reply.Body) }) {
+	} else if slices.ContainsFunc(s.credentials, func(value secretValue) bool {
+		return value.occursIn(reply.Body) || value.occursIn(reply.SignedBody)
+	}) {
 		return platform.FetchResult{
 			Status: platform.FetchReplyHasSecret, HTTPStatus: reply.HTTPStatus,
 			Detail: "the reply contains a credential of the endpoint and was discarded",

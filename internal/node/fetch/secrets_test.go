@@ -2,10 +2,14 @@ package fetch
 
 import (
 	"encoding/base64"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -50,6 +54,51 @@ func BenchmarkSecretSearch(b *testing.B) {
 	for b.Loop() {
 		if secret.occursIn(body) {
 			b.Fatal("the body contains the secret")
+		}
+	}
+}
+
+func TestReplyIsDiscardedUnlessTheQuotedHeaderIsPublic(t *testing.T) {
+	t.Setenv("ACCESS", "a-secret-under-an-unlisted-name")
+	settings := topology.Endpoint{
+		Headers: map[string]string{"Authorization": "short-secret"}, HeaderVariables: map[string]string{"X-Access": "ACCESS"},
+		PublicHeaders: map[string]string{"X-Merchant": "merchant-1234"},
+	}
+	for value, expected := range map[string]platform.FetchStatus{
+		"short-secret": platform.FetchReplyHasSecret, "a-secret-under-an-unlisted-name": platform.FetchReplyHasSecret,
+		"merchant-1234": platform.FetchReplied,
+	} {
+		for _, body := range []string{`"` + value + `"`, "\"\xf6" + value + `"`} {
+			if result := fetchReply(t, settings, true, formatReply(200, "", body, body)); result.Status != expected {
+				t.Errorf("the reply %q gives %+v, expected the status %d", body, result, expected)
+			}
+		}
+	}
+}
+
+func TestAmbiguousOrShortSecretIsRefused(t *testing.T) {
+	for header, value := range map[string]string{"X-Merchant": "merchant-1234", "Authorization": "1234567"} {
+		settings := topology.Endpoint{URL: "http://127.0.0.1:1/", Headers: map[string]string{header: value}}
+		_, err := New(Config{Endpoints: map[string]topology.Endpoint{endpointName: settings}})
+		if message := fmt.Sprint(err); !strings.Contains(message, "public_headers") || strings.Contains(message, value) {
+			t.Errorf("the error for %s is %v, expected one that names public_headers and no value", header, err)
+		}
+	}
+}
+
+func TestOnlyAcceptedSecretsAreSentWithTheDeclaredPublicHeaders(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, request.Header.Get("X-Version"))
+	}))
+	defer server.Close()
+	client := newClient(t, Config{}, topology.Endpoint{URL: server.URL, Headers: map[string]string{"Authorization": "Bearer token"}})
+	own := uint32(client.GetFingerprints()[endpointName])
+	for accepted, expected := range map[uint32]platform.FetchStatus{own: platform.FetchReplied, own + 1: platform.FetchNotSent} {
+		declareEndpoint(client, &enginepb.EndpointDeclaration{
+			Url: server.URL, SecretNames: []string{"Authorization"}, SecretFingerprints: []uint32{accepted}, PublicHeaders: []string{"X-Version: 2"},
+		})
+		if result := expectStatus(t, startFetch(client, "key"), expected); expected == platform.FetchReplied && string(result.Body) != "2" {
+			t.Errorf("the service has got the version %q, expected 2", result.Body)
 		}
 	}
 }

@@ -66,3 +66,12 @@ func TestEndedJobDoesNotWaitForRetryAfter(t *testing.T) {
 		t.Errorf("the ended job is not in the backlog after %v", loop.now)
 	}
 }
+
+func TestLeadersFileAlonePermitsNoRequest(t *testing.T) {
+	for _, configuration := range []*enginepb.Configuration{nil, {}} {
+		f := &fetchScheduler{fetchConfig: fetchConfig{fetcher: idempotentFetcher{}}, configuration: configuration}
+		if problem := f.getEndpoint("bank").Problem; (problem == "") != (configuration != nil) {
+			t.Errorf("with the configuration %v the problem is %q", configuration, problem)
+		}
+	}
+}

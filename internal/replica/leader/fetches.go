@@ -69,7 +69,6 @@ type fetchScheduler struct {
 	attempts                         attemptSet
 	// configuration is the one that the Fetcher has.
 	configuration *enginepb.Configuration
-	secrets       secretVotes
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
 	ownedClaimCount int
 	// ledger is nil until the first claim. inherited is indexed by the slot of the claimant.
@@ -165,8 +164,6 @@ func (f *fetchScheduler) getEndpoint(name string) platform.Endpoint {
 		return platform.Endpoint{Problem: "the group has no configuration on which a majority agrees"}
 	case !isConfigured:
 		endpoint.Problem = fmt.Sprintf("the topology has no endpoint named %q", name)
-	case endpoint.Problem == "" && !f.secrets.permitsSecrets(name, endpoint.SecretsHash):
-		endpoint.Problem = fmt.Sprintf("the leader lacks the secret that most nodes have for endpoint %q", name)
 	}
 	return endpoint
 }

@@ -63,15 +63,24 @@ var endpoints = map[string]platform.Endpoint{
 type fetcher struct {
 	node *Node
 	loop platform.Loop
+	// configuration points to the last argument of SetConfiguration.
+	configuration **enginepb.Configuration
 }
 
-// SetConfiguration does nothing, because every configuration declares the variable endpoints.
-func (f fetcher) SetConfiguration(*enginepb.Configuration) {}
+// SetConfiguration affects only the secrets, because every configuration declares the variable endpoints.
+func (f fetcher) SetConfiguration(configuration *enginepb.Configuration) {
+	*f.configuration = configuration
+}
 
 func (f fetcher) GetEndpoint(name string) (platform.Endpoint, bool) {
 	endpoint, isConfigured := endpoints[name]
 	endpoint.PublicKeys = strconv.Itoa(int(f.node.cluster.World.Now() / keyChangeInterval))
 	endpoint.KeyRetention, endpoint.Timeout = f.node.cluster.FetchFaults.KeyRetention, f.node.cluster.FetchFaults.Timeout
+	for _, declared := range (*f.configuration).GetEndpoints() {
+		if declared.Name == name && !f.node.secrets.fingerprints[name].IsAcceptedBy(declared) {
+			endpoint.Problem = "the secrets are not accepted"
+		}
+	}
 	return endpoint, isConfigured
 }
 

@@ -29,6 +29,7 @@ const (
 // the cluster restarts a stopped process within 100 ms, unless HoldDown was called. Faults that lose data
 // must be injected through the methods of Node, so that the checks allow the rebuild that follows.
 type Node struct {
+	secrets nodeSecrets
 	*simulation.Machine
 	ID platform.NodeID
 	// ExecutionAlteration makes this node's workers differ from those of the others.
@@ -74,10 +75,10 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		ClusterID: clusterID, Self: n.ID, GroupCount: len(c.groups), Settings: c.options.Settings,
 		Stages: stages, Loop: stages[platform.StageState], Network: network, GetReceivedBytes: n.GetReceivedBytes,
 		GetDisconnectCount: n.GetDisconnectCount,
-		Fetcher:            fetcher{n, stages[platform.StageScheduling]},
+		Fetcher:            fetcher{n, stages[platform.StageScheduling], new(*enginepb.Configuration)},
 		Executor:           newExecutor(n, platform.StageState, fileSystem),
 		SchedulingExecutor: newExecutor(n, platform.StageScheduling, fileSystem),
-		Logger:             slog.New(logHandler{n}), Observer: observer{n}, Endpoints: declareEndpoints(),
+		Logger:             slog.New(logHandler{n}), Observer: observer{n}, Endpoints: n.declareEndpoints(), Fingerprints: n.secrets.fingerprints,
 		FileSystem: fileSystem, Directory: dataDirectory, Engine: n.newDatabaseEngine(fileSystem),
 		SegmentBytes:     c.options.SegmentBytes,
 		DataCacheBytes:   n.getDataCacheBytes(),

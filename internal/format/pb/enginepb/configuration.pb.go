@@ -159,7 +159,7 @@ func (x *Configuration) GetClusterId() string {
 	return ""
 }
 
-// EndpointDeclaration is a topology.Endpoint without its headers. A zero value selects the default.
+// EndpointDeclaration is a topology.Endpoint without its secrets. A zero value selects the default.
 type EndpointDeclaration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -175,9 +175,13 @@ type EndpointDeclaration struct {
 	// The canonical names of the headers that each node takes from its own file, and "?" if the URL has a query. Sorted.
 	SecretNames []string `protobuf:"bytes,9,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
 	// Requests have no effect, and need no claim. It implies idempotent.
-	ReadOnly      bool `protobuf:"varint,10,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadOnly bool `protobuf:"varint,10,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// Sorted lines of the form "Name: value".
+	PublicHeaders []string `protobuf:"bytes,11,rep,name=public_headers,json=publicHeaders,proto3" json:"public_headers,omitempty"`
+	// The values of topology.Fingerprint with which a node may send. Sorted.
+	SecretFingerprints []uint32 `protobuf:"fixed32,12,rep,packed,name=secret_fingerprints,json=secretFingerprints,proto3" json:"secret_fingerprints,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *EndpointDeclaration) Reset() {
@@ -273,6 +277,20 @@ func (x *EndpointDeclaration) GetReadOnly() bool {
 	return false
 }
 
+func (x *EndpointDeclaration) GetPublicHeaders() []string {
+	if x != nil {
+		return x.PublicHeaders
+	}
+	return nil
+}
+
+func (x *EndpointDeclaration) GetSecretFingerprints() []uint32 {
+	if x != nil {
+		return x.SecretFingerprints
+	}
+	return nil
+}
+
 var File_reprise_engine_v1_configuration_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
@@ -289,7 +307,7 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId\"\xaa\x02\n" +
+	" \x01(\tR\tclusterId\"\x82\x03\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +
@@ -303,7 +321,9 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\rkey_retention\x18\b \x01(\x03R\fkeyRetention\x12!\n" +
 	"\fsecret_names\x18\t \x03(\tR\vsecretNames\x12\x1b\n" +
 	"\tread_only\x18\n" +
-	" \x01(\bR\breadOnlyJ\x04\b\x06\x10\aB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	" \x01(\bR\breadOnly\x12%\n" +
+	"\x0epublic_headers\x18\v \x03(\tR\rpublicHeaders\x12/\n" +
+	"\x13secret_fingerprints\x18\f \x03(\aR\x12secretFingerprintsJ\x04\b\x06\x10\aB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_configuration_proto_rawDescOnce sync.Once

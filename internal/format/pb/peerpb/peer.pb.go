@@ -443,10 +443,8 @@ type Status struct {
 	// The digest of the configuration in the sender's topology file, and its content unless the sender has applied it.
 	FileConfigurationDigest uint64                  `protobuf:"fixed64,50,opt,name=file_configuration_digest,json=fileConfigurationDigest,proto3" json:"file_configuration_digest,omitempty"`
 	FileConfiguration       *enginepb.Configuration `protobuf:"bytes,51,opt,name=file_configuration,json=fileConfiguration,proto3" json:"file_configuration,omitempty"`
-	// A hash of the URL queries and the header values that the sender's topology file itself contains.
-	InlineSecretsHash uint32 `protobuf:"fixed32,52,opt,name=inline_secrets_hash,json=inlineSecretsHash,proto3" json:"inline_secrets_hash,omitempty"`
-	// One element for each endpoint in the sender's topology file.
-	EndpointSecrets []*EndpointSecrets `protobuf:"bytes,53,rep,name=endpoint_secrets,json=endpointSecrets,proto3" json:"endpoint_secrets,omitempty"`
+	// The group's configuration lists the fingerprint of each secret of the sender.
+	HasAcceptedSecrets bool `protobuf:"varint,72,opt,name=has_accepted_secrets,json=hasAcceptedSecrets,proto3" json:"has_accepted_secrets,omitempty"`
 	// The sender's process has been told to stop.
 	Stopping bool `protobuf:"varint,54,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The sender leads, and could lose the reply to a claimed request if a node with the bit 1<<slot stopped now.
@@ -627,18 +625,11 @@ func (x *Status) GetFileConfiguration() *enginepb.Configuration {
 	return nil
 }
 
-func (x *Status) GetInlineSecretsHash() uint32 {
+func (x *Status) GetHasAcceptedSecrets() bool {
 	if x != nil {
-		return x.InlineSecretsHash
+		return x.HasAcceptedSecrets
 	}
-	return 0
-}
-
-func (x *Status) GetEndpointSecrets() []*EndpointSecrets {
-	if x != nil {
-		return x.EndpointSecrets
-	}
-	return nil
+	return false
 }
 
 func (x *Status) GetStopping() bool {
@@ -662,59 +653,6 @@ func (x *Status) GetMajorityRoundTrip() int64 {
 	return 0
 }
 
-type EndpointSecrets struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Covers the query, the header values from all sources and the content of ca_file. Zero if there are none.
-	Hash          uint32 `protobuf:"fixed32,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EndpointSecrets) Reset() {
-	*x = EndpointSecrets{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EndpointSecrets) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EndpointSecrets) ProtoMessage() {}
-
-func (x *EndpointSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EndpointSecrets.ProtoReflect.Descriptor instead.
-func (*EndpointSecrets) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *EndpointSecrets) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *EndpointSecrets) GetHash() uint32 {
-	if x != nil {
-		return x.Hash
-	}
-	return 0
-}
-
 type StateHash struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -725,7 +663,7 @@ type StateHash struct {
 
 func (x *StateHash) Reset() {
 	*x = StateHash{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +675,7 @@ func (x *StateHash) String() string {
 func (*StateHash) ProtoMessage() {}
 
 func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +688,7 @@ func (x *StateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
 func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StateHash) GetIndex() uint64 {
@@ -783,7 +721,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +733,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +746,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attestation) GetIndex() uint64 {
@@ -856,7 +794,7 @@ type FetchReference struct {
 
 func (x *FetchReference) Reset() {
 	*x = FetchReference{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +806,7 @@ func (x *FetchReference) String() string {
 func (*FetchReference) ProtoMessage() {}
 
 func (x *FetchReference) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +819,7 @@ func (x *FetchReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReference.ProtoReflect.Descriptor instead.
 func (*FetchReference) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchReference) GetTransaction() uint64 {
@@ -913,7 +851,7 @@ type FetchAttestation struct {
 
 func (x *FetchAttestation) Reset() {
 	*x = FetchAttestation{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +863,7 @@ func (x *FetchAttestation) String() string {
 func (*FetchAttestation) ProtoMessage() {}
 
 func (x *FetchAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +876,7 @@ func (x *FetchAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchAttestation.ProtoReflect.Descriptor instead.
 func (*FetchAttestation) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchAttestation) GetIndex() uint64 {
@@ -982,7 +920,7 @@ type TaskCheck struct {
 
 func (x *TaskCheck) Reset() {
 	*x = TaskCheck{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +932,7 @@ func (x *TaskCheck) String() string {
 func (*TaskCheck) ProtoMessage() {}
 
 func (x *TaskCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +945,7 @@ func (x *TaskCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCheck.ProtoReflect.Descriptor instead.
 func (*TaskCheck) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TaskCheck) GetId() uint64 {
@@ -1045,7 +983,7 @@ type TaskCheckResult struct {
 
 func (x *TaskCheckResult) Reset() {
 	*x = TaskCheckResult{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +995,7 @@ func (x *TaskCheckResult) String() string {
 func (*TaskCheckResult) ProtoMessage() {}
 
 func (x *TaskCheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1008,7 @@ func (x *TaskCheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCheckResult.ProtoReflect.Descriptor instead.
 func (*TaskCheckResult) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TaskCheckResult) GetId() uint64 {
@@ -1112,7 +1050,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1062,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1075,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mismatch) GetPosition() uint32 {
@@ -1168,7 +1106,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1118,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1131,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetId() uint64 {
@@ -1240,7 +1178,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1190,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1203,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadReply) GetId() uint64 {
@@ -1316,7 +1254,7 @@ type AttemptReference struct {
 
 func (x *AttemptReference) Reset() {
 	*x = AttemptReference{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1266,7 @@ func (x *AttemptReference) String() string {
 func (*AttemptReference) ProtoMessage() {}
 
 func (x *AttemptReference) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1279,7 @@ func (x *AttemptReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReference.ProtoReflect.Descriptor instead.
 func (*AttemptReference) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AttemptReference) GetTransaction() uint64 {
@@ -1392,7 +1330,7 @@ type AttemptReport struct {
 
 func (x *AttemptReport) Reset() {
 	*x = AttemptReport{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1342,7 @@ func (x *AttemptReport) String() string {
 func (*AttemptReport) ProtoMessage() {}
 
 func (x *AttemptReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1355,7 @@ func (x *AttemptReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
 func (*AttemptReport) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AttemptReport) GetAttempt() *AttemptReference {
@@ -1533,7 +1471,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x0ffragment_offset\x18\t \x01(\x04R\x0efragmentOffset\x12*\n" +
 	"\x0eframe_checksum\x18\n" +
 	" \x01(\x06H\x00R\rframeChecksum\x88\x01\x01B\x11\n" +
-	"\x0f_frame_checksum\"\xb2\t\n" +
+	"\x0f_frame_checksum\"\xf3\b\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1555,16 +1493,12 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\fapplied_hash\x18F \x01(\v2\x1a.reprise.peer.v1.StateHashR\vappliedHash\x12*\n" +
 	"\x11awaits_full_audit\x18  \x01(\bR\x0fawaitsFullAudit\x12:\n" +
 	"\x19file_configuration_digest\x182 \x01(\x06R\x17fileConfigurationDigest\x12O\n" +
-	"\x12file_configuration\x183 \x01(\v2 .reprise.engine.v1.ConfigurationR\x11fileConfiguration\x12.\n" +
-	"\x13inline_secrets_hash\x184 \x01(\aR\x11inlineSecretsHash\x12K\n" +
-	"\x10endpoint_secrets\x185 \x03(\v2 .reprise.peer.v1.EndpointSecretsR\x0fendpointSecrets\x12\x1a\n" +
+	"\x12file_configuration\x183 \x01(\v2 .reprise.engine.v1.ConfigurationR\x11fileConfiguration\x120\n" +
+	"\x14has_accepted_secrets\x18H \x01(\bR\x12hasAcceptedSecrets\x12\x1a\n" +
 	"\bstopping\x186 \x01(\bR\bstopping\x12%\n" +
 	"\x0erequired_slots\x187 \x01(\rR\rrequiredSlots\x12.\n" +
 	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTripB\x10\n" +
-	"\x0e_applied_index\"9\n" +
-	"\x0fEndpointSecrets\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\aR\x04hash\"5\n" +
+	"\x0e_applied_indexJ\x04\b4\x105J\x04\b5\x106\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xcb\x01\n" +
@@ -1646,52 +1580,50 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_peer_proto_rawDescData
 }
 
-var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
 	(*Packet)(nil),                 // 1: reprise.peer.v1.Packet
 	(*Status)(nil),                 // 2: reprise.peer.v1.Status
-	(*EndpointSecrets)(nil),        // 3: reprise.peer.v1.EndpointSecrets
-	(*StateHash)(nil),              // 4: reprise.peer.v1.StateHash
-	(*Attestation)(nil),            // 5: reprise.peer.v1.Attestation
-	(*FetchReference)(nil),         // 6: reprise.peer.v1.FetchReference
-	(*FetchAttestation)(nil),       // 7: reprise.peer.v1.FetchAttestation
-	(*TaskCheck)(nil),              // 8: reprise.peer.v1.TaskCheck
-	(*TaskCheckResult)(nil),        // 9: reprise.peer.v1.TaskCheckResult
-	(*Mismatch)(nil),               // 10: reprise.peer.v1.Mismatch
-	(*ReadRequest)(nil),            // 11: reprise.peer.v1.ReadRequest
-	(*ReadReply)(nil),              // 12: reprise.peer.v1.ReadReply
-	(*AttemptReference)(nil),       // 13: reprise.peer.v1.AttemptReference
-	(*AttemptReport)(nil),          // 14: reprise.peer.v1.AttemptReport
-	(*enginepb.Chunk)(nil),         // 15: reprise.engine.v1.Chunk
-	(*enginepb.Configuration)(nil), // 16: reprise.engine.v1.Configuration
+	(*StateHash)(nil),              // 3: reprise.peer.v1.StateHash
+	(*Attestation)(nil),            // 4: reprise.peer.v1.Attestation
+	(*FetchReference)(nil),         // 5: reprise.peer.v1.FetchReference
+	(*FetchAttestation)(nil),       // 6: reprise.peer.v1.FetchAttestation
+	(*TaskCheck)(nil),              // 7: reprise.peer.v1.TaskCheck
+	(*TaskCheckResult)(nil),        // 8: reprise.peer.v1.TaskCheckResult
+	(*Mismatch)(nil),               // 9: reprise.peer.v1.Mismatch
+	(*ReadRequest)(nil),            // 10: reprise.peer.v1.ReadRequest
+	(*ReadReply)(nil),              // 11: reprise.peer.v1.ReadReply
+	(*AttemptReference)(nil),       // 12: reprise.peer.v1.AttemptReference
+	(*AttemptReport)(nil),          // 13: reprise.peer.v1.AttemptReport
+	(*enginepb.Chunk)(nil),         // 14: reprise.engine.v1.Chunk
+	(*enginepb.Configuration)(nil), // 15: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
-	5,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
-	4,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
-	6,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
-	7,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
-	8,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
-	9,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
-	13, // 7: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
-	14, // 8: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
-	15, // 9: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	15, // 10: reprise.peer.v1.Frame.repaired_chunks:type_name -> reprise.engine.v1.Chunk
-	11, // 11: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	12, // 12: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	4,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
+	3,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
+	5,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
+	6,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
+	7,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
+	8,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
+	12, // 7: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
+	13, // 8: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
+	14, // 9: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	14, // 10: reprise.peer.v1.Frame.repaired_chunks:type_name -> reprise.engine.v1.Chunk
+	10, // 11: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 12: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
 	1,  // 13: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	4,  // 14: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	4,  // 15: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
-	16, // 16: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	3,  // 17: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
-	10, // 18: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	13, // 19: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 14: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	3,  // 15: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
+	15, // 16: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	9,  // 17: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	12, // 18: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1708,7 +1640,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_peer_proto_rawDesc), len(file_reprise_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
