@@ -77,7 +77,7 @@ func decodeEntry(entry *enginepb.Entry, index uint64, data []byte) error {
 	if err := engine.DecodeEntry(entry, data); err != nil {
 		return fmt.Errorf("%w: log entry %d does not decode: %w", platform.ErrCorrupt, index, err)
 	}
-	if err := formatversion.CheckSupported(entry.FormatVersion); err != nil {
+	if err := formatversion.CheckSchema(entry.FormatVersion, entry.SchemaFingerprint); err != nil {
 		return fmt.Errorf("applying log entry %d: %w", index, err)
 	}
 	return nil

@@ -22,8 +22,9 @@ const dumpBufferBytes = 256 << 10
 type dumpHeader struct {
 	FormatVersion uint32
 	// InvertedVersion tells a damaged version from a newer one.
-	InvertedVersion uint32
-	RootBytes       uint32
+	InvertedVersion                  uint32
+	Fingerprint, InvertedFingerprint uint32
+	RootBytes                        uint32
 	// StateHash covers the data store too, so a dump is accepted only with its own checkpoint.
 	StateHash uint64
 }
@@ -66,8 +67,9 @@ func (s *Snapshot) GetHash() uint64 { return s.stateHash }
 func (s *Snapshot) Dump(destination io.Writer) error {
 	compressor := disk.NewCompressingWriter(destination)
 	writer := bufio.NewWriterSize(compressor, dumpBufferBytes)
+	fingerprint := formatversion.GetFingerprint()
 	err := binary.Write(destination, binary.LittleEndian,
-		dumpHeader{formatversion.Latest, ^uint32(formatversion.Latest), uint32(len(s.root)), s.stateHash})
+		dumpHeader{formatversion.Latest, ^uint32(formatversion.Latest), fingerprint, ^fingerprint, uint32(len(s.root)), s.stateHash})
 	if err == nil {
 		_, err = writer.Write(s.root)
 	}
@@ -107,7 +109,11 @@ func (s *State) loadDump(source io.Reader) error {
 		return fmt.Errorf("%w: the format version %#x does not match its inverse %#x", memory.ErrMalformed,
 			header.FormatVersion, header.InvertedVersion)
 	}
-	if err := formatversion.CheckSupported(header.FormatVersion); err != nil {
+	if header.FormatVersion == formatversion.Latest && header.InvertedFingerprint != ^header.Fingerprint {
+		return fmt.Errorf("%w: the schema fingerprint %#x does not match its inverse %#x", memory.ErrMalformed,
+			header.Fingerprint, header.InvertedFingerprint)
+	}
+	if err := formatversion.CheckSchema(header.FormatVersion, header.Fingerprint); err != nil {
 		return fmt.Errorf("reading the memory dump: %w", err)
 	}
 	reader := bufio.NewReaderSize(disk.NewDecompressingReader(source), dumpBufferBytes)

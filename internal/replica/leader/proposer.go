@@ -97,7 +97,8 @@ func (p *proposer) proposeEntries() { p.proposals.flushEntries(p.tryProposeEntry
 
 // tryProposeEntry fails while leadership is being handed over.
 func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now time.Duration) bool {
-	entry.FormatVersion, entry.Time = formatversion.Latest, p.clock.GetTime()
+	entry.FormatVersion, entry.SchemaFingerprint = formatversion.Latest, formatversion.GetFingerprint()
+	entry.Time = p.clock.GetTime()
 	entry.LatestTime, entry.ElapsedTime = p.clock.GetLatestTime(entry.Time), p.getElapsedTime(now)
 	entry.TimerBudget = uint32(p.background.getTimerBudget(commandCount))
 	wakeBudget := p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer())

@@ -211,6 +211,7 @@ func decodeEntry(data []byte) *enginepb.Entry {
 // describeEntry omits the fields that every entry has.
 func describeEntry(data []byte) string {
 	entry := decodeEntry(data)
-	entry.FormatVersion, entry.TimerBudget, entry.WakeBudget, entry.RandomSeed = 0, 0, 0, nil
+	entry.FormatVersion, entry.SchemaFingerprint = 0, 0
+	entry.TimerBudget, entry.WakeBudget, entry.RandomSeed = 0, 0, nil
 	return entry.String()
 }
