@@ -21,6 +21,10 @@ const (
 	ErrFailedPrecondition Code = "failed_precondition"
 	// ErrConflict means that the ID belongs to a start or message with other content.
 	ErrConflict Code = "conflict"
+	// ErrAlreadyUsed means that the ID belongs to a write of an earlier release, whose content is unknown.
+	ErrAlreadyUsed Code = "already_used"
+	// ErrDataLoss means that a counter or map entry is quarantined until an operator sets its value.
+	ErrDataLoss Code = "data_loss"
 	// ErrUnavailable means that no leader accepted the request before the context ended.
 	ErrUnavailable Code = "unavailable"
 	// ErrOverloaded means that a queue or a capacity limit was reached.
@@ -56,6 +60,8 @@ var codes = map[reprisev1.ErrorCode]Code{
 	rpc.NotFound:           ErrNotFound,
 	rpc.FailedPrecondition: ErrFailedPrecondition,
 	rpc.Conflict:           ErrConflict,
+	rpc.AlreadyUsed:        ErrAlreadyUsed,
+	rpc.DataLoss:           ErrDataLoss,
 	rpc.NotLeader:          ErrUnavailable,
 	rpc.Unavailable:        ErrUnavailable,
 	rpc.Overloaded:         ErrOverloaded,

@@ -49,8 +49,7 @@ type WriteResult struct {
 	// Duplicate means that the ID was already known or, for a cancellation, that the transaction had
 	// already aborted. An earlier attempt of the same call, whose answer was lost, can be the reason.
 	Duplicate bool
-	// Expired means that the first use of a duplicate ID is past the retention period. If it ended before format
-	// version 4, this request was not compared with it.
+	// Expired means that the first use of a duplicate ID is past the retention period.
 	Expired bool
 }
 

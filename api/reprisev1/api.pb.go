@@ -100,6 +100,10 @@ const (
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 10
 	// Refused: the ID belongs to a start or message with other content. A retry gets the same answer.
 	ErrorCode_ERROR_CODE_CONFLICT ErrorCode = 11
+	// Refused: the ID belongs to a write of an earlier release, whose content is unknown. A retry gets the same answer.
+	ErrorCode_ERROR_CODE_ALREADY_USED ErrorCode = 12
+	// Refused: a counter or map entry is quarantined until an operator sets its value.
+	ErrorCode_ERROR_CODE_DATA_LOSS ErrorCode = 13
 )
 
 // Enum value maps for ErrorCode.
@@ -117,6 +121,8 @@ var (
 		9:  "ERROR_CODE_UNAUTHENTICATED",
 		10: "ERROR_CODE_PERMISSION_DENIED",
 		11: "ERROR_CODE_CONFLICT",
+		12: "ERROR_CODE_ALREADY_USED",
+		13: "ERROR_CODE_DATA_LOSS",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -131,6 +137,8 @@ var (
 		"ERROR_CODE_UNAUTHENTICATED":     9,
 		"ERROR_CODE_PERMISSION_DENIED":   10,
 		"ERROR_CODE_CONFLICT":            11,
+		"ERROR_CODE_ALREADY_USED":        12,
+		"ERROR_CODE_DATA_LOSS":           13,
 	}
 )
 
@@ -650,8 +658,7 @@ type WriteResult struct {
 	Duplicate bool `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// Set only in a SubmitResponse; single calls return errors as RPC errors.
 	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// With duplicate: the ID's first use is past the retention period. If it ended before format version 4, this request
-	// was not compared with it.
+	// With duplicate: the ID's first use is past the retention period.
 	Expired bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
 	// With duplicate, for a cancellation or a termination: the transaction has the code "cancelled".
 	WasCancelled  *bool `protobuf:"varint,10,opt,name=was_cancelled,json=wasCancelled,proto3,oneof" json:"was_cancelled,omitempty"`
@@ -3422,7 +3429,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0fPayloadEncoding\x12 \n" +
 	"\x1cPAYLOAD_ENCODING_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15PAYLOAD_ENCODING_JSON\x10\x01\x12\x19\n" +
-	"\x15PAYLOAD_ENCODING_CBOR\x10\x02*\xec\x02\n" +
+	"\x15PAYLOAD_ENCODING_CBOR\x10\x02*\xa3\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -3436,7 +3443,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\t\x12 \n" +
 	"\x1cERROR_CODE_PERMISSION_DENIED\x10\n" +
 	"\x12\x17\n" +
-	"\x13ERROR_CODE_CONFLICT\x10\v*\x94\x01\n" +
+	"\x13ERROR_CODE_CONFLICT\x10\v\x12\x1b\n" +
+	"\x17ERROR_CODE_ALREADY_USED\x10\f\x12\x18\n" +
+	"\x14ERROR_CODE_DATA_LOSS\x10\r*\x94\x01\n" +
 	"\x11TransactionStatus\x12 \n" +
 	"\x1cTRANSACTION_STATUS_NOT_FOUND\x10\x00\x12\x1b\n" +
 	"\x17TRANSACTION_STATUS_OPEN\x10\x01\x12 \n" +

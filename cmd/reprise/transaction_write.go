@@ -88,7 +88,7 @@ func printWriteResult(command *cobra.Command, flags *clusterFlags, id string, re
 // printDuplicate prints format, a format for id, and whether the duplicate is expired.
 func printDuplicate(output io.Writer, format, id string, result client.WriteResult) error {
 	if result.Expired {
-		format += " Its program and input have expired. If it ended before format version 4, they may differ from those of this request."
+		format += " Its program and input have expired."
 	}
 	_, err := fmt.Fprintf(output, format+"\n", id)
 	return err

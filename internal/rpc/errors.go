@@ -23,6 +23,8 @@ const (
 	Unauthenticated    = reprisev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
 	PermissionDenied   = reprisev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
 	Conflict           = reprisev1.ErrorCode_ERROR_CODE_CONFLICT
+	AlreadyUsed        = reprisev1.ErrorCode_ERROR_CODE_ALREADY_USED
+	DataLoss           = reprisev1.ErrorCode_ERROR_CODE_DATA_LOSS
 	Internal           = reprisev1.ErrorCode_ERROR_CODE_INTERNAL
 )
 
@@ -37,6 +39,8 @@ var connectCodes = map[reprisev1.ErrorCode]connect.Code{
 	Unauthenticated:    connect.CodeUnauthenticated,
 	PermissionDenied:   connect.CodePermissionDenied,
 	Conflict:           connect.CodeAlreadyExists,
+	AlreadyUsed:        connect.CodeAlreadyExists,
+	DataLoss:           connect.CodeDataLoss,
 }
 
 // IsRetryable reports whether repeating the request that failed with err can succeed.

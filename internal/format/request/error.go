@@ -20,6 +20,8 @@ const (
 	Unauthenticated
 	PermissionDenied
 	Conflict
+	AlreadyUsed
+	DataLoss
 )
 
 // IsRetryable reports whether repeating a request that failed with c can succeed.
@@ -29,7 +31,7 @@ func (c Code) IsRetryable() bool {
 
 // IsRefusal reports whether c proves that the request had no effect. A code of a later release does not.
 func (c Code) IsRefusal() bool {
-	return c >= InvalidArgument && c <= Conflict && c != OutcomeUnknown && c != Internal
+	return c >= InvalidArgument && c <= DataLoss && c != OutcomeUnknown && c != Internal
 }
 
 // Error is the failure of a request. Several writes may share one, so it is immutable once it has been returned.

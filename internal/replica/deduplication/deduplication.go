@@ -97,13 +97,21 @@ func HashMessageID(content *enginepb.MessageContent) [16]byte {
 }
 
 // CompareMessage returns the conflict between message, which has digest, and the original under its ID, or nil. originalDigest is
-// zero, and matches everything, if the original was accepted before format version 3.
+// zero if the original was accepted under format version 2.
 func CompareMessage(message *enginepb.Message, digest, originalDigest uint64) *request.Error {
 	data := message.Content.Payload
-	if originalDigest == 0 || digest == originalDigest || hashContent(message, data, payload.ShortestFloats) == originalDigest ||
+	if originalDigest == 0 {
+		return NewAlreadyUsedError(message.Content.Id)
+	}
+	if digest == originalDigest || hashContent(message, data, payload.ShortestFloats) == originalDigest ||
 		hashContent(message, payload.PinToProtocol1(data), payload.ExactFloats) == originalDigest {
 		return nil
 	}
 	return request.NewError(conflictCode,
 		"id: %q belongs to a message with another payload, attributes or consumers", message.Content.Id)
+}
+
+// NewAlreadyUsedError returns the refusal of a write whose original has no digest.
+func NewAlreadyUsedError(id string) *request.Error {
+	return request.NewError(request.AlreadyUsed, "id: %q was used under an earlier release, which kept no digest to compare this request with", id)
 }

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"errors"
 	"hash/maphash"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // repeatExpiredStart returns the result of a start of program whose ID has only a tombstone with startDigest.
@@ -40,10 +38,8 @@ func TestExpiredIDRefusesOtherStart(t *testing.T) {
 	}
 }
 
-func TestKnownIssueExpiredIDOfVersion3AcceptsOtherStart(t *testing.T) {
-	var violation error
-	if repeatExpiredStart("other program", 0).Error == nil {
-		violation = errors.New("the start is acknowledged as a duplicate without a comparison")
+func TestExpiredIDWithoutDigestIsRefused(t *testing.T) {
+	if result := repeatExpiredStart("other program", 0); result.Error.GetCode() != request.AlreadyUsed {
+		t.Errorf("the start has the result %+v, expected already_used", result)
 	}
-	testkit.ExpectFailure(t, violation)
 }

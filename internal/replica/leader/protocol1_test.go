@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
@@ -45,12 +44,10 @@ func TestRebuildDecodesMessageThatProtocol1HasValidated(t *testing.T) {
 }
 
 // A receipt of format version 2 has no content digest.
-func TestKnownIssueConvertedMessageIDAcceptsOtherContent(t *testing.T) {
+func TestMessageIDWithoutDigestIsRefused(t *testing.T) {
 	f := submitJSONProof(t, 2, `"other content"`)
 	f.completeChecks(history.Receipt{Exists: true}, nil, "")
-	var violation error
-	if f.results[0].Duplicate {
-		violation = errors.New("the message is acknowledged as a duplicate without a comparison")
+	if result := f.results[0]; result.Error.GetCode() != request.AlreadyUsed {
+		t.Errorf("the message has the result %+v, expected already_used", result)
 	}
-	testkit.ExpectFailure(t, violation)
 }

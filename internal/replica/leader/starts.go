@@ -77,6 +77,8 @@ func (a *admission) handleDuplicateStart(w *write, original *originalWrite) {
 		a.compareStart(w, original.start)
 	} else if w.checkSequence != 0 {
 		w.conflict = deduplication.NewExpiredError(w.start.Id)
+	} else {
+		w.conflict = deduplication.NewAlreadyUsedError(w.start.Id)
 	}
 	a.completeCheck(w)
 }

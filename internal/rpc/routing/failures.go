@@ -35,7 +35,7 @@ func (f *WriteFailures) IsDuplicate(result request.WriteResult) bool {
 // GetFinalError returns the error to report when no further attempt on group will be made.
 func (f *WriteFailures) GetFinalError(kind request.WriteKind, group int) *request.Error {
 	switch code := f.lastErr.GetCode(); {
-	case code == request.Conflict, code == request.FailedPrecondition && kind.IsAbort():
+	case code == request.Conflict, code == request.AlreadyUsed, code == request.FailedPrecondition && kind.IsAbort():
 		return f.lastErr
 	case f.mayHaveApplied:
 		err := request.NewError(request.OutcomeUnknown,
