@@ -295,9 +295,10 @@ func (GroupMessageKind) EnumDescriptor() ([]byte, []int) {
 // Entry is one batch of commands. engine.State.Apply defines the order in which they are applied.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The entry is applied under this format version. The first entry with a higher one raises the group's.
-	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Time          int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// A replica refuses an entry unless both are those of its executable.
+	FormatVersion     uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	SchemaFingerprint uint32 `protobuf:"fixed32,200,opt,name=schema_fingerprint,json=schemaFingerprint,proto3" json:"schema_fingerprint,omitempty"`
+	Time              int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// Set if time may lag: the latest that the true time can be. The deadlines, timeouts and TTLs that the entry
 	// sets count from it.
 	LatestTime int64 `protobuf:"varint,40,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
@@ -387,6 +388,13 @@ func (*Entry) Descriptor() ([]byte, []int) {
 func (x *Entry) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Entry) GetSchemaFingerprint() uint32 {
+	if x != nil {
+		return x.SchemaFingerprint
 	}
 	return 0
 }
@@ -2580,9 +2588,10 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xf9\x0e\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa9\x0f\n" +
 	"\x05Entry\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
+	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vlatest_time\x18( \x01(\x03R\n" +
 	"latestTime\x12!\n" +

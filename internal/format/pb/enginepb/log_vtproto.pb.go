@@ -53,6 +53,14 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SchemaFingerprint != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SchemaFingerprint))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc5
+	}
 	if len(m.FetchResolutions) > 0 {
 		for iNdEx := len(m.FetchResolutions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FetchResolutions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2527,6 +2535,9 @@ func (m *Entry) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SchemaFingerprint != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4596,6 +4607,16 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchemaFingerprint", wireType)
+			}
+			m.SchemaFingerprint = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SchemaFingerprint = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10229,6 +10250,16 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchemaFingerprint", wireType)
+			}
+			m.SchemaFingerprint = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SchemaFingerprint = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
