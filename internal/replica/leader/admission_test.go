@@ -58,6 +58,8 @@ type admissionFixture struct {
 	predictor fakePredictor
 	// results is nil until the request is answered.
 	results []request.WriteResult
+	// contentDigest is that of the first write.
+	contentDigest uint64
 }
 
 // emptyData is a data store without values.
@@ -102,7 +104,7 @@ func submitWrites(state *engine.State, overload overloadStatus, writes []request
 		measureLoad: func(writeBacklog) overloadStatus { return overload },
 	})
 	batch := NewRequest(writes)
-	batch.writes[0].prediction = &f.predictor.run
+	batch.writes[0].prediction, f.contentDigest = &f.predictor.run, batch.writes[0].contentDigest
 	f.admission.admitRequest(batch, func(results []request.WriteResult) { f.results = results })
 	f.admission.flushLookups()
 	tasks.Flush()
@@ -152,6 +154,9 @@ func TestMessageWithFailedCheckIsNotProposed(t *testing.T) {
 		"unreadable history": {lookupErr: errors.New("read error"), expected: request.Unavailable},
 	} {
 		f := submitProofs(1)
+		if test.expected == 0 {
+			test.receipt.ContentDigest = f.contentDigest
+		}
 		f.completeChecks(test.receipt, test.lookupErr, test.rejection)
 		if len(f.results) != 1 || f.results[0].Error.GetCode() != test.expected ||
 			f.results[0].Duplicate != (test.expected == 0) {
