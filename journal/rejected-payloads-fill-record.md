@@ -32,6 +32,20 @@ otherwise cause the same abort. It also moves the compaction from the choice to 
 `TestInvalidMessageDoesNotOverflowANearlyFullRecord` failed before, and `TestValidMessageOverflowsANearlyFullRecord` keeps the limit.
 The cost is one more step before an abort for size, and up to 2 MiB in the history of an aborted transaction.
 
-**Still open.** Every replay needs the choice and the marker of a rejection, and the owner a hold, so thousands of them fill the record
-(`TestKnownIssueRejectionMarkersFillTheRecord`). Dropping IDs and reasons too would only move the abort, and was not built. Branches that together get
-more than the spare 1 MiB before one step also abort.
+## Rejections leave the record
+
+The choice and the marker of each rejection remained, so 500 of them still aborted a nearly full record. From format version 5, a step that rejects the last choices of a record removes them,
+and the same operations wait again. Deployed executables need no change: a replay of the shorter record is their step without the rejection and the operation that continues it.
+
+| Option | Assessment |
+|---|---|
+| One record element for a run of rejections | Deployed executables cannot read it, and two branches that alternate form no run. |
+| Wait again under the same ID | Another owner's grant to the first attempt may be in flight. It would answer the second after its release. |
+| Wait again under a request ID that counts attempts in its high 16 bits | Chosen. The owners see the same sequence of requests as before. |
+| Also remove a rejected message that other choices follow | The step would have to be discarded, so a flood of invalid messages could starve the other branches. Those keep their marker, and each needs a real choice. |
+| A cursor instead of the owner's hold for channels | An abort returns a message to an earlier position, which a cursor would skip. Topics have a cursor; holds of vanished messages are dropped. |
+
+**Cost.** The worker's cached execution has seen the rejected message, so the next step replays the whole record. A wait still searches past every buffered message that it has rejected.
+Branches that together get more than the spare 1 MiB before one step still exceed the limit.
+
+**Tests.** `TestRejectionsDoNotFillANearlyFullRecord`, `TestRejectionsOnSeveralKeysKeepTheWait`.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/limits"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/reprisetest"
 )
 
@@ -121,12 +120,59 @@ func TestValidMessageOverflowsANearlyFullRecord(t *testing.T) {
 	x.RequireAbort("limit_exceeded")
 }
 
-// Every replay needs the choice and the marker of each rejection.
-func TestKnownIssueRejectionMarkersFillTheRecord(t *testing.T) {
-	_, x := startFullReceiver(t, 500, 1, receiveNumber)
-	var violation error
-	if !x.IsOpen() {
-		violation = errors.New(x.RequireAbort("limit_exceeded").String())
+func TestRejectionsDoNotFillANearlyFullRecord(t *testing.T) {
+	c, x := startFullReceiver(t, 500, 1, receiveNumber)
+	x.RequireOpen()
+	c.Start("number", "send-number", 7).RequireCommit(0)
+	x.RequireCommit(7)
+}
+
+// The keys have different owners, whose grants cross the rejections.
+func TestRejectionsOnSeveralKeysKeepTheWait(t *testing.T) {
+	keys := []string{"a", "b", "c", "d"}
+	textNews, numberedNews := reprise.NewTopic[string]("retyped-news"), reprise.NewTopic[int]("retyped-news")
+	send := reprise.NewProgram("send", func(tx *reprise.Tx, number int) (any, error) {
+		for _, key := range keys {
+			textDocuments.Key(key).Send(tx, "x")
+			textNews.Key(key).Publish(tx, "x")
+			if number != 0 {
+				numberedDocuments.Key(key).Send(tx, number)
+				numberedNews.Key(key).Publish(tx, 10*number)
+			}
+		}
+		return nil, nil
+	})
+	c := reprisetest.New(t, send, reprise.NewProgram("sum", func(tx *reprise.Tx, _ any) (sum int, err error) {
+		var message reprise.Message[int]
+		cases := []reprise.Case{reprise.After(time.Hour)}
+		for _, key := range keys {
+			cases = append(cases, numberedDocuments.Key(key).Into(&message), numberedNews.Key(key).Into(&message))
+		}
+		for tx.Select(cases...) != 0 {
+			sum += message.Value
+		}
+		// The cancellation of this branch must release its last attempt.
+		tx.Go(func() error { return fmt.Errorf("case %d is ready", tx.Select(cases...)) })
+		tx.Go(func() error {
+			tx.Sleep(time.Minute)
+			return errors.New("cancel the other branch")
+		})
+		_ = tx.Wait()
+		tx.Sleep(time.Hour)
+		return sum, nil
+	}), reprise.NewProgram("receive", func(tx *reprise.Tx, _ any) (int, error) { return receiveNumber(tx) }))
+	x, startTime := c.Start("x", "sum", nil), c.Now()
+	for index, number := range []int{0, 1, 0, 2} {
+		c.Start(fmt.Sprint("send-", index), "send", number).RequireCommit(nil)
 	}
-	testkit.ExpectFailure(t, violation)
+	for index := range 2 {
+		c.SkipTime(30 * time.Minute)
+		c.Start(fmt.Sprint("late-", index), "send", 0).RequireCommit(nil)
+	}
+	c.SkipTime(2 * time.Minute)
+	c.Start("last", "send", 5).RequireCommit(nil)
+	c.Start("other", "receive", nil).RequireCommit(5)
+	if elapsed := x.RequireCommit(132).Time.Sub(startTime).Round(time.Minute); elapsed != 121*time.Minute {
+		t.Errorf("the transaction ends after %v, expected 2h1m", elapsed)
+	}
 }

@@ -115,7 +115,7 @@ func (x *Transaction) DescribeWait() string {
 	}
 	var descriptions []string
 	for _, pending := range t.Pending {
-		descriptions = append(descriptions, programtext.FormatOperation(x.operations[pending.Id]))
+		descriptions = append(descriptions, programtext.FormatOperation(x.operations[engine.GetOperationID(pending.Id)]))
 	}
 	return strings.Join(descriptions, ", and for ")
 }

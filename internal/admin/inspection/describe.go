@@ -1,6 +1,7 @@
 package inspection
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -133,18 +134,23 @@ func (d *description) resolveBlockers(ctx context.Context) {
 	calls.Wait()
 }
 
-// addRejectionReasons completes the participants' reports of rejected messages. Only the record has the reasons.
+// addRejectionReasons completes the participants' reports of rejected messages. Only the home group has the reasons.
 func (d *description) addRejectionReasons() {
-	reasons := map[uint32]string{}
+	// A marker in the record names no message, because its operation has only one.
+	type rejectionKey struct {
+		operation uint32
+		messageID string
+	}
+	reasons := map[rejectionKey]string{}
 	for _, choice := range d.Choices {
 		if choice.RejectionReason != "" {
-			reasons[choice.Operation] = ": " + choice.RejectionReason
+			reasons[rejectionKey{choice.Operation, choice.MessageId}] = ": " + choice.RejectionReason
 		}
 	}
 	for _, wait := range d.Waits {
 		for _, message := range wait.UnmatchedMessages {
 			if message.RejectedOperation != nil {
-				message.Reason += reasons[*message.RejectedOperation]
+				message.Reason += cmp.Or(reasons[rejectionKey{*message.RejectedOperation, message.Id}], reasons[rejectionKey{*message.RejectedOperation, ""}])
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
@@ -56,6 +57,9 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 	}
 	if err := addExecution(description, record, completion); err != nil {
 		return nil, reprisev1.NewError(rpc.Internal, "the record or the completion of transaction %q does not decode: %v", id, err)
+	}
+	for _, rejection := range home.Open.GetRecentRejections() {
+		description.Choices = append(description.Choices, describeChoice(rejection))
 	}
 	return &reprisev1.InspectHomeResponse{Description: description, Number: home.Number}, nil
 }
@@ -162,7 +166,7 @@ func visitWaits(t *enginepb.Transaction, isPaused bool, visit func(kind reprisev
 func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *enginepb.PendingOperation) *reprisev1.TransactionWait {
 	wait := &reprisev1.TransactionWait{Kind: kind}
 	if pending != nil {
-		wait.Operation, wait.Groups, wait.TimeoutTimeMicros = new(pending.Id), pending.Groups, pending.TimeoutTime
+		wait.Operation, wait.Groups, wait.TimeoutTimeMicros = new(engine.GetOperationID(pending.Id)), pending.Groups, pending.TimeoutTime
 		wait.UnconfirmedGroups = pending.UnconfirmedGroups
 	}
 	switch ending := home.Open.Ending; kind {

@@ -85,7 +85,7 @@ func DescribeReplay(encodedStep []byte) (waits []*reprisev1.TransactionWait) {
 
 func describeRequest(operation *programpb.Operation) *reprisev1.TransactionWait {
 	wait := &reprisev1.TransactionWait{
-		Kind: operationWaitKinds[operation.Kind], Operation: new(operation.Id), Description: programtext.FormatOperation(operation),
+		Kind: operationWaitKinds[operation.Kind], Operation: new(engine.GetOperationID(operation.Id)), Description: programtext.FormatOperation(operation),
 	}
 	if len(operation.Address) > 0 {
 		wait.Keys = append(wait.Keys, newObjectKey(operation.Address, "", nil))
@@ -98,7 +98,7 @@ func describeRequest(operation *programpb.Operation) *reprisev1.TransactionWait 
 
 func describeGrant(hold engine.HoldCopy) *reprisev1.GrantedHold {
 	operation := hold.Operation
-	grant := &reprisev1.GrantedHold{Operation: operation.Id, Kind: operationWaitKinds[operation.Kind], Amount: operation.Amount, Exclusive: operation.Exclusive}
+	grant := &reprisev1.GrantedHold{Operation: engine.GetOperationID(operation.Id), Kind: operationWaitKinds[operation.Kind], Amount: operation.Amount, Exclusive: operation.Exclusive}
 	switch content := hold.Granted; {
 	case content != nil:
 		grant.Key = newObjectKey(content.Address, content.Sender, content.Attributes)

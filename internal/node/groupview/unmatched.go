@@ -29,7 +29,7 @@ func describeUnmatchedMessage(
 		described.Reason = strings.Join(mismatches, "; ")
 	case receiptIndex >= 0 && participation.Holds[receiptIndex].IsRejected:
 		described.Reason = "the transaction has rejected it"
-		described.RejectedOperation = new(participation.Holds[receiptIndex].Operation.Id)
+		described.RejectedOperation = new(engine.GetOperationID(participation.Holds[receiptIndex].Operation.Id))
 	case receiptIndex >= 0:
 		described.Reason = "the transaction has already received it"
 	case waiter.TimeoutTime != 0 && message.AcceptTime >= waiter.TimeoutTime:

@@ -254,7 +254,7 @@ func (t *Transaction) GetCancellationWaits() (waits CancellationWaits) {
 	}
 	for _, pending := range t.Pending {
 		if t.delaysAbort(pending) {
-			waits.Operations = append(waits.Operations, pending.Id)
+			waits.Operations = append(waits.Operations, GetOperationID(pending.Id))
 		}
 	}
 	if !t.mayAdvance() {
@@ -263,7 +263,7 @@ func (t *Transaction) GetCancellationWaits() (waits CancellationWaits) {
 	for _, awaited := range t.Cancellation.Awaited {
 		waits.UncheckedGroups = append(waits.UncheckedGroups, awaited.UncheckedGroups...)
 		if len(awaited.UncheckedGroups) == 0 {
-			waits.Operations = append(waits.Operations, awaited.Id)
+			waits.Operations = append(waits.Operations, GetOperationID(awaited.Id))
 		}
 	}
 	slices.Sort(waits.Operations)

@@ -36,6 +36,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 		t.HasUncertainKeys || t.FirstRestoredChoice != 0 || len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil ||
 		len(t.SentRequests)+len(t.ParentAbort) > 0
+	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections) > 0
 	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
@@ -61,6 +62,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 	}
 	if hasExtension {
 		buffer = appendMessage(buffer, &enginepb.Transaction{
+			TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
 			HasUncertainKeys: t.HasUncertainKeys, FirstRestoredChoice: t.FirstRestoredChoice, CancelledFetches: t.CancelledFetches,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
@@ -100,6 +102,7 @@ func (t *Transaction) decodeCell(content []byte) {
 		extension := readMessage[enginepb.Transaction](r)
 		t.ForbidsAbort, t.Cancellation, t.SentRequests = extension.ForbidsAbort, extension.Cancellation, extension.SentRequests
 		t.MissedDeadline, t.FollowUp, t.ParentAbort = extension.MissedDeadline, extension.FollowUp, extension.ParentAbort
+		t.TopicCursors, t.RecentRejections = extension.TopicCursors, extension.RecentRejections
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
 		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions
 		t.CancelledFetches, t.UnconfirmedReceipts = extension.CancelledFetches, extension.UnconfirmedReceipts

@@ -61,7 +61,7 @@ func (t *Transaction) NewReplayTask() *programpb.Task {
 func extendCancellationHash(hash uint64, operationIDs []uint32) uint64 {
 	for _, id := range operationIDs {
 		var buffer [4]byte
-		hash = xxh3.HashSeed(binary.LittleEndian.AppendUint32(buffer[:0], id), hash)
+		hash = xxh3.HashSeed(binary.LittleEndian.AppendUint32(buffer[:0], GetOperationID(id)), hash)
 	}
 	return hash
 }
@@ -139,25 +139,26 @@ func searchOperation(issued []*programpb.Operation, id uint32) (index int, exist
 // comparePending describes the first pending operation that is not among issued, which is in order of ID.
 func (t *Transaction) comparePending(issued []*programpb.Operation) string {
 	for _, pending := range t.Pending {
-		index, exists := searchOperation(issued, pending.Id)
+		id := GetOperationID(pending.Id)
+		index, exists := searchOperation(issued, id)
 		switch {
 		case !exists:
-			return fmt.Sprintf("the program does not issue the pending operation %d (%s)", pending.Id,
+			return fmt.Sprintf("the program does not issue the pending operation %d (%s)", id,
 				programtext.FormatEnum(pending.Kind))
 		case issued[index].Kind != pending.Kind:
 			return fmt.Sprintf("the pending operation %d is %s, but the program issues %s",
-				pending.Id, programtext.FormatEnum(pending.Kind), programtext.FormatEnum(issued[index].Kind))
+				id, programtext.FormatEnum(pending.Kind), programtext.FormatEnum(issued[index].Kind))
 		case issued[index].Digest != pending.Digest && hasArguments(issued[index]):
 			return fmt.Sprintf("the pending operation %d has other arguments than the program's request, which is %s",
-				pending.Id, programtext.FormatOperation(issued[index]))
+				id, programtext.FormatOperation(issued[index]))
 		// A replay with very many requests returns them without arguments.
 		case issued[index].Digest != pending.Digest:
 			return fmt.Sprintf(
 				"the pending operation %d (%s) has digest %016x, but the program's request has digest %016x",
-				pending.Id, programtext.FormatEnum(pending.Kind), pending.Digest, issued[index].Digest)
+				id, programtext.FormatEnum(pending.Kind), pending.Digest, issued[index].Digest)
 		case pending.FetchId != 0 && issued[index].FetchId != 0 && issued[index].FetchId != pending.FetchId:
 			return fmt.Sprintf("the pending operation %d (fetch) has another branch or request ID, and so another "+
-				"idempotency key", pending.Id)
+				"idempotency key", id)
 		}
 	}
 	return ""

@@ -134,7 +134,7 @@ func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOper
 // requests of the step. It returns the IDs to cancel after those requests, which before format version 4 are all.
 func (s *State) cancelKnownOperations(t *Transaction, ids []uint32) (remainingIDs []uint32) {
 	for _, id := range ids {
-		if id >= t.OperationCount {
+		if GetOperationID(id) >= t.OperationCount {
 			remainingIDs = append(remainingIDs, id)
 		} else if t.Phase == phaseRunning {
 			s.cancelOperation(t, id)

@@ -134,7 +134,7 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.chooseKeyDerivation(t, step)
 	}
 	// An owner must learn of a rejection before the request that continues the wait.
-	s.rejectMessages(t, step.rejections)
+	s.rejectMessages(t, step)
 	lateCancellations := s.cancelKnownOperations(t, step.cancelledOperations)
 	s.sendReceipts(t)
 	s.markWithdrawableWaits(t, step.operations)
@@ -159,7 +159,7 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.awaitStepOperations(t, step)
 	}
 	s.scheduleReview(t)
-	t.OperationCount += uint32(len(step.operations))
+	t.OperationCount += step.countNewOperations()
 	t.CancellationCount += uint32(len(step.cancelledOperations))
 	t.CancellationHash = extendCancellationHash(t.CancellationHash, step.cancelledOperations)
 	s.scheduleDeadlockProbe(t, firstProbeInterval)

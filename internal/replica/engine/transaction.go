@@ -30,7 +30,7 @@ const (
 )
 
 // Transaction is an open transaction in its home group. Its record changes only in Apply, and only grows, except in
-// compactRecord.
+// retractMessages and compactRecord.
 type Transaction struct {
 	recordHeader
 	enginepb.Transaction
@@ -104,7 +104,11 @@ func (t *Transaction) NeedsDecision() bool {
 // and digest.
 func appendChoice(record []byte, operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {
 	choice.Kind, choice.Digest, choice.FetchId = operation.Kind, operation.Digest, operation.FetchId
-	return AppendChoice(record, choice)
+	requestID := choice.Operation
+	choice.Operation = GetOperationID(requestID)
+	record = AppendChoice(record, choice)
+	choice.Operation = requestID
+	return record
 }
 
 // AppendChoice appends a choice that has the kind and the digest of its operation to record.

@@ -974,8 +974,12 @@ type Transaction struct {
 	CancellationHash uint64 `protobuf:"fixed64,20,opt,name=cancellation_hash,json=cancellationHash,proto3" json:"cancellation_hash,omitempty"`
 	// The timers of the SELECT operations that were answered since the last step, which may reject their messages.
 	StoppedTimers []*StoppedTimer `protobuf:"bytes,21,rep,name=stopped_timers,json=stoppedTimers,proto3" json:"stopped_timers,omitempty"`
-	// The operations whose messages the present deployment has rejected.
+	// The last rejected request ID of each operation that has one. See engine.GetOperationID.
 	RejectedOperations []uint32 `protobuf:"varint,22,rep,packed,name=rejected_operations,json=rejectedOperations,proto3" json:"rejected_operations,omitempty"`
+	// The address and the sequence of the last rejected publication of each topic key.
+	TopicCursors []*programpb.SelectCase `protobuf:"bytes,140,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
+	// For operators: the latest rejections that the record lacks, each with message_id and sender.
+	RecentRejections []*programpb.Choice `protobuf:"bytes,141,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
 	// Set once the transaction has been granted a lock.
 	DeadlockCheck *DeadlockCheck `protobuf:"bytes,23,opt,name=deadlock_check,json=deadlockCheck,proto3" json:"deadlock_check,omitempty"`
 	// Its parent may have started it in the source cluster of a restore too.
@@ -1195,6 +1199,20 @@ func (x *Transaction) GetStoppedTimers() []*StoppedTimer {
 func (x *Transaction) GetRejectedOperations() []uint32 {
 	if x != nil {
 		return x.RejectedOperations
+	}
+	return nil
+}
+
+func (x *Transaction) GetTopicCursors() []*programpb.SelectCase {
+	if x != nil {
+		return x.TopicCursors
+	}
+	return nil
+}
+
+func (x *Transaction) GetRecentRejections() []*programpb.Choice {
+	if x != nil {
+		return x.RecentRejections
 	}
 	return nil
 }
@@ -2571,7 +2589,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xe6\f\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xf6\r\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2600,7 +2618,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +
 	"\x11cancellation_hash\x18\x14 \x01(\x06R\x10cancellationHash\x12F\n" +
 	"\x0estopped_timers\x18\x15 \x03(\v2\x1f.reprise.engine.v1.StoppedTimerR\rstoppedTimers\x12/\n" +
-	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12G\n" +
+	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12D\n" +
+	"\rtopic_cursors\x18\x8c\x01 \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12H\n" +
+	"\x11recent_rejections\x18\x8d\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x12G\n" +
 	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x122\n" +
 	"\x16may_have_run_in_source\x18\x18 \x01(\bR\x12mayHaveRunInSource\x12$\n" +
 	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x12,\n" +
@@ -2784,12 +2804,14 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*programpb.SentRequest)(nil), // 28: reprise.program.v1.SentRequest
 	(*Cancellation)(nil),          // 29: reprise.engine.v1.Cancellation
 	(*Start)(nil),                 // 30: reprise.engine.v1.Start
-	(*Failure)(nil),               // 31: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),  // 32: reprise.program.v1.OperationKind
-	(*FetchState)(nil),            // 33: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),      // 34: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),   // 35: reprise.program.v1.Operation
-	(*MessageContent)(nil),        // 36: reprise.engine.v1.MessageContent
+	(*programpb.SelectCase)(nil),  // 31: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),      // 32: reprise.program.v1.Choice
+	(*Failure)(nil),               // 33: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),  // 34: reprise.program.v1.OperationKind
+	(*FetchState)(nil),            // 35: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),      // 36: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),   // 37: reprise.program.v1.Operation
+	(*MessageContent)(nil),        // 38: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2812,24 +2834,26 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	30, // 17: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
 	11, // 18: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
 	9,  // 19: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	10, // 20: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	12, // 21: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	8,  // 22: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	7,  // 23: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	31, // 24: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	31, // 25: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
-	32, // 26: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	33, // 27: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	14, // 28: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	34, // 29: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	35, // 30: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	36, // 31: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	19, // 32: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	31, // 20: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	32, // 21: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	10, // 22: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	12, // 23: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 24: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	7,  // 25: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	33, // 26: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	33, // 27: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	34, // 28: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	35, // 29: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	14, // 30: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	36, // 31: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	37, // 32: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	38, // 33: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	19, // 34: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }

@@ -825,6 +825,58 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RecentRejections) > 0 {
+		for iNdEx := len(m.RecentRejections) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.RecentRejections[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.RecentRejections[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xea
+		}
+	}
+	if len(m.TopicCursors) > 0 {
+		for iNdEx := len(m.TopicCursors) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.TopicCursors[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.TopicCursors[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.SentRequests) > 0 {
 		for iNdEx := len(m.SentRequests) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.SentRequests[iNdEx]).(interface {
@@ -2319,6 +2371,14 @@ func (m *Transaction) ResetVT() {
 			mm.Reset()
 		}
 		f10 := m.SentRequests[:0]
+		for _, mm := range m.TopicCursors {
+			mm.Reset()
+		}
+		f11 := m.TopicCursors[:0]
+		for _, mm := range m.RecentRejections {
+			mm.Reset()
+		}
+		f12 := m.RecentRejections[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -2331,6 +2391,8 @@ func (m *Transaction) ResetVT() {
 		m.UnconfirmedReceipts = f8
 		m.ParentAbort = f9
 		m.SentRequests = f10
+		m.TopicCursors = f11
+		m.RecentRejections = f12
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2831,6 +2893,30 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if len(m.SentRequests) > 0 {
 		for _, e := range m.SentRequests {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.TopicCursors) > 0 {
+		for _, e := range m.TopicCursors {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RecentRejections) > 0 {
+		for _, e := range m.RecentRejections {
 			if size, ok := interface{}(e).(interface {
 				SizeVT() int
 			}); ok {
@@ -6307,6 +6393,104 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SentRequests[len(m.SentRequests)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopicCursors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.TopicCursors) == cap(m.TopicCursors) {
+				m.TopicCursors = append(m.TopicCursors, &programpb.SelectCase{})
+			} else {
+				m.TopicCursors = m.TopicCursors[:len(m.TopicCursors)+1]
+				if m.TopicCursors[len(m.TopicCursors)-1] == nil {
+					m.TopicCursors[len(m.TopicCursors)-1] = &programpb.SelectCase{}
+				}
+			}
+			if unmarshal, ok := interface{}(m.TopicCursors[len(m.TopicCursors)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.TopicCursors[len(m.TopicCursors)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentRejections", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.RecentRejections) == cap(m.RecentRejections) {
+				m.RecentRejections = append(m.RecentRejections, &programpb.Choice{})
+			} else {
+				m.RecentRejections = m.RecentRejections[:len(m.RecentRejections)+1]
+				if m.RecentRejections[len(m.RecentRejections)-1] == nil {
+					m.RecentRejections[len(m.RecentRejections)-1] = &programpb.Choice{}
+				}
+			}
+			if unmarshal, ok := interface{}(m.RecentRejections[len(m.RecentRejections)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RecentRejections[len(m.RecentRejections)-1]); err != nil {
 					return err
 				}
 			}
@@ -12119,6 +12303,104 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SentRequests[len(m.SentRequests)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopicCursors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.TopicCursors) == cap(m.TopicCursors) {
+				m.TopicCursors = append(m.TopicCursors, &programpb.SelectCase{})
+			} else {
+				m.TopicCursors = m.TopicCursors[:len(m.TopicCursors)+1]
+				if m.TopicCursors[len(m.TopicCursors)-1] == nil {
+					m.TopicCursors[len(m.TopicCursors)-1] = &programpb.SelectCase{}
+				}
+			}
+			if unmarshal, ok := interface{}(m.TopicCursors[len(m.TopicCursors)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.TopicCursors[len(m.TopicCursors)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentRejections", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.RecentRejections) == cap(m.RecentRejections) {
+				m.RecentRejections = append(m.RecentRejections, &programpb.Choice{})
+			} else {
+				m.RecentRejections = m.RecentRejections[:len(m.RecentRejections)+1]
+				if m.RecentRejections[len(m.RecentRejections)-1] == nil {
+					m.RecentRejections[len(m.RecentRejections)-1] = &programpb.Choice{}
+				}
+			}
+			if unmarshal, ok := interface{}(m.RecentRejections[len(m.RecentRejections)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RecentRejections[len(m.RecentRejections)-1]); err != nil {
 					return err
 				}
 			}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -91,6 +90,9 @@ func (c *Checker) findAvailableMessage(operation *issuedOperation, selectCase *p
 		if !m.isFromClient() || !c.isWithinDefaultTTL(m) || !m.matchesCase(selectCase) || slices.Contains(received, m) {
 			continue
 		}
+		if t.start.Program == script.ProgramName && isRejectedByScripts(m.content.Payload) {
+			continue // The record need not show it.
+		}
 		// A wait on a topic skips the publications before the last one that the transaction has received.
 		mayFollow := func(other *message) bool { return !other.isFromClient() || other.index > m.index }
 		if (isTopic && !slices.ContainsFunc(received, mayFollow)) || (!isTopic && c.countCompetitors(t, m) < m.consumerCount) {
@@ -122,7 +124,7 @@ func (c *Checker) checkRejection(t *transaction, rejection *programpb.Rejection)
 	c.countEvent("rejected message")
 	operation := t.findAnswered(rejection.Operation)
 	if operation == nil || operation.isRejected || c.findReceived(operation) == nil ||
-		payload.Unmarshal(operation.choice.Value, new(string)) == nil {
+		!isRejectedByScripts(operation.choice.Value) {
 		Fail(CheckMessage, "transaction %q rejects operation %d twice, or that has no invalid message",
 			t.id, rejection.Operation)
 		return

@@ -57,7 +57,7 @@ func (c *Checker) listTimedReceives(r *restoredCluster) (waits []*issuedOperatio
 			continue
 		}
 		for _, pending := range stored.Pending {
-			wait := t.operations[operationKey{pending.Id, pending.Digest}]
+			wait := t.operations[operationKey{engine.GetOperationID(pending.Id), pending.Digest}]
 			if len(wait.Cases) > 0 && wait.Timeout != 0 && len(pending.UnconfirmedGroups) == 0 {
 				waits = append(waits, wait)
 			}

@@ -188,6 +188,7 @@ func (g *groupLog) resolveMigrations(migrating []*transaction) {
 
 // extendRecord checks the choices that have been added to the committed record.
 func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
+	c.retractRejectedMessages(t, record)
 	if !bytes.HasPrefix(record, t.record) || (t.isFinished && len(record) > len(t.record)) {
 		Fail(CheckReplay, "the committed record of transaction %q has changed after %d choices", t.id, len(t.choices))
 	}

@@ -8,6 +8,9 @@ type scriptedTest struct{ packagePath, name string }
 
 const schedules = "testing/simulator/schedules"
 
+// testKit has the scenarios with releases of different types, which the simulated programs lack.
+const testKit = "../reprisetest"
+
 // scriptedTests holds, by the name of a bug, the scenario for one that random schedules almost never reach.
 var scriptedTests = map[string]scriptedTest{
 	"cancel-overtakes-step":  {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
@@ -42,6 +45,11 @@ var scriptedTests = map[string]scriptedTest{
 	"unfenced-prepared-message":         {"replica/engine", "TestRandomSelectsAgreeWithASequentialModel"},
 	"unfenced-tentative-grant":          {"replica/engine", "TestRandomSelectsAgreeWithASequentialModel"},
 	"keep-holder-behind-waiter":         {"replica/engine", "TestBranchesShareALockDespiteAWaiterBetweenThem"},
+	"record-every-rejection":            {testKit, "TestRejectionsDoNotFillANearlyFullRecord"},
+	"fall-back-to-later-release":        {testKit, "TestReleaseOfAChildsExecutableAbortsNoOpenParent"},
+	"migration-drops-message":           {testKit, "TestMigrationRejectsOnlyTheMessageThatCausedAPanic"},
+	"migration-skips-missing-member":    {testKit, "TestAcceptedMigrationBetweenRandomTypesKeepsTheOutcome"},
+	"forget-map-fields":                 {testKit, "TestReleaseThatCouldLoseAMapFieldIsRefused"},
 	"unaudited-conflict":                {schedules, "TestRetryIsNoConflictWithDamagedInput"},
 	"unverified-record-index":           {schedules, "TestDamagedIndexOfTheLeaderHidesNoRecord"},
 	"unverified-cache-index":            {schedules, "TestDamagedIndexOfTheDataCacheHidesNoValue"},
@@ -171,6 +179,13 @@ var bugs = []bug{
 	{"skip-message-deduplication", "replica/leader/lookups.go", "if receipts[i].Exists {", "if false {"},
 	{"free-id-at-proposal", "replica/leader/admission.go", "\tw.isProposed = true\n",
 		"w.isProposed = true\nif w.start != nil {\nfreeID(&a.starts, w.start.Id, w)\n}\n"},
+	{"repeat-rejected-request-id", "replica/engine/rejection.go", "= rejectedID+attemptStride, choice.Digest", "= rejectedID|attemptStride, choice.Digest"},
+	{"forget-topic-cursor", "replica/engine/rejection.go", "\t\tt.advanceTopicCursor(issued, choice)", ""},
+	{"record-every-rejection", "replica/engine/rejection.go", "range t.retractMessages(step, rejections)", "range rejections"},
+	{"fall-back-to-later-release", "replica/engine/child_fallback.go", "if a.Sequence < sequence &&", "if"},
+	{"migration-drops-message", "program/readingcheck/readingcheck.go", "c.done(c.compareSteps(sourceStep, targetStep))", `c.done("")`},
+	{"migration-skips-missing-member", "format/payload/reading.go", `err = errors.New("it was read, and would not exist")`, ""},
+	{"forget-map-fields", "format/mapschema/mapschema.go", "slices.Concat(stored[index].GetPaths(), schema.Paths)", "slices.Clone(schema.Paths)"},
 	{"ignore-id-reservation", "replica/leader/child_starts.go", "case reservation == nil || w.hasReservation:",
 		"case true:"},
 	{"conflicting-start-is-duplicate", "replica/leader/starts.go", " && bytes.Equal(w.start.Input, known.Input) {",
