@@ -59,8 +59,6 @@ func (p *chunkPacer) addChunk(chunk *enginepb.Chunk) {
 	p.queuedCount += countMessages(chunk)
 }
 
-func (p *chunkPacer) hasQueuedChunk(group uint32) bool { return p.queues[group].Len() > 0 }
-
 func (p *chunkPacer) proposeChunks(now time.Duration) {
 	if p.queuedCount == 0 {
 		p.progressTime = now

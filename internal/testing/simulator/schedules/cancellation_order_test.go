@@ -110,3 +110,12 @@ func TestLateMessageDoesNotHideEarlierOneOfOtherGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestMessageAfterCancellationIsLateForALaterWait(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		id, _ := s.attemptCancellationDuringDebit(0, newReceive("late"))
+		s.sendTo(script.Source{Key: "late"})
+		s.require(s.findOpen(0, id) != nil, "the debit has ended before the message")
+		s.requireOutcome(id, abortcode.Cancelled)
+	})
+}

@@ -15,7 +15,7 @@ const testKit = "../reprisetest"
 var scriptedTests = map[string]scriptedTest{
 	"cancel-overtakes-step":  {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
 	"cancel-without-checks":  {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
-	"cancel-without-cut":     {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
+	"cancel-without-cut":     {schedules, "TestMessageAfterCancellationIsLateForALaterWait"},
 	"late-poll":              {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
 	"cancel-overtakes-quote": {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
 	"cancel-overtakes-fence": {schedules, "TestCancellationFollowsMessageOfReportedCommit"},
