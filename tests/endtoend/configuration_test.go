@@ -12,6 +12,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -50,6 +51,9 @@ func (h *harness) reloadLeader(expectedProblem string, change func(*topology.Top
 func (h *harness) runContract(index int) client.Transaction {
 	h.Helper()
 	contract := newLoadContract(index * loadAccountCount)
+	input := contract.Input.(settlement.Contract)
+	input.QuoteTimeoutMillis = uint32(time.Hour.Milliseconds()) // A lost reply then aborts the contract.
+	contract.Input = input
 	h.getProgramCluster().sendAll(newProof(contract))
 	h.getProgramCluster().startAll(contract)
 	return h.getProgramCluster().waitForAll(contract)[0]

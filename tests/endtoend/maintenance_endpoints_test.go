@@ -190,7 +190,9 @@ func TestRequestIsNotRepeatedOnceItsEndpointIsNoLongerIdempotent(t *testing.T) {
 	h.waitUntil("the request is repeated", func() bool { return oldCount.Load() > 1 })
 
 	h.reloadEndpoints(newFeedEndpoints(topology.Endpoint{URL: server.URL + "/new"}))
-	if outcome := h.getProgramCluster().waitForAll(contract)[0]; !strings.Contains(outcome.ErrorMessage, "no longer idempotent") || newCount.Load() != 0 {
-		t.Fatalf("the contract ended with %q after %d further requests, expected an unknown outcome and 0", outcome.ErrorMessage, newCount.Load())
+	h.waitForProblem("has the alarm unresolved_request")
+	h.requireCommand(true, "no longer idempotent", "tx", "requests")
+	if count := newCount.Load(); count != 0 {
+		t.Fatalf("the service has got %d further requests, expected 0", count)
 	}
 }

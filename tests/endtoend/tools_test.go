@@ -37,7 +37,7 @@ func startQuoteFeed(t testing.TB) topology.Endpoint {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
 	go func() { _ = server.Serve(ctx, listener) }() // A failure shows as a failed fetch.
-	return topology.Endpoint{URL: "http://" + listener.Addr().String() + feed.QuotePath, PublicKeys: []string{server.GetPublicKey()}, ReadOnly: new(true)}
+	return topology.Endpoint{URL: "http://" + listener.Addr().String() + feed.QuotePath, PublicKeys: []string{server.GetPublicKey()}, Idempotent: true}
 }
 
 func TestExportedTransactionVerifiesWithoutTheCluster(t *testing.T) {
