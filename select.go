@@ -29,12 +29,18 @@ type untypedCase execution.Case
 
 func (c untypedCase) buildCase(*execution.Execution) execution.Case { return execution.Case(c) }
 
-// After returns a case that is ready once timeout has passed since the start of the Select. A message wins against it
-// if and only if the group that owns its key has accepted it before that time. While such a group is unreachable,
-// the case is delayed, at most until the transaction's deadline.
+// After returns a case that is ready once timeout has passed. For each key of the Select, timeout counts from the moment
+// at which the wait reaches the group that owns the key, and a message wins if and only if that group has accepted it
+// first. While such a group is unreachable, the case is delayed, at most until the transaction's deadline.
 func After(timeout time.Duration) Case {
 	microseconds, err := execution.ConvertDuration("timeout", timeout)
 	return untypedCase{Timeout: microseconds, Err: err}
+}
+
+// Until returns a case that is ready from timeoutTime on. A message wins against it if and only if the group that owns
+// its key has accepted it before timeoutTime by its own clock, however late the Select begins. Use it for a fixed cutoff.
+func Until(timeoutTime time.Time) Case {
+	return untypedCase{TimeoutTime: execution.ConvertTime(timeoutTime)}
 }
 
 // PrivateChannel is a buffered FIFO queue between the branches of one transaction. Its values are

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/admin/inspection"
@@ -21,16 +23,23 @@ const (
 	inspectionAttemptTimeout = 25 * time.Second
 )
 
-// runInspection calls directMethod, which needs a connection to each leader. Through a tunnel it calls gatewayMethod,
-// with which the tunnel's node does the same.
+// runInspection is runCoordinatedCall for InspectionService.
 func runInspection[Request, Response any](ctx context.Context, c *Client, directMethod func(context.Context, Request) (*Response, error),
 	gatewayMethod func(reprisev1connect.InspectionServiceClient, context.Context, Request) (*Response, error), request Request) (*Response, error) {
+	return runCoordinatedCall(ctx, c, directMethod, reprisev1connect.NewInspectionServiceClient, gatewayMethod, request)
+}
+
+// runCoordinatedCall calls directMethod, which needs a connection to each leader. Through a tunnel it calls gatewayMethod,
+// with which the tunnel's node does the same.
+func runCoordinatedCall[Service, Request, Response any](ctx context.Context, c *Client, directMethod func(context.Context, Request) (*Response, error),
+	newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
+	gatewayMethod func(Service, context.Context, Request) (*Response, error), request Request) (*Response, error) {
 	if !c.router.HasGateway() {
 		return runCall(ctx, c, directMethod, request)
 	}
 	return runCall(ctx, c, func(ctx context.Context, request Request) (*Response, error) {
-		return routing.CallAnyNodeWithRetryTimeout(ctx, c.router, inspectionAttemptTimeout, inspectionRetryTimeout, reprisev1connect.NewInspectionServiceClient,
-			func(ctx context.Context, service reprisev1connect.InspectionServiceClient) (*Response, error) {
+		return routing.CallAnyNodeWithRetryTimeout(ctx, c.router, inspectionAttemptTimeout, inspectionRetryTimeout, newService,
+			func(ctx context.Context, service Service) (*Response, error) {
 				return gatewayMethod(service, ctx, request)
 			})
 	}, request)

@@ -17,6 +17,8 @@ func addTransactionCommands(root *cobra.Command) {
 	transactions.Aliases = []string{"transaction"}
 	root.AddCommand(transactions, newCommandGroup(flags, "counter", "Show reserved amounts, and export all counters at one timestamp",
 		newReservedCommand(flags), newCounterExportCommand(flags)))
+	root.AddCommand(newCommandGroup(flags, "message", "List and delete buffered messages",
+		newMessageListCommand(flags), newMessageDeleteCommand(flags)))
 }
 
 func newCommandGroup(flags *clusterFlags, name, summary string, subcommands ...*cobra.Command) *cobra.Command {

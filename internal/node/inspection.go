@@ -12,9 +12,13 @@ import (
 )
 
 func (n *node) addInspectionRoutes(routes *server.Routes) {
-	routes.Handle(reprisev1connect.NewInspectionServiceHandler(inspectionService{inspection.Coordinator{Router: routes.Router}}, routes.HandlerOptions))
-	routes.Handle(reprisev1connect.NewGroupInspectionServiceHandler(groupInspectionService{n, routes.Router.GetGroupCount()}, routes.HandlerOptions))
 	routes.Handle(reprisev1connect.NewRequestServiceHandler(requestService{n}, routes.HandlerOptions))
+	service := inspectionService{inspection.Coordinator{Router: routes.Router}}
+	groupService := groupInspectionService{n, routes.Router.GetGroupCount()}
+	routes.Handle(reprisev1connect.NewInspectionServiceHandler(service, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewBufferServiceHandler(service, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewGroupInspectionServiceHandler(groupService, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewGroupBufferServiceHandler(groupService, routes.HandlerOptions))
 }
 
 // inspectionService calls only GroupInspectionService, which never forwards, so no request can circulate.

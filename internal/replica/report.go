@@ -146,7 +146,7 @@ func (r *Replica) listAlarms() (list alarmList) {
 	// Only the leader reports the alarms that concern the whole group.
 	if r.IsLeading() {
 		list.addGroupAlarms(state, r.leadership.leader)
-		list.addCause(alarmMemory, leader.NewMemoryLimits(r.config.MemoryBytes).CheckUsage(state.GetUsage()))
+		list.addCause(alarmMemory, leader.NewMemoryLimits(r.config.MemoryBytes).CheckUsage(state.GetUsage(), state.GetLargestBufferShare()))
 	}
 	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
 	if status.IsHalted || isVoter(status.Role) && !status.IsReceivingSnapshot && status.Reason != "" {

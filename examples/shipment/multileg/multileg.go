@@ -70,7 +70,7 @@ func waitForClearance(tx *reprise.Tx, bond int64) (int64, error) {
 	decision := decisions.Receive(tx)
 	if decision.Value.Status == StatusHeld {
 		for holdEnd := tx.Now().Add(MaxHoldDuration); decision.Value.Status == StatusHeld; {
-			if tx.Select(decisions.Into(&decision), reprise.After(holdEnd.Sub(tx.Now()))) == 1 {
+			if tx.Select(decisions.Into(&decision), reprise.Until(holdEnd)) == 1 {
 				return 0, reprise.Errorf(CodeCustomsTimeout, "customs held the shipment for the limit of %v", MaxHoldDuration)
 			}
 		}

@@ -1,5 +1,5 @@
-// Package inspection implements InspectionService on top of the groups' GroupInspectionService. The Go client and
-// the nodes share it. proto/reprise/v1/inspection.proto documents the methods.
+// Package inspection implements InspectionService and BufferService on top of the groups' services. The Go client and
+// the nodes share it. inspection.proto and buffer.proto in proto/reprise/v1 document the methods.
 package inspection
 
 import (
@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
@@ -34,11 +36,18 @@ type Coordinator struct {
 // callGroup calls a method of the leader of group. Its error is a *reprisev1.Error.
 func callGroup[Request, Response any](ctx context.Context, c Coordinator, group int, timeout time.Duration,
 	method func(groupClient, context.Context, Request) (Response, error), request Request) (Response, error) {
+	return callGroupService(ctx, c, group, timeout, reprisev1connect.NewGroupInspectionServiceClient, method, request)
+}
+
+// callGroupService is callGroup for any service.
+func callGroupService[Client, Request, Response any](ctx context.Context, c Coordinator, group int, timeout time.Duration,
+	newClient func(connect.HTTPClient, string, ...connect.ClientOption) Client,
+	method func(Client, context.Context, Request) (Response, error), request Request) (Response, error) {
 	startTime := time.Now()
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := routing.CallLeader(callContext, c.Router, group, 0, reprisev1connect.NewGroupInspectionServiceClient,
-		func(ctx context.Context, client groupClient) (Response, error) { return method(client, ctx, request) })
+	response, err := routing.CallLeader(callContext, c.Router, group, 0, newClient,
+		func(ctx context.Context, client Client) (Response, error) { return method(client, ctx, request) })
 	if _, namesCause := errors.AsType[*reprisev1.Error](err); err != nil && !namesCause {
 		err = reprisev1.NewError(rpc.Unavailable, "group %d has not answered within %v", group, time.Since(startTime).Round(100*time.Millisecond))
 	}

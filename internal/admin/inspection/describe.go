@@ -38,11 +38,7 @@ func (c Coordinator) DescribeTransaction(ctx context.Context, request *reprisev1
 	d.resolveBlockers(ctx)
 	d.addRejectionReasons()
 	for _, wait := range d.Waits {
-		// The home group confirms last, so it is the cause of a delay only if no other group remains.
-		if len(wait.UnconfirmedGroups) > 1 {
-			isHome := func(group uint32) bool { return group == d.Summary.Group }
-			wait.UnconfirmedGroups = slices.DeleteFunc(wait.UnconfirmedGroups, isHome)
-		}
+		wait.UnconfirmedGroups = d.listUnconfirmedGroups(wait)
 		completeWaitDescription(wait)
 	}
 	d.Timeline = buildTimeline(d.TransactionDescription)
@@ -69,6 +65,26 @@ func (d *description) askParticipants(ctx context.Context, number uint64) {
 			d.shares[share.GetOperation()] = append(d.shares[share.GetOperation()], share)
 		}
 	}
+}
+
+// listUnconfirmedGroups returns the owners of the keys of wait once its timeout has passed in the home group. That group
+// is listed only if no other remains.
+func (d *description) listUnconfirmedGroups(wait *reprisev1.TransactionWait) []uint32 {
+	if wait.Operation == nil || wait.TimeoutTimeMicros == 0 || wait.TimeoutTimeMicros > d.ObservationTimeMicros {
+		return nil
+	}
+	groups := slices.Clone(wait.Groups)
+	for _, key := range wait.Keys {
+		if address := keyspace.NewAddress(keyspace.Topic, key.Name, key.Key...); key.Kind == programtext.FormatAddressKind(address) {
+			groups = append(groups, uint32(keyspace.GetOwner(address, d.Router.GetGroupCount())))
+		}
+	}
+	slices.Sort(groups)
+	groups = slices.Compact(groups)
+	if len(groups) == 1 {
+		return groups
+	}
+	return slices.DeleteFunc(groups, func(group uint32) bool { return group == d.Summary.Group })
 }
 
 // lacksShare reports whether a participant that has to answer an operation has not described it.

@@ -50,6 +50,12 @@ func AppendAddress(buffer []byte, kind Kind, name string, keyParts ...string) []
 	return address
 }
 
+// TrimKey returns the kind and the name of address.
+func TrimKey(address []byte) []byte {
+	prefix, _, _ := bytes.Cut(address, []byte(separator))
+	return prefix
+}
+
 // JoinKey returns the single key part that gives the same address as keyParts, which must not be empty.
 func JoinKey(keyParts []string) string { return strings.Join(keyParts, separator) }
 

@@ -93,6 +93,14 @@ func AppendNumber(buffer []byte, tag, number uint64) []byte {
 	return binary.AppendUvarint(append(buffer, byte(tag)), number)
 }
 
+// AppendRareNumber is AppendNumber for any tag.
+func AppendRareNumber(buffer []byte, tag, number uint64) []byte {
+	if number == 0 {
+		return buffer
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, tag), number)
+}
+
 // AppendBytes appends a length-delimited field, even an empty one. tag is as for AppendNumber.
 func AppendBytes(buffer []byte, tag uint64, value []byte) []byte {
 	return append(binary.AppendUvarint(append(buffer, byte(tag)), uint64(len(value))), value...)

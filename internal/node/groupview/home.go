@@ -167,7 +167,6 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	wait := &reprisev1.TransactionWait{Kind: kind}
 	if pending != nil {
 		wait.Operation, wait.Groups, wait.TimeoutTimeMicros = new(engine.GetOperationID(pending.Id)), pending.Groups, pending.TimeoutTime
-		wait.UnconfirmedGroups = pending.UnconfirmedGroups
 	}
 	switch ending := home.Open.Ending; kind {
 	case reprisev1.WaitKind_WAIT_KIND_MIGRATION:

@@ -74,3 +74,9 @@ func ConvertDuration(field string, duration time.Duration) (int64, error) {
 	}
 	return max(1, (duration + time.Microsecond - 1).Microseconds()), nil
 }
+
+// ConvertTime returns a positive number of microseconds since the Unix epoch. It rounds up, and saturates.
+func ConvertTime(value time.Time) int64 {
+	sinceEpoch := max(1, value.Sub(time.Unix(0, 0)))
+	return (sinceEpoch - 1).Microseconds() + 1
+}

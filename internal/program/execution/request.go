@@ -18,6 +18,8 @@ const (
 	operationEndpointTag  = 9*wire.TagStride + wire.BytesTag
 	operationBodyTag      = 10*wire.TagStride + wire.BytesTag
 
+	operationTimeoutTimeTag = 20*wire.TagStride + wire.VarintTag
+
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
 	caseAddressTag       = 2*wire.TagStride + wire.BytesTag
 	caseSenderTag        = 3*wire.TagStride + wire.BytesTag
@@ -43,7 +45,8 @@ func appendRequest(buffer []byte, request *programpb.Operation) []byte {
 	}
 	buffer = wire.AppendNumber(buffer, operationTimeoutTag, uint64(request.Timeout))
 	buffer = appendUnlessEmpty(buffer, operationEndpointTag, request.Endpoint)
-	return appendUnlessEmpty(buffer, operationBodyTag, request.Body)
+	buffer = appendUnlessEmpty(buffer, operationBodyTag, request.Body)
+	return wire.AppendRareNumber(buffer, operationTimeoutTimeTag, uint64(request.TimeoutTime))
 }
 
 func appendSelectCase(buffer []byte, selectCase *programpb.SelectCase) []byte {

@@ -12,7 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
-// Case is one alternative of Select. Exactly one of Err, Address, Private and Timeout is set.
+// Case is one alternative of Select. Exactly one of Err, Address, Private, Timeout and TimeoutTime is set.
 type Case struct {
 	// Err is an invalid argument of the case. It aborts the transaction that selects on it.
 	Err error
@@ -28,8 +28,8 @@ type Case struct {
 	// Store, unless nil, receives the value of the private channel.
 	Store func(any)
 
-	// Timeout is in microseconds.
-	Timeout int64
+	// Timeout is in microseconds, and TimeoutTime in microseconds since the Unix epoch.
+	Timeout, TimeoutTime int64
 }
 
 // PrivateChannel is a FIFO queue between the branches of one execution.
@@ -115,7 +115,7 @@ func (e *Execution) Select(cases []Case) int {
 			return index
 		}
 		waiter := e.current
-		timeoutIndex := e.startWaiting(cases, continuedOperation)
+		timeoutIndex, timeoutTimeIndex := e.startWaiting(cases, continuedOperation)
 		e.blockBranch()
 		if delivery := waiter.privateDelivery; delivery != nil {
 			waiter.privateDelivery = nil
@@ -124,6 +124,9 @@ func (e *Execution) Select(cases []Case) int {
 		}
 		choice := &e.workspace.choice
 		index := int(choice.CaseIndex)
+		if choice.Number != 0 {
+			timeoutIndex = timeoutTimeIndex
+		}
 		switch timedOut := choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT; {
 		case timedOut && timeoutIndex >= 0:
 			return timeoutIndex
@@ -152,7 +155,7 @@ func (e *Execution) checkCases(cases []Case) {
 	for index := range cases {
 		c := &cases[index]
 		e.RequireNoError(c.Err)
-		if c.Address == nil && c.Timeout == 0 && (c.Private == nil || c.Private.owner != e.handle) {
+		if c.Address == nil && c.Timeout == 0 && c.TimeoutTime == 0 && (c.Private == nil || c.Private.owner != e.handle) {
 			e.RequireNoError(Errorf(abortcode.InvalidArgument, "Select case %d is uninitialized or belongs to another execution", index))
 		}
 	}
@@ -176,9 +179,9 @@ func (c *Case) storeValue(value any) {
 }
 
 // startWaiting enqueues the current branch on the private cases and issues one operation for all
-// other cases. It returns the index of the shortest timeout, or -1.
-func (e *Execution) startWaiting(cases []Case, continuedOperation uint32) (timeoutIndex int) {
-	timeoutIndex = -1
+// other cases. It returns the indexes of the shortest Timeout and of the earliest TimeoutTime, or -1.
+func (e *Execution) startWaiting(cases []Case, continuedOperation uint32) (timeoutIndex, timeoutTimeIndex int) {
+	timeoutIndex, timeoutTimeIndex = -1, -1
 	waiter, w := e.current, e.workspace
 	request := programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_SELECT, Cases: w.caseList[:0]}
 	for index := range cases {
@@ -192,15 +195,19 @@ func (e *Execution) startWaiting(cases []Case, continuedOperation uint32) (timeo
 		case c.Private != nil:
 			element := c.Private.waiters.PushBack(privateWaiter{waiter, index})
 			waiter.privateWaits = append(waiter.privateWaits, privateWait{c.Private, element})
+		case c.TimeoutTime != 0:
+			if timeoutTimeIndex < 0 || c.TimeoutTime < request.TimeoutTime {
+				timeoutTimeIndex, request.TimeoutTime = index, c.TimeoutTime
+			}
 		case timeoutIndex < 0 || c.Timeout < request.Timeout:
 			timeoutIndex, request.Timeout = index, c.Timeout
 		}
 	}
-	if len(request.Cases) > 0 || timeoutIndex >= 0 {
+	if len(request.Cases) > 0 || timeoutIndex >= 0 || timeoutTimeIndex >= 0 {
 		request.ContinuedOperation = continuedOperation
 		e.issueOperation(&request, waiter)
 	}
-	return timeoutIndex
+	return timeoutIndex, timeoutTimeIndex
 }
 
 // advanceTopicSequence makes later waits on a topic key skip the publications up to sequence.

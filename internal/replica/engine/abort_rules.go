@@ -58,7 +58,7 @@ func (s *State) passDeadline(t *Transaction) {
 		t.MissedDeadline = t.getDeadline()
 		s.root.OverdueTransactionCount++
 	}
-	s.moveDeadline(t, s.getExpiryTime()+limits.DefaultDeadline.Microseconds())
+	s.moveDeadline(t, s.getTimerTime()+limits.DefaultDeadline.Microseconds())
 	s.enforceMissedDeadline(t)
 	s.scheduleReview(t)
 }

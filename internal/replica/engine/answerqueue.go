@@ -12,10 +12,10 @@ import (
 )
 
 // A short request or a release can lead to thousands of answers, each of which copies a large value into a record or
-// the outbox. From format version 4 on, an entry copies a bounded number of bytes. The grant of any further answer
+// the outbox. An entry copies a bounded number of bytes. The grant of any further answer
 // takes effect at once, but its delivery waits in the answerQueue, where equal values are stored once.
 //
-// The answers of one transaction keep their order, and EXPIRED follows them.
+// The answers of one transaction keep their order.
 const (
 	// An answer of up to freeAnswerBytes is covered by its request.
 	freeAnswerBytes = 256
@@ -32,7 +32,7 @@ type answerQueue struct {
 	// messages maps a sequence to a group message whose choice has only the operation and the case index.
 	// values maps a value key to the rest of a choice.
 	messages, values memory.Table
-	// byHome holds (home, sequence, value key or zero), byTransaction (reference, sequence, 0), and byValue
+	// byHome holds (home, sequence, value key), byTransaction (reference, sequence, 0), and byValue
 	// (value key, sequence, 0).
 	byHome, byTransaction, byValue memory.Set
 
@@ -106,15 +106,12 @@ func (s *State) takeAnswerBytes(p *participation, choice *programpb.Choice) bool
 	return true
 }
 
-// deferAnswer queues an ANSWER or an EXPIRED.
+// deferAnswer queues an ANSWER.
 func (s *State) deferAnswer(home int, message *groupMessage) {
-	q, sequence, valueKey := &s.answers, s.takeSequence(), uint64(0)
-	if choice := message.choice; choice != nil {
-		valueKey = q.storeValue(choice)
-		q.byValue.Insert(memory.Item{Key: valueKey, Rank: sequence})
-		message.choice =
-			&programpb.Choice{Operation: choice.Operation, CaseIndex: choice.CaseIndex, Status: choice.Status}
-	}
+	q, sequence, choice := &s.answers, s.takeSequence(), message.choice
+	valueKey := q.storeValue(choice)
+	q.byValue.Insert(memory.Item{Key: valueKey, Rank: sequence})
+	message.choice = &programpb.Choice{Operation: choice.Operation, CaseIndex: choice.CaseIndex, Status: choice.Status}
 	var key numberKey
 	q.messages.Put(key.encodeKey(sequence), message.encodeStored())
 	q.byHome.Insert(memory.Item{Key: uint64(home), Rank: sequence, Value: valueKey})
@@ -160,11 +157,9 @@ func (s *State) deliverAnswer(item memory.Item) (byteCount int) {
 	message := s.decodeStoredGroupMessage(encoded)
 	transaction := newReference(home, message.transaction)
 	if p := s.findParticipation(transaction); p != nil {
-		if valueKey != 0 {
-			value, _ := q.values.Get(key.encodeKey(valueKey))
-			decodeMessage(value, message.choice)
-			byteCount = len(value) + p.getRecordBytes()
-		}
+		value, _ := q.values.Get(key.encodeKey(valueKey))
+		decodeMessage(value, message.choice)
+		byteCount = len(value) + p.getRecordBytes()
 		s.sendMessage(home, message)
 	}
 	q.messages.Delete(key.encodeKey(sequence))

@@ -116,8 +116,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyPrefetched(s, entry.Decisions, s.prefetchDecisions, s.applyDecision)
 	applyEach(s, entry.ReplayRequests, s.requestReplay)
 	applyEach(s, entry.BarrierGroups, s.requestBarrier)
-	// The eviction precedes the timers, which renew the retained items that are due.
-	s.evictRetained(int(entry.EvictionBytes))
+	applyEach(s, entry.MessageDeletions, s.deleteBufferedMessage)
 
 	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have budgets and
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,

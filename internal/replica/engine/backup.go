@@ -51,15 +51,13 @@ func (s *State) MarkRestored(backupID string) {
 	s.beginRestoration(backupID)
 	s.root.Restoration.Predecessors = predecessors
 	s.beginKeyChecks(true)
-	s.suspendRestoredWaits()
-	s.rescheduleProbes()
 }
 
 // beginRestoration is the whole restore of the release of format version 3.
 func (s *State) beginRestoration(backupID string) {
 	s.root.BackupCut, s.root.Exclusion = nil, nil
 	s.root.Restoration =
-		&enginepb.Restoration{BackupId: backupID, BackupTime: s.getExpiryTime(), IsPaused: true, HoldsTimers: true}
+		&enginepb.Restoration{BackupId: backupID, BackupTime: s.getTimerTime(), IsPaused: true, HoldsTimers: true}
 	s.root.Restoration.HistorySequence = s.root.HistorySequence
 	// The new cluster must not fetch from the source's URLs or expire results by its retention.
 	s.root.Configuration = nil
@@ -85,22 +83,11 @@ func (s *State) precedesResumption(sequence uint64) bool {
 	return restoration.GetHoldsTimers() || sequence <= restoration.GetLastSequence()
 }
 
-// getExpiryTime returns the time with which Apply compares deadlines, timeouts and TTLs. New ones always count
-// from the entry time, so holding the timers can only make them end later.
-func (s *State) getExpiryTime() int64 { return s.limitExpiryTime(s.root.Time) }
-
-func (s *State) limitExpiryTime(entryTime int64) int64 {
-	if restoration := s.root.Restoration; restoration.GetHoldsTimers() {
-		return restoration.BackupTime
-	}
-	return entryTime
-}
-
 // GetDeduplicationTimeLimit returns the latest time by which message IDs may be expired. While a restore holds the
 // timers, messages outlast their TTL and clients repeat them, so their IDs must stay known.
 func (s *State) GetDeduplicationTimeLimit() int64 {
-	if s.isInGracePeriod() {
-		return s.root.Restoration.BackupTime
+	if s.getTimerTime() < s.root.Time {
+		return s.getTimerTime()
 	}
-	return s.limitExpiryTime(math.MaxInt64)
+	return math.MaxInt64
 }

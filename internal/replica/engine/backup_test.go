@@ -40,6 +40,7 @@ func TestRestoredGroupHoldsItsTimersUntilTheLastResumption(t *testing.T) {
 	requireOutcome("overdue", stillOpen)
 
 	resume(false)
+	c.time += ttl / catchUpRate
 	c.startContract("after-hold", "shipper", "", 0)
 	c.runUntilIdle()
 	requireOutcome("overdue", abortcode.Deadline)

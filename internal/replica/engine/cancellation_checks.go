@@ -84,7 +84,7 @@ func (s *State) listTopicOwners(cases []byte) (owners []uint32) {
 // awaitOperation begins the checks of pending if that is a wait. cases includes those on topics.
 func (s *State) awaitOperation(t *Transaction, pending *enginepb.PendingOperation, cases []byte, isPoll bool) {
 	isSleep := len(pending.Groups) == 0
-	if pending.Kind != operationSelect && pending.Kind != operationLock || isSleep && !isPoll && !s.isTimerDue(t, pending) {
+	if pending.Kind != operationSelect && pending.Kind != operationLock || isSleep && !isPoll && !s.isTimerDue(pending) {
 		return
 	}
 	awaited := &enginepb.AwaitedOperation{Id: pending.Id, IsSelect: pending.Kind == operationSelect && !isSleep, IsPoll: isPoll}
@@ -102,10 +102,9 @@ func (s *State) awaitOperation(t *Transaction, pending *enginepb.PendingOperatio
 	}
 }
 
-// isTimerDue reports whether the timeout of pending has passed in its home group, or is that of a poll.
-func (s *State) isTimerDue(t *Transaction, pending *enginepb.PendingOperation) bool {
-	return pending.TimeoutTime != 0 && !s.root.Restoration.GetHoldsTimers() && (len(pending.UnconfirmedGroups) > 0 ||
-		s.getTimerDelay(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number)) <= pollTimeout)
+// isTimerDue reports whether the sleep pending has ended, or is a poll.
+func (s *State) isTimerDue(pending *enginepb.PendingOperation) bool {
+	return pending.TimeoutTime != 0 && !s.AreTimersStopped() && s.getDelay(getTimeout(pending)) <= pollTimeout
 }
 
 func (s *State) sendCheck(t *Transaction, awaited *enginepb.AwaitedOperation, group int) {
@@ -147,7 +146,7 @@ func (s *State) handleChecked(source int, message *groupMessage) {
 	case len(awaited.UncheckedGroups) > 0:
 	case pending == nil && s.hasEarlyPublication(c, awaited.Cases):
 		s.countAsWork(t, awaited.Id)
-	case pending == nil || !awaited.IsPoll && !s.isTimerDue(t, pending):
+	case pending == nil || !awaited.IsPoll && len(pending.Groups) > 0:
 		t.removeAwaitedOperation(awaited.Id)
 	}
 }

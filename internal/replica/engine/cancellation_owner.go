@@ -8,7 +8,7 @@ import (
 
 func (s *State) newCut() *enginepb.GroupCut {
 	return &enginepb.GroupCut{
-		Group: uint32(s.group), Sequence: s.root.Sequence, PublicationSequence: s.root.PublicationSequence, Time: s.root.Time,
+		Group: uint32(s.group), Sequence: s.root.Sequence, PublicationSequence: s.root.PublicationSequence, Clock: s.root.Clock,
 	}
 }
 
@@ -33,6 +33,8 @@ func (s *State) mayAnswerWait(p *participation, operationID uint32, cut *enginep
 	switch h := p.findHold(operationID); {
 	case h == nil || h.position == 0:
 		return false
+	case s.isTimeoutDue(p, h):
+		return true
 	case h.kind == operationLock:
 		return s.mayGrantLock(p, h, cut)
 	default:
@@ -68,25 +70,11 @@ func (s *State) mayGrantLock(p *participation, h *hold, cut *enginepb.GroupCut) 
 	if loadRecord(&s.locks, h.address, &lock) && lock.HasContinuation {
 		return true
 	}
-	hasHolder := false
-	item, exists := s.lockHolders.SeekKey(s.hashAddress(h.address), 0)
-	for ; exists; item, exists = s.lockHolders.SeekKey(item.Key, item.Rank+1) {
-		s.usedWork++
-		holder := s.findParticipation(item.Value)
-		if holder == p || holder.sumGrants(h.address).lockCount == 0 {
-			continue
-		}
-		stream := s.root.Streams[holder.home]
-		// A continuation may have a COMMIT that preceded the answer.
-		if holder.prepareTimestamp == 0 || stream.PassedBarrierTime > cut.Time && !s.hasContinuations() {
-			return false
-		}
-		if stream.PendingBarrierTime == 0 {
-			s.sendBarrier(holder.home)
-		}
-		hasHolder = true
+	homes := s.listUndecidedHomes(p, h, cut.Clock)
+	for _, home := range homes {
+		s.sendBarrier(home)
 	}
-	return hasHolder
+	return len(homes) > 0
 }
 
 // hasUnsentPublication reports whether a subscription of home to a topic key of requested has not caught up with cut.

@@ -26,6 +26,11 @@ func (p *participation) appendFields(buffer []byte) []byte {
 	for i := range p.effects {
 		buffer = appendBytes(buffer, p.effects[i].encoded)
 	}
+	if p.prepareTimestamp != 0 {
+		buffer = appendNumber(buffer, p.prepareTime)
+	} else if len(p.effects) > 0 {
+		buffer = appendNumber(appendNumber(buffer, p.overflowCheck.clock), p.overflowCheck.amountsHash)
+	}
 	return buffer
 }
 
@@ -39,6 +44,11 @@ func (p *participation) readFields(r *cellReader) {
 	for range r.readNumber() {
 		p.effects = appendEffect(p.effects, r.readBytes())
 	}
+	if p.prepareTimestamp != 0 {
+		p.prepareTime = r.readInt64()
+	} else if len(p.effects) > 0 {
+		p.overflowCheck = overflowCheck{r.readInt64(), r.readNumber()}
+	}
 }
 
 func (h *hold) appendFields(buffer []byte) []byte {
@@ -51,12 +61,16 @@ func (h *hold) appendFields(buffer []byte) []byte {
 	if h.position != 0 {
 		buffer = appendNumber(appendNumber(appendNumber(buffer, h.position), h.timeoutTime), h.blockingTimestamp)
 		buffer = appendBytes(appendBytes(buffer, h.cases), h.selectors)
+		buffer = appendNumber(appendNumber(buffer, h.deadlineTime), len(h.topicWaits))
+		for i := range h.topicWaits {
+			buffer = h.topicWaits[i].appendFields(buffer)
+		}
 	}
 	if h.startTime != 0 {
 		buffer = appendWord(buffer, h.startTime)
 	}
 	if h.isScanning() {
-		buffer = appendNumber(append(buffer, encodeFlag(1, h.isLastScan)), len(h.scanRanks))
+		buffer = appendNumber(buffer, len(h.scanRanks))
 		for _, rank := range h.scanRanks {
 			buffer = appendNumber(buffer, rank)
 		}
@@ -78,12 +92,15 @@ func (h *hold) readFields(r *cellReader) {
 	if flags&holdIsWaiting != 0 {
 		h.position, h.timeoutTime, h.blockingTimestamp = r.readNumber(), r.readInt64(), r.readInt64()
 		h.cases, h.selectors = r.readBytes(), r.readString()
+		h.deadlineTime = r.readInt64()
+		for range r.readNumber() {
+			h.topicWaits = append(h.topicWaits, readTopicWait(r))
+		}
 	}
 	if flags&holdHasStartTime != 0 {
 		h.startTime = int64(r.readWord())
 	}
 	if flags&holdIsScanning != 0 {
-		h.isLastScan = r.readByte() != 0
 		for range r.readNumber() {
 			h.scanRanks = append(h.scanRanks, r.readNumber())
 		}
@@ -94,5 +111,25 @@ func (h *hold) readFields(r *cellReader) {
 	if flags&holdOwnsMessage != 0 {
 		h.owned.expiryTime, h.owned.acceptTime = int64(r.readWord()), int64(r.readWord())
 		h.owned.content, h.owned.hasDefaultTTL = readMessage[enginepb.MessageContent](r), flags&holdHasDefaultTTL != 0
+	}
+}
+
+// The flags of a topicWait.
+const (
+	topicWaitIsDue = 1 << iota
+	topicWaitIsConfirmed
+)
+
+func (w *topicWait) appendFields(buffer []byte) []byte {
+	buffer = append(buffer, encodeFlag(topicWaitIsDue, w.isDue)|encodeFlag(topicWaitIsConfirmed, w.isConfirmed))
+	buffer = appendNumber(appendNumber(buffer, w.owner), w.startTime)
+	return appendNumber(appendNumber(buffer, w.timeout.time), w.timeout.monotonicTime)
+}
+
+func readTopicWait(r *cellReader) topicWait {
+	flags := r.readByte()
+	return topicWait{
+		owner: int(r.readNumber()), startTime: r.readInt64(), timeout: dueTime{r.readInt64(), r.readInt64()},
+		isDue: flags&topicWaitIsDue != 0, isConfirmed: flags&topicWaitIsConfirmed != 0,
 	}
 }

@@ -30,6 +30,13 @@ const (
 	pendingHasResumedTimeout
 )
 
+// The flags of a pending operation's timeout.
+const (
+	timeoutIsFixed = 1 << iota
+	timeoutIsSoleSleep
+	timeoutHasMargin
+)
+
 // appendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
 func (t *Transaction) appendCell(buffer []byte) []byte {
 	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil ||
@@ -127,7 +134,13 @@ func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 		encodeFlag(pendingHasPermittingRestore, pending.PermittingRestore != 0)|encodeFlag(pendingHasResumedTimeout, pending.ResumedTimeout != 0))
 	buffer = appendWord(appendNumber(appendNumber(buffer, pending.Id), pending.Kind), pending.Digest)
 	buffer = appendNumber(buffer, pending.TimeoutTime)
-	buffer = appendNumbers(appendNumbers(buffer, pending.Groups), pending.UnconfirmedGroups)
+	timeoutFlags := encodeFlag(timeoutIsFixed, pending.HasFixedTimeout) | encodeFlag(timeoutIsSoleSleep, pending.IsSoleSleep) |
+		encodeFlag(timeoutHasMargin, pending.MonotonicTimeoutTime != 0)
+	buffer = append(buffer, timeoutFlags)
+	if pending.MonotonicTimeoutTime != 0 {
+		buffer = appendNumber(buffer, pending.MonotonicTimeoutTime)
+	}
+	buffer = appendNumbers(buffer, pending.Groups)
 	if hasRequest {
 		buffer = appendBytes(appendBytes(buffer, pending.Endpoint), pending.Body)
 	}
@@ -154,7 +167,12 @@ func readPending(r *cellReader, pending *enginepb.PendingOperation) {
 	pending.Claimed, pending.HasUncertainKey = flags&pendingIsClaimed != 0, flags&pendingHasUncertainKey != 0
 	pending.Id, pending.Kind, pending.Digest = r.readUint32(), programpb.OperationKind(r.readNumber()), r.readWord()
 	pending.TimeoutTime = r.readInt64()
-	pending.Groups, pending.UnconfirmedGroups = r.readNumbers(pending.Groups), r.readNumbers(nil)
+	timeoutFlags := r.readByte()
+	pending.HasFixedTimeout, pending.IsSoleSleep = timeoutFlags&timeoutIsFixed != 0, timeoutFlags&timeoutIsSoleSleep != 0
+	if timeoutFlags&timeoutHasMargin != 0 {
+		pending.MonotonicTimeoutTime = r.readInt64()
+	}
+	pending.Groups = r.readNumbers(pending.Groups)
 	if flags&pendingHasRequest != 0 {
 		pending.Endpoint, pending.Body = r.readString(), r.readBytes()
 	}

@@ -52,7 +52,7 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 			t.local.effects = append(t.local.effects, effects...)
 		} else {
 			prepare := s.newGroupMessage(kindPrepare, t.Number)
-			prepare.effects, prepare.startTime = effects, s.getStartTime()
+			prepare.effects = effects
 			s.sendMessage(int(group), prepare)
 		}
 	}
@@ -132,7 +132,9 @@ func (s *State) commitIfReady(t *Transaction) {
 		return
 	}
 	if failure := s.checkEffects(&t.local, t.local.effects); failure != nil {
-		s.failCommit(t, failure)
+		if !s.awaitsPreparedChanges(&t.local, t.local.effects) {
+			s.failCommit(t, failure)
+		}
 		return
 	}
 	if t.hasWithdrawnPositions() {
@@ -143,7 +145,7 @@ func (s *State) commitIfReady(t *Transaction) {
 	commit := s.newGroupMessage(kindCommit, t.Number)
 	commit.timestamp, commit.mayHaveRunInSource = max(t.Ending.Timestamp, s.root.Clock+1), s.mayHaveCommittedInSource(t)
 	if len(t.Ending.MessageOwners) > 0 {
-		commit.startTime = s.getStartTime()
+		commit.startTime = s.getTimerTime() + s.timerMargin
 	}
 	s.sendOutcome(t, commit)
 	s.applyEffects(&t.local, commit, commit.mayHaveRunInSource)

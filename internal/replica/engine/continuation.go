@@ -6,8 +6,7 @@ import "github.com/gendry-freight/reprise/internal/replica/memory"
 // large transaction, unblocks many waiters, or starts or ends a subscription with many publications. Such work is
 // paid from a budget. What exceeds the budget becomes a continuation, which is a timer that is already due.
 //
-// A continuation keeps the time of its cause, so it precedes every later timeout. For the same reason handleExpire
-// waits for the continuations of addresses.
+// A continuation keeps the time of its cause, so it precedes every later timer of its queue.
 
 const (
 	// defaultWorkBudget is the number of holds, effects, waiters and publications for the commands of one entry. Its
@@ -15,7 +14,7 @@ const (
 	defaultWorkBudget = 2048
 	// freeOutcomeWork holds and effects are covered by the command that ends their transaction.
 	freeOutcomeWork = 8
-	// From format version 4 on, copying bytesPerWork bytes counts as one item.
+	// Copying bytesPerWork bytes counts as one item.
 	bytesPerWork = 4 << 10
 )
 
@@ -42,7 +41,7 @@ func (s *State) getAuditWork(t *Transaction) int {
 func (s *State) takeOutcomeWork(t *Transaction) bool {
 	hasBudget := s.takeWork(max(0, len(t.local.holds)+len(t.local.effects)-freeOutcomeWork) + s.getAuditWork(t))
 	if !hasBudget {
-		s.timers.Insert(newTimer(s.getAcceptTime(), timerOutcome, 0, t.Number))
+		s.timers.Insert(newTimer(s.root.Time, timerOutcome, 0, t.Number))
 	}
 	return hasBudget
 }
@@ -84,8 +83,8 @@ func (s *State) handleOutcome(source int, message *groupMessage) {
 type continuation struct {
 	kind    timerKind
 	address []byte
-	// acceptTime is the result of getAcceptTime for the cause.
-	acceptTime int64
+	// causeTime is the log time of the cause.
+	causeTime int64
 	// group is the subscriber of a timerPublications, or the source of a timerRemoteOutcome.
 	group uint32
 	// isResumed is set when the timer fires, after every earlier continuation.
@@ -93,24 +92,33 @@ type continuation struct {
 }
 
 func (s *State) newContinuation(kind timerKind, address []byte) continuation {
-	return continuation{kind: kind, address: address, acceptTime: s.getAcceptTime()}
+	return continuation{kind: kind, address: address, causeTime: s.root.Time}
 }
 
 func (s *State) deferContinuation(c continuation) {
 	var key numberKey
 	sequence := s.takeSequence()
 	s.continuations.Put(key.encodeKey(sequence), c.address)
-	s.timers.Insert(newTimer(c.acceptTime, c.kind, c.group, sequence))
+	s.timers.Insert(newTimer(c.causeTime, c.kind, c.group, sequence))
 }
 
 func (s *State) takeContinuation(timer memory.Item) continuation {
 	var key numberKey
 	address, _ := s.continuations.Get(key.encodeKey(timer.Value))
 	s.continuations.Delete(key.encodeKey(timer.Value))
-	return continuation{timerKind(timer.Rank >> 32), address, int64(timer.Key), uint32(timer.Rank), true}
+	return continuation{getKind(timer), address, getTime(timer), uint32(timer.Rank), true}
 }
 
 // hasContinuations ignores deadlock probes, for which no timeout or barrier has to wait.
 func (s *State) hasContinuations() bool {
 	return uint64(s.continuations.GetCount()) > s.root.DeferredWalkCount
+}
+
+// followContinuations reports whether there are continuations, and then sets a timer that fires after all of them.
+func (s *State) followContinuations(kind timerKind, operationID uint32, subject uint64) bool {
+	if !s.hasContinuations() {
+		return false
+	}
+	s.timers.Insert(newTimer(s.root.Time, kind, operationID, subject))
+	return true
 }

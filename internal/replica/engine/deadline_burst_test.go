@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestBurstOfDeadlinesDelaysNoLaterDeadline(t *testing.T) {
@@ -27,21 +27,25 @@ func TestBurstOfDeadlinesDelaysNoLaterDeadline(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBurstOfSleepsDelaysLaterTimers(t *testing.T) {
-	const burstTime, laterDeadline = time.Second, 1200 * time.Millisecond
+func TestBurstOfSleepsAndTTLsDelaysNoDeadlineOrTimeout(t *testing.T) {
+	const burstTime, laterTime = time.Second, 1200 * time.Millisecond
 	c := newOrderingCluster(t, 1)
 	c.checksInvariants = false
 	for i := range 3000 {
 		c.startTransaction(fmt.Sprint(i), "receive", waitInput{Sleep: burstTime}, 0)
+		c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", fmt.Sprint(i)), "sender", burstTime.Microseconds())
 	}
-	c.startTransaction("later", "receive", waitInput{Sleep: time.Hour}, laterDeadline.Microseconds())
+	c.startTransaction("deadline", "receive", waitInput{Sleep: time.Hour}, laterTime.Microseconds())
+	c.startTransaction("timeout", "receive", waitInput{Keys: []string{"key"}, Timeout: laterTime}, 0)
 	c.runUntilIdle()
-	for elapsed := burstTime; elapsed < laterDeadline+500*time.Millisecond; elapsed += 10 * time.Millisecond {
-		c.states[0].Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: c.time + elapsed.Microseconds(), TimerBudget: 16})
+	s := c.states[0]
+	for elapsed := burstTime; elapsed < laterTime+50*time.Millisecond; elapsed += 10 * time.Millisecond {
+		s.Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: c.time + elapsed.Microseconds(), TimerBudget: 16})
 	}
-	var err error
-	if _, isOpen := c.states[0].FindTransactionNumber("later"); isOpen {
-		err = fmt.Errorf("the transaction is open 500 ms after its deadline of %v", laterDeadline)
+	if _, isOpen := s.FindTransactionNumber("deadline"); isOpen {
+		t.Error("a transaction is open 50 ms after its deadline")
 	}
-	testkit.ExpectFailure(t, err)
+	if number, _ := s.FindTransactionNumber("timeout"); !s.FindTransaction(number).IsRunnable() {
+		t.Error("a transaction is suspended 50 ms after its timeout")
+	}
 }

@@ -50,12 +50,12 @@ func (s *State) scheduleDeadlockProbe(t *Transaction, interval time.Duration) {
 		s.setDepth(t, 0, 0)
 		return
 	}
-	remaining := time.Duration(lastWait.TimeoutTime-s.root.Time) * time.Microsecond
-	if s.usesHeldProbeKeys() {
+	remaining := time.Duration(s.getDelay(getTimeout(lastWait))) * time.Microsecond
+	if s.AreTimersStopped() {
 		remaining = max(remaining, 4*steadyProbeInterval) // The timeout cannot fire.
 	}
 	interval = max(minProbeInterval, min(interval, remaining/4, max(steadyProbeInterval, remaining/steadyProbeCount)))
-	dueTime := s.getProbeKey(s.root.Time + interval.Microseconds())
+	dueTime := s.root.Time + interval.Microseconds()
 	if check.DueTime == 0 || dueTime < check.DueTime {
 		s.cancelDeadlockProbe(t)
 		check.DueTime, check.Interval = dueTime, interval.Microseconds()
@@ -70,9 +70,8 @@ func (s *State) cancelDeadlockProbe(t *Transaction) {
 	}
 }
 
-// isLockWait reports whether pending is a LOCK whose timer has not fired.
 func isLockWait(pending *enginepb.PendingOperation) bool {
-	return pending.Kind == operationLock && len(pending.UnconfirmedGroups) == 0
+	return pending.Kind == operationLock && len(pending.Groups) > 0
 }
 
 // findLockWait returns the last lock wait at or before Pending[index], continuing at the end of the list, or nil.
@@ -225,7 +224,7 @@ func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *eng
 	if h.position >= nonHolderPosition && s.isLockHolder(waiter, h.address) {
 		// A grant under format version 3 has left h behind the waiters that its own transaction blocks.
 		s.promoteLockWaiters(s.modifyParticipation(waiter), h.address)
-		s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), nil)
+		s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address))
 		return
 	}
 	if p, first := s.findBlockingWaiter(&lock, h); first != nil && p.getReference() != waiter {

@@ -5,24 +5,23 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // minTimeAfterWait is the least time that a default deadline leaves between the timeout of a wait and the abort.
 const minTimeAfterWait = time.Hour
 
-// extendDefaultDeadline lets a deadline that nobody chose count from the timeout of pending, if its ordinary or its
+// extendDefaultDeadline lets a deadline that nobody chose count from the timeout of a wait, if its ordinary or its
 // monotonic timer would cut that wait short. Neither timer moves back.
-func (s *State) extendDefaultDeadline(t *Transaction, pending *enginepb.PendingOperation) {
+func (s *State) extendDefaultDeadline(t *Transaction, timeout dueTime) {
 	if !t.HasDefaultDeadline {
 		return
 	}
 	deadline := newTimer(t.getDeadline(), timerDeadline, 0, t.Number)
-	deadlineDelay := s.getTimerDelay(deadline)
-	timeoutDelay := s.getTimerDelay(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
-	// TimeoutTime includes the present margin. The deadline may include a larger one.
-	extendedDeadline := pending.TimeoutTime + limits.DefaultDeadline.Microseconds()
-	if min(t.getDeadline()-pending.TimeoutTime, deadlineDelay-timeoutDelay) >= minTimeAfterWait.Microseconds() {
+	deadlineDelay := s.getDelay(s.findDueTime(deadline))
+	timeoutDelay := s.getDelay(timeout)
+	// timeout includes the present margin. The deadline may include a larger one.
+	extendedDeadline := timeout.time + limits.DefaultDeadline.Microseconds()
+	if min(t.getDeadline()-timeout.time, deadlineDelay-timeoutDelay) >= minTimeAfterWait.Microseconds() {
 		return
 	}
 	if extendedDeadline > t.getDeadline() {
@@ -42,13 +41,15 @@ func (s *State) moveDeadline(t *Transaction, deadline int64) {
 	s.deleteDeadline(t)
 	t.Duration = deadline - t.StartTime
 	s.indexes.deadlines.Insert(t.getDeadlineEvent())
+	s.updateRemoteWaits(t)
 }
 
-// getTimerDelay returns the time until an ordinary timer or its monotonic timer is due, if the log time does not jump.
-func (s *State) getTimerDelay(timer memory.Item) int64 {
-	delay := int64(timer.Key) - s.root.Time
-	if dueTime, exists := s.findMonotonicTimer(timer); exists {
-		return min(delay, int64(dueTime)-s.root.MonotonicTime)
+// reportLongWait answers a REQUEST with a STARTED that has only its timeout. The request may have been delayed so much
+// that a default deadline would cut the wait short.
+func (s *State) reportLongWait(home int, request *groupMessage) {
+	if request.timeout >= minTimeAfterWait.Microseconds() {
+		reply := s.newGroupMessage(kindStarted, request.transaction)
+		reply.operationID, reply.timeout = request.request.id, request.timeout
+		s.sendMessage(home, reply)
 	}
-	return delay
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// checkRestartedLockWait delays a lock request by 4 h. Its restarted timeout ends 2 h after the default deadline.
-func checkRestartedLockWait(t *testing.T, holdTime time.Duration) error {
+// checkDelayedLockWait delays a lock request by 4 h. Its timeout ends 2 h after the default deadline.
+func checkDelayedLockWait(t *testing.T, holdTime time.Duration) error {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
 	c.isCutOff[0] = true
@@ -22,7 +22,7 @@ func checkRestartedLockWait(t *testing.T, holdTime time.Duration) error {
 	return c.checkCommit(waiter)
 }
 
-func TestRestartedLockWaitExtendsTheDefaultDeadline(t *testing.T) {
-	testkit.RequireNoError(t, checkRestartedLockWait(t, 163*time.Hour))
-	testkit.RequireNoError(t, checkRestartedLockWait(t, 165*time.Hour))
+func TestDelayedLockWaitExtendsTheDefaultDeadline(t *testing.T) {
+	testkit.RequireNoError(t, checkDelayedLockWait(t, 163*time.Hour))
+	testkit.RequireNoError(t, checkDelayedLockWait(t, 165*time.Hour))
 }

@@ -87,7 +87,7 @@ func TestUnconfirmedGrantCausesNoLastingRetries(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLateWithdrawalHidesItsMessage(t *testing.T) {
+func TestLateWithdrawalReachesOnlyTheRemainingWaits(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
 	c.cutOffBranch(key, time.Second)
@@ -95,13 +95,11 @@ func TestKnownIssueLateWithdrawalHidesItsMessage(t *testing.T) {
 	id := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "sender"))
 	later := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Minute, "sender"))
 	c.endOutageAfter(2 * time.Second)
-	if c.checkCommit(id) != nil {
-		c.requireOutcome(later, "committed")
-	}
-	testkit.ExpectFailure(t, c.checkCommit(id))
+	c.requireOutcome(id, "timeout_at_0")
+	c.requireOutcome(later, "committed")
 }
 
-func TestKnownIssueLongSearchIgnoresAWithdrawableGrant(t *testing.T) {
+func TestLongSearchWaitsForAWithdrawableGrant(t *testing.T) {
 	receiveWithBudget := func(scanBudget int) error {
 		c := newPlacementCluster(t, 2)
 		c.states[1].scanBudget = scanBudget
@@ -123,5 +121,5 @@ func TestKnownIssueLongSearchIgnoresAWithdrawableGrant(t *testing.T) {
 	if err := receiveWithBudget(defaultScanBudget); err != nil {
 		t.Fatal(err)
 	}
-	testkit.ExpectFailure(t, receiveWithBudget(10))
+	testkit.RequireNoError(t, receiveWithBudget(10))
 }

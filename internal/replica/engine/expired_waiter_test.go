@@ -6,7 +6,6 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func (c placementCluster) runBodyWithDeadline(home int, deadline time.Duration, body func(*reprise.Tx) error) (id string) {
@@ -27,19 +26,21 @@ func (c placementCluster) runAbortingHolder(key string, holdTime time.Duration) 
 	})
 }
 
-func TestKnownIssueExpiredWaitGetsAReturnedMessage(t *testing.T) {
+func TestExpiredWaitGetsNoReturnedMessage(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 0)
 	c.runAbortingHolder(key, 8*time.Second)
-	c.runBody(1, newReceiverBody(keyspace.Channel, key, 2*time.Second, "timeout"))
+	expired := c.runBody(1, newReceiverBody(keyspace.Channel, key, 2*time.Second, "timeout"))
 	c.isCutOff[1] = true
 	c.advanceTime(10 * time.Second)
 	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Second, "client"))
 	c.advanceTime(3 * time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(receiver))
+	c.requireOutcome(receiver, "committed")
+	c.endOutageAfter(0)
+	c.requireOutcome(expired, "committed")
 }
 
-func TestKnownIssueOverdueWaiterOfAFailedGroupGetsMessagesAndLocks(t *testing.T) {
+func TestOverdueWaiterOfAFailedGroupGetsNoMessageOrLock(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 0)
 	c.runBody(0, newLockerBody(time.Minute, 8*time.Second, key))
@@ -51,6 +52,6 @@ func TestKnownIssueOverdueWaiterOfAFailedGroupGetsMessagesAndLocks(t *testing.T)
 	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Second, "client"))
 	locker := c.runBody(0, newLockerBody(time.Second, 0, key))
 	c.advanceTime(3 * time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(receiver))
-	testkit.ExpectFailure(t, c.checkCommit(locker))
+	c.requireOutcome(receiver, "committed")
+	c.requireOutcome(locker, "committed")
 }

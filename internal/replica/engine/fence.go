@@ -8,7 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// From format version 4 on, a fence is a listed message whose availability another group has not yet decided:
+// A fence is a listed message whose availability another group has not yet decided:
 //
 //   - A prepared message. Its commit may already be reported, so it counts as accepted at the prepare.
 //   - A message with a tentative grant. It returns if another case has won, or if the wait has been cancelled.
@@ -54,10 +54,10 @@ type messagePosition struct {
 func (s *State) takeMessagePosition(address []byte, minSequence uint64) messagePosition {
 	number := s.takeSequence()
 	if !isTopic(address) {
-		return messagePosition{number, number, s.getAcceptTime()}
+		return messagePosition{number, number, s.getTimerTime()}
 	}
 	s.root.PublicationSequence = max(s.root.PublicationSequence+1, number, minSequence)
-	return messagePosition{number, s.root.PublicationSequence, s.getAcceptTime()}
+	return messagePosition{number, s.root.PublicationSequence, s.getTimerTime()}
 }
 
 // decodeFilterFields returns the fields of a message effect that matchesCase compares.
@@ -105,23 +105,15 @@ func (s *State) endPreparedMessages(p *participation, commit *groupMessage) bool
 		if e := &p.effects[i]; e.kind == effectMessage {
 			m := s.messages.modifyRecord(sequences.readNumber())
 			s.fences.Delete(s.newFence(m))
-			if commit != nil && !m.IsOvertaken {
+			if commit != nil {
 				s.setListed(m, false)
 				m.IsPrepared = false
 				s.acceptEffectMessage(e, m, s.getCommitAge(commit, m))
 			} else {
-				if commit != nil {
-					// The publication precedes the discard, so that no waiter times out between them.
-					position := s.takeMessagePosition(e.address, 0)
-					position.acceptTime = m.AcceptTime
-					s.acceptEffectMessage(e, s.createMessage(position), s.getCommitAge(commit, m))
-				}
 				s.forwardDiscard(m)
 				s.deleteMessage(m)
 			}
-			if isTopic(e.address) {
-				s.resumeSubscribers(e.address)
-			} else {
+			if !isTopic(e.address) {
 				s.resumeKey(s.hashAddress(e.address))
 			}
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestBranchOfAnUnreachableGroupDelaysNoOtherReceiver(t *testing.T) {
@@ -42,7 +41,7 @@ func TestDelayedStepOfABranchDelaysNoOtherReceiver(t *testing.T) {
 }
 
 // Only the sender's home group knows whether the commit has been reported.
-func TestKnownIssueUnreachableHomeOfASenderDelaysMatchingReceivers(t *testing.T) {
+func TestUnreachableHomeOfASenderDelaysMatchingReceivers(t *testing.T) {
 	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
 		c := newPlacementCluster(t, 3)
 		key := c.findKey("key", 1)
@@ -50,6 +49,8 @@ func TestKnownIssueUnreachableHomeOfASenderDelaysMatchingReceivers(t *testing.T)
 		c.sendOrder(kind, key, "program")
 		receiver := c.runBody(1, newReceiverBody(kind, key, time.Second, "program"))
 		c.advanceTime(10 * time.Second)
-		testkit.ExpectFailure(t, c.checkCommit(receiver))
+		c.requireOutcome(receiver, "")
+		c.endOutageAfter(0)
+		c.requireOutcome(receiver, "committed")
 	}
 }

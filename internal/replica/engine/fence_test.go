@@ -249,22 +249,25 @@ func TestUnreachableHomeOfAPublisherDelaysNoOtherFilter(t *testing.T) {
 	testkit.RequireNoError(t, c.checkCommit(receiver))
 }
 
-func TestKnownIssueCompetingSelectsAcrossGroupsTakeOneMessagePerRoundTrip(t *testing.T) {
-	const selectorCount = 40
+func TestCompetingSelectsAcrossGroupsReceiveInOrder(t *testing.T) {
+	const selectorCount, roundsPerRoundTrip = 40, 2
 	c := newPlacementCluster(t, 2)
 	key, cancellation := c.findKey("key", 1), c.findKey("cancellation", 0)
-	var lastID string
-	for range selectorCount {
-		lastID = c.runBody(0, func(tx *reprise.Tx) error {
-			tx.Select(orderChannel.Key(key), orderChannel.Key(cancellation))
+	for index := range selectorCount {
+		c.runBody(0, func(tx *reprise.Tx) error {
+			var message reprise.Message[orderPayload]
+			tx.Select(orderChannel.Key(key).Into(&message), orderChannel.Key(cancellation))
+			if message.Sender != fmt.Sprint(index) {
+				return errBranchFailed
+			}
 			return nil
 		})
 	}
-	for range selectorCount {
-		c.sendOrder(keyspace.Channel, key, "client")
+	for index := range selectorCount {
+		c.sendOrder(keyspace.Channel, key, fmt.Sprint(index))
 	}
-	for range selectorCount / 2 {
+	for range (selectorCount + 2) * roundsPerRoundTrip {
 		c.runRound()
 	}
-	testkit.ExpectFailure(t, c.checkCommit(lastID))
+	c.requireCommitCount(selectorCount)
 }

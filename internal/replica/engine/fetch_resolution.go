@@ -97,8 +97,8 @@ func (s *State) resendRequest(t *Transaction, pending *enginepb.PendingOperation
 		s.deleteTimer(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
 	}
 	if pending.FetchTimeout != 0 {
-		s.startOperationTimer(t, pending, &operation{timeout: pending.FetchTimeout})
-		s.extendDefaultDeadline(t, pending)
+		s.startTimeout(t, pending, &operation{timeout: pending.FetchTimeout})
+		s.extendDefaultDeadline(t, getTimeout(pending))
 	}
 	s.reportFetch(&s.result.Fetches, t, pending)
 }

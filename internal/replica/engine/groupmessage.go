@@ -8,22 +8,25 @@ import (
 
 // The tags of the fields of enginepb.GroupMessage.
 const (
-	messageKindTag        = 1*wire.TagStride + wire.VarintTag
-	messageTransactionTag = 2*wire.TagStride + wire.VarintTag
-	messageOperationTag   = 3*wire.TagStride + wire.BytesTag
-	messageOperationIDTag = 4*wire.TagStride + wire.VarintTag
-	messageEffectsTag     = 5*wire.TagStride + wire.BytesTag
-	messageTimestampTag   = 6*wire.TagStride + wire.VarintTag
-	messageChoiceTag      = 7*wire.TagStride + wire.BytesTag
-	messageFailureTag     = 8*wire.TagStride + wire.BytesTag
-	messageTopicTag       = 9*wire.TagStride + wire.BytesTag
-	messageProbeTag       = 10*wire.TagStride + wire.BytesTag
-	messageRecipientTag   = 11*wire.TagStride + wire.BytesTag
-	messageSourceRunTag   = 12*wire.TagStride + wire.VarintTag
-	messageStartTimeTag   = 13*wire.TagStride + wire.VarintTag
-	messageSequenceTag    = 14*wire.TagStride + wire.VarintTag
-	messageCheckTag       = 80*wire.TagStride + wire.BytesTag
-	messageRestoreTag     = 15*wire.TagStride + wire.VarintTag
+	messageKindTag           = 1*wire.TagStride + wire.VarintTag
+	messageTransactionTag    = 2*wire.TagStride + wire.VarintTag
+	messageOperationTag      = 3*wire.TagStride + wire.BytesTag
+	messageOperationIDTag    = 4*wire.TagStride + wire.VarintTag
+	messageEffectsTag        = 5*wire.TagStride + wire.BytesTag
+	messageTimestampTag      = 6*wire.TagStride + wire.VarintTag
+	messageChoiceTag         = 7*wire.TagStride + wire.BytesTag
+	messageFailureTag        = 8*wire.TagStride + wire.BytesTag
+	messageTopicTag          = 9*wire.TagStride + wire.BytesTag
+	messageProbeTag          = 10*wire.TagStride + wire.BytesTag
+	messageRecipientTag      = 11*wire.TagStride + wire.BytesTag
+	messageSourceRunTag      = 12*wire.TagStride + wire.VarintTag
+	messageStartTimeTag      = 13*wire.TagStride + wire.VarintTag
+	messageMonotonicTimeTag  = 20*wire.TagStride + wire.VarintTag
+	messageTimeoutTag        = 21*wire.TagStride + wire.VarintTag
+	messageTimeToDeadlineTag = 22*wire.TagStride + wire.VarintTag
+	messageSequenceTag       = 14*wire.TagStride + wire.VarintTag
+	messageCheckTag          = 80*wire.TagStride + wire.BytesTag
+	messageRestoreTag        = 15*wire.TagStride + wire.VarintTag
 )
 
 // The kinds of group messages.
@@ -42,6 +45,10 @@ const (
 
 	kindExpire          = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRE
 	kindExpired         = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRED
+	kindStart           = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_START
+	kindStarted         = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_STARTED
+	kindUpdateWait      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UPDATE_WAIT
+	kindReturnRequest   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RETURN_REQUEST
 	kindProbeLock       = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_LOCK
 	kindProbeHolder     = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_HOLDER
 	kindDeadlock        = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_DEADLOCK
@@ -56,7 +63,6 @@ const (
 
 	kindConfirmGrant = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT
 	kindCheckCycle   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE
-	kindLockTimeout  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT
 	kindResumed      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RESUMED
 )
 
@@ -77,6 +83,8 @@ type groupMessage struct {
 	topic       *enginepb.TopicMessage
 	probe       *enginepb.DeadlockProbe
 	recipient   *enginepb.RecipientQuery
+
+	monotonicTime, timeout, timeToDeadline int64
 
 	mayHaveRunInSource bool
 	restoreNumber      uint32
@@ -115,6 +123,9 @@ func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
 	buffer = wire.AppendNumber(buffer, messageStartTimeTag, uint64(m.startTime))
 	buffer = wire.AppendNumber(buffer, messageSequenceTag, m.sequence)
 	buffer = wire.AppendNumber(buffer, messageRestoreTag, uint64(m.restoreNumber))
+	buffer = wire.AppendRareNumber(buffer, messageMonotonicTimeTag, uint64(m.monotonicTime))
+	buffer = wire.AppendRareNumber(buffer, messageTimeoutTag, uint64(m.timeout))
+	buffer = wire.AppendRareNumber(buffer, messageTimeToDeadlineTag, uint64(m.timeToDeadline))
 	if m.check != nil {
 		buffer = wire.AppendField(buffer, messageCheckTag/wire.TagStride, m.check)
 	}
@@ -160,6 +171,12 @@ func (m *groupMessage) decodeFields(encoded []byte, memory *scratch) {
 		case messageRecipientTag:
 			m.recipient = &enginepb.RecipientQuery{}
 			decodeMessage(reader.Bytes, m.recipient)
+		case messageMonotonicTimeTag:
+			m.monotonicTime = int64(reader.Number)
+		case messageTimeoutTag:
+			m.timeout = int64(reader.Number)
+		case messageTimeToDeadlineTag:
+			m.timeToDeadline = int64(reader.Number)
 		case messageStartTimeTag:
 			m.startTime = int64(reader.Number)
 		case messageRestoreTag:

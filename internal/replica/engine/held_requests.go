@@ -80,13 +80,13 @@ func (t *Transaction) stopFetchTimer(pending *enginepb.PendingOperation) {
 // releaseHeldRequest ends the hold of pending, and starts its timeout.
 func (s *State) releaseHeldRequest(t *Transaction, pending *enginepb.PendingOperation) {
 	if pending.TimeoutTime != 0 && s.isTimerHeld(t, pending) {
-		s.deleteTimer(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
+		s.deleteTimer(t.newOperationTimer(pending))
 		t.stopFetchTimer(pending)
 	}
 	pending.PermittingRestore = s.getRestoreNumber()
 	if isTimerStopped(pending) {
-		s.startOperationTimer(t, pending, &operation{timeout: pending.FetchTimeout})
-		s.extendDefaultDeadline(t, pending)
+		s.startTimeout(t, pending, &operation{timeout: pending.FetchTimeout})
+		s.extendDefaultDeadline(t, getTimeout(pending))
 	}
 }
 

@@ -54,8 +54,10 @@ func (s *State) importTransaction(row *exportpb.Transaction) {
 
 func (s *State) importPending(t *Transaction, row *exportpb.PendingOperation) {
 	pending := t.addPending(&operation{request: request{id: row.Id, kind: programpb.OperationKind(row.Kind)}, digest: row.Digest})
-	pending.Groups, pending.TimeoutTime = row.Groups, row.TimeoutTime
-	s.importMonotonicTimer(row.TimeoutMonotonicTime, timerOperation, row.Id, t.Number)
+	pending.Groups, pending.TimeoutTime, pending.MonotonicTimeoutTime = row.Groups, row.TimeoutTime, row.TimeoutMonotonicTime
+	if len(row.Groups) == 0 {
+		s.importMonotonicTimer(row.TimeoutMonotonicTime, timerOperation, row.Id, t.Number)
+	}
 	if IsFetch(pending) {
 		s.importFetch(pending, row)
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -18,7 +19,7 @@ func (s *State) importMessage(row *exportpb.Message) {
 	m.AcceptTime, m.ExpiryTime, m.HasDefaultTtl = row.AcceptTime, row.ExpiryTime, row.HasDefaultTtl
 	m.RemainingCount, m.HeldCount, m.ConsumerCount = row.RemainingCount, row.HeldCount, row.ConsumerCount
 	if row.IsCopy {
-		m.OriginSequence = row.PublicationSequence
+		m.OriginSequence, m.OriginExpiryTime, m.AwaitsOwner = row.PublicationSequence, row.ExpiryTime, s.getOwner(row.Address) != s.group
 	} else if isTopic(row.Address) {
 		m.SequenceOffset = row.PublicationSequence - row.Sequence
 	}
@@ -38,6 +39,7 @@ func (s *State) importWaits(t *Transaction, row *exportpb.Transaction) {
 		t.UnconfirmedReceipts = append(t.UnconfirmedReceipts, &enginepb.UnconfirmedReceipt{Operation: receipt.Operation, Owner: receipt.Owner})
 	}
 	s.importHolds(&t.local, row.Holds)
+	s.updateRemoteWaits(t)
 	if row.HasLocked {
 		t.DeadlockCheck = &enginepb.DeadlockCheck{}
 		s.scheduleDeadlockProbe(t, firstProbeInterval)
@@ -93,14 +95,25 @@ func (s *State) importGrant(p *participation, h *hold) {
 	}
 }
 
-// importWaiter leaves the index of a SELECT to recordIndexes.addParticipation.
+// importWaiter leaves the index of a SELECT to recordIndexes.addParticipation. Format 4 has the times of a wait only on the
+// clock of its home, so they serve as the owner's.
 func (s *State) importWaiter(p *participation, h *hold, row *exportpb.Hold) {
-	h.startTime = row.StartTime
-	if row.TimeoutTime != 0 {
-		h.timeoutTime = row.TimeoutTime + s.getClockSkewMargin(p.home)
+	timeout := dueTime{time: row.TimeoutTime}
+	if p.transaction != nil {
+		timeout = getTimeout(p.transaction.FindPending(h.id))
 	}
+	h.timeoutTime = timeout.time
+	s.startWaitTimers(p, h, timeout.monotonicTime)
 	if h.kind != operationSelect {
 		s.addKeyWaiter(p, h)
+		return
+	}
+	h.startTime = cmp.Or(row.StartTime, s.getTimerTime())
+	for c := range h.visitCases {
+		if isTopic(c.address) && s.addTopicWait(h, c.address) {
+			w := &h.topicWaits[len(h.topicWaits)-1]
+			w.startTime, w.timeout.time = h.startTime, h.timeoutTime
+		}
 	}
 }
 

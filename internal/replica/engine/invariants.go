@@ -43,6 +43,9 @@ func (s *State) CheckInvariants() error {
 	c.checkTransactions()
 	s.participations.scanRecords(func(p *remoteParticipation) {
 		c.requireCondition(p.home != s.group, "transaction %d has a second record in its home group", p.number)
+		if p.prepareTimestamp == 0 {
+			c.expected.retainAccounts(&p.participation)
+		}
 		c.checkParticipation(&p.participation)
 	})
 	// The remaining checks compare with the counts that checkParticipation has derived.
@@ -63,8 +66,8 @@ func (c *invariantChecker) requireCondition(holds bool, format string, arguments
 
 func (c *invariantChecker) requireTimer(timer memory.Item) {
 	found, _ := c.actual.timers.Seek(timer)
-	c.requireCondition(found == timer, "subject %d has no timer of kind %d at time %d", timer.Value, timer.Rank>>32,
-		timer.Key)
+	c.requireCondition(found == timer, "subject %d has no timer of kind %d at time %d", timer.Value, getKind(timer),
+		getTime(timer))
 }
 
 func (c *invariantChecker) checkTransactions() {
@@ -216,7 +219,7 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 			if m == nil || (m.Number < h.position && s.hasExpired(m)) {
 				continue // A monotonic timer may have ended the TTL before the wait began.
 			}
-			m, _ = s.findEarliestOnAddress(p, h, h.appendCases(nil), selected.address)
+			m, _, _ = s.findEarliestOnAddress(p, h, h.appendCases(nil), selected.address)
 			isDelayed := m.isFenceFor(p) || hasKey(&s.keyFlags, s.getCaseKey(&selected)) ||
 				(!m.isCopy() && s.findCompetitor(h, m) != 0)
 			c.requireCondition(s.wakeUps.GetCount() > 0 || h.isScanning() || isDelayed,
@@ -252,7 +255,8 @@ func (c *invariantChecker) checkMessages() {
 		if s.isUndecided(m) {
 			c.expected.fences.Insert(s.newFence(m))
 		}
-		isRetained := m.IsPrepared || (s.hasExpired(m) && (s.retained.GetCount() > 0 || s.isUndecided(m)))
+		isRetained := m.IsPrepared || (m.AwaitsOwner && m.ExpiryTime <= s.getTimerTime()) ||
+			(s.hasExpired(m) && (m.Retention.GetCause() == retainedByWait || s.isUndecided(m)))
 		if m.Listed && !m.Waking && !isRetained && (!m.HasDefaultTtl || m.ExpiryTime > s.root.Time) {
 			c.requireTimer(newTimer(m.ExpiryTime, timerMessage, 0, m.Number))
 		}
@@ -331,7 +335,5 @@ func (c *invariantChecker) compareContainers() {
 	}
 	compare("blockedAmounts", &a.indexes.blockedAmounts, &e.indexes.blockedAmounts)
 	compare("startDays", &a.indexes.startDays.days, &e.indexes.startDays.days)
-	compare("retained messages", &a.indexes.messages.retained, &e.indexes.messages.retained)
-	compare("retainedByExpiry", &a.indexes.messages.retainedByExpiry, &e.indexes.messages.retainedByExpiry)
 	compare("outbox", &a.outbox, &e.outbox)
 }

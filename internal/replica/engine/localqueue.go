@@ -6,7 +6,7 @@ import "github.com/gendry-freight/reprise/internal/format/pb/programpb"
 // call: an answer may abort its transaction, and thereby change the queue of waiters that the caller is serving.
 //
 // localQueue therefore defers the answers to the end of the command. It does the same for the protocols that are rare
-// enough to treat this group like any other: subscriptions, timeouts, deadlock probes, recipients and start checks.
+// enough to treat this group like any other: subscriptions, deadlock probes, recipients and start checks.
 type localQueue struct {
 	answers  []localAnswer
 	messages []*groupMessage
@@ -18,7 +18,6 @@ type localQueue struct {
 type localAnswer struct {
 	transaction *Transaction
 	choice      *programpb.Choice
-	answerTime  int64
 	// flags is the operation ID of an ANSWER.
 	flags    uint32
 	sequence uint64
@@ -38,7 +37,7 @@ func (s *State) drainLocalQueue() {
 	q.reviews = q.reviews[:0]
 }
 
-// deliverLocalMessages records every queued answer before it handles a message, so EXPIRED never overtakes an answer.
+// deliverLocalMessages records every queued answer before it handles a message, so CHECKED never overtakes an answer.
 func (s *State) deliverLocalMessages() {
 	q := &s.localQueue
 	s.recordLocalAnswers()
@@ -53,8 +52,7 @@ func (s *State) recordLocalAnswers() {
 	q := &s.localQueue
 	for i := 0; i < len(q.answers); i++ {
 		answer := q.answers[i]
-		s.recordTimedAnswer(s.group, s.expireTransaction(answer.transaction), answer.choice, answer.answerTime,
-			answer.flags, answer.sequence)
+		s.handleAnswer(s.group, s.expireTransaction(answer.transaction), answer.choice, answer.flags, answer.sequence)
 	}
 	q.answers = q.answers[:0]
 }

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -12,23 +14,21 @@ import (
 const nonHolderPosition = 1 << 62
 
 func (s *State) requestLock(p *participation, h *hold) {
-	h.startTime = s.getAcceptTime()
-	if h.isTooLate(s.findBlockingRelease(p, h)) {
-		return
+	isHolder, hasWaiters := p.sumGrants(h.address).lockCount > 0, hasKey(&s.lockWaiters, s.hashAddress(h.address))
+	if isHolder && hasWaiters {
+		// An upgrade must not overtake the waiters behind one whose timer is overdue.
+		s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address))
 	}
-	isHolder := p.sumGrants(h.address).lockCount > 0
-	_, hasWaiters := s.lockWaiters.SeekKey(s.hashAddress(h.address), 0)
 	if (isHolder || !hasWaiters) && s.tryLock(p, h) {
 		return
 	}
-	s.restartOvertakenWait(p, h)
 	h.position = s.takeSequence()
 	if !isHolder {
 		h.position += nonHolderPosition
 	}
 	p.insertHold(h)
 	s.addKeyWaiter(p, h)
-	s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), h)
+	s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address))
 }
 
 // conflictsWithHolders reports whether h is incompatible with the holds of other transactions.
@@ -36,11 +36,9 @@ func conflictsWithHolders(lock *enginepb.LockState, p *participation, h *hold) b
 	return lock.HoldCount > p.sumGrants(h.address).lockCount && (h.exclusive || lock.ExclusiveHoldCount > 0)
 }
 
-// getFreeTime returns the time from which a lock without conflicting holders has been free for h.
-func (s *State) getFreeTime(lock *enginepb.LockState, p *participation, h *hold) int64 {
+// getFreeTime returns the time from which a lock without conflicting holders has been free for the waiter h.
+func getFreeTime(lock *enginepb.LockState, p *participation, h *hold) int64 {
 	switch {
-	case h.position == 0:
-		return s.findBlockingRelease(p, h)
 	case lock.LastHolder == p.getReference():
 		return 0
 	case h.exclusive:
@@ -50,31 +48,75 @@ func (s *State) getFreeTime(lock *enginepb.LockState, p *participation, h *hold)
 	}
 }
 
-// isLockTooLate reports whether the timeout of h has passed before the lock became free for it.
+// isLockTooLate reports whether the wait of h has certainly ended before the lock became free for it.
 func (s *State) isLockTooLate(lock *enginepb.LockState, p *participation, h *hold) bool {
-	return h.isTooLate(s.getAcceptTime()) &&
-		(conflictsWithHolders(lock, p, h) || h.isTooLate(s.getFreeTime(lock, p, h)))
+	return h.isTooLate(getFreeTime(lock, p, h)) ||
+		(h.isTooLate(s.getTimerTime()) && conflictsWithHolders(lock, p, h) && !s.isTimeoutUndecided(p, h))
+}
+
+// isTimeoutUndecided reports whether all holders may have committed before the timeout of h, which has passed. It then
+// arranges another call of confirmTimeout.
+func (s *State) isTimeoutUndecided(p *participation, h *hold) bool {
+	if h.isPastDeadline(s.getTimerTime()) {
+		return false
+	}
+	if h.blockingTimestamp == 0 {
+		h.blockingTimestamp, p.record.modified = s.root.Clock, true
+	}
+	homes := s.listUndecidedHomes(p, h, h.blockingTimestamp)
+	for _, home := range homes {
+		s.awaitBarrier(home, h.blockingTimestamp, timerConfirmation, h.id, p.getReference())
+	}
+	return len(homes) > 0
+}
+
+// maxVisitedHolders bounds the work of listUndecidedHomes.
+const maxVisitedHolders = 32
+
+// listUndecidedHomes returns the homes of the first holders of the lock of h. It returns nil if one of those holders
+// has certainly not committed by clock.
+func (s *State) listUndecidedHomes(p *participation, h *hold, clock int64) (homes []int) {
+	item, exists := s.lockHolders.SeekKey(s.hashAddress(h.address), 0)
+	for ; exists && len(homes) < maxVisitedHolders; item, exists = s.lockHolders.SeekKey(item.Key, item.Rank+1) {
+		holder := s.findParticipation(item.Value)
+		if holder == p || holder.sumGrants(h.address).lockCount == 0 {
+			continue
+		}
+		if holder.prepareTimestamp == 0 || h.isTooLate(holder.prepareTime) || !s.mayCommitBy(holder.home, clock) {
+			return nil
+		}
+		homes = append(homes, holder.home)
+	}
+	return homes
+}
+
+// confirmLockTimeout is confirmTimeout for a lock.
+func (s *State) confirmLockTimeout(p *participation, h *hold) {
+	// The timer of an expired waiter before h may not have fired yet.
+	s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address))
+	var lock enginepb.LockState
+	loadRecord(&s.locks, h.address, &lock)
+	switch {
+	case h.position == 0 || p.findWaitingHold(h.position) == nil:
+	case lock.HasContinuation:
+		s.followContinuations(timerConfirmation, h.id, p.getReference())
+	case h.isTooLate(getFreeTime(&lock, p, h)) || !s.isTimeoutUndecided(p, h):
+		s.endWait(p, h)
+	}
 }
 
 // tryLock grants a new or waiting hold if it is compatible with the holds of other transactions.
 func (s *State) tryLock(p *participation, h *hold) bool {
 	var lock enginepb.LockState
 	loadRecord(&s.locks, h.address, &lock)
-	if conflictsWithHolders(&lock, p, h) || (s.isLockTooLate(&lock, p, h)) {
+	if conflictsWithHolders(&lock, p, h) {
 		return false
 	}
 	choice := s.scratch.choices.allocateElement()
 	choice.Value = s.accounts.getAccount(h.address).value
-	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getFreeTime(&lock, p, h)), 0)
+	s.answerHold(p, h, choice, 0)
 	s.removeWaiter(p, h)
 	p.grantHold(h, 0)
-	if lock.HoldCount == 0 || (h.exclusive && lock.ExclusiveHoldCount == 0) {
-		if lock.HoldCount == 0 {
-			lock.BusyTime = h.startTime
-		}
-		lock.ExclusiveBusyTime = h.startTime
-		s.storeRecord(&s.locks, h.address, &lock)
-	}
 	s.addLockHold(p, h)
 	return true
 }
@@ -92,11 +134,11 @@ func (s *State) addLockHold(p *participation, h *hold) {
 }
 
 // serveLockWaiters grants the lock in queue order, up to the first waiter that has to go on waiting.
-// It drops the waiters for which it is too late. Before format version 4, newHold gets a free lock however late it is.
+// It ends the waits for which it is too late.
 //
-// From format version 4 on, all waiters but the first are paid from the work budget. The release times tell a
-// continuation for which waiters the lock was free before their timeout.
-func (s *State) serveLockWaiters(c continuation, newHold *hold) {
+// All waiters but the first are paid from the work budget. The release times tell a continuation for which waiters the
+// lock was free before their timeout.
+func (s *State) serveLockWaiters(c continuation) {
 	var lock enginepb.LockState
 	loadRecord(&s.locks, c.address, &lock)
 	if lock.HasContinuation && !c.isResumed {
@@ -120,8 +162,10 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 			break
 		}
 		if isTooLate {
+			s.answerEndedWait(p, h)
 			s.removeWaiter(p, h)
 			p.removeHold(h)
+			s.recordEndedLockWait(h)
 		} else {
 			s.tryLock(p, h)
 			if p.sumGrants(c.address).lockCount == 1 && s.promoteLockWaiters(p, c.address) {
@@ -152,17 +196,14 @@ func (s *State) promoteLockWaiters(p *participation, address []byte) (hasPromote
 	return hasPromoted
 }
 
-// updateLockWaitTimer inserts or deletes the timer that ends the wait of another group's transaction. Without it, an
-// unreachable group would block the waiters behind h.
-func (s *State) updateLockWaitTimer(p *participation, h *hold, update func(*memory.Set, memory.Item)) {
-	if h.kind == operationLock && h.timeoutTime != 0 && p.transaction == nil {
-		update(&s.timers, newTimer(h.timeoutTime, timerLockWait, h.id, p.getReference()))
-	}
-}
-
-func (s *State) expireLockWait(p *participation, operationID uint32) {
-	if h := p.findHold(operationID); h != nil && h.position != 0 {
-		s.handleRelease(p, operationID)
+// recordEndedLockWait is called when h has left the queue without a grant. At its head, an exclusive request has kept the
+// shared ones from the lock.
+func (s *State) recordEndedLockWait(h *hold) {
+	var lock enginepb.LockState
+	if h.exclusive && getFirstRank(&s.lockWaiters, s.hashAddress(h.address)) > h.position && loadRecord(&s.locks, h.address, &lock) {
+		endTime := min(s.getTimerTime(), cmp.Or(h.timeoutTime, math.MaxInt64), cmp.Or(h.deadlineTime, math.MaxInt64))
+		lock.ExclusiveReleaseTime = max(lock.ExclusiveReleaseTime, endTime)
+		s.storeRecord(&s.locks, h.address, &lock)
 	}
 }
 
@@ -180,12 +221,15 @@ func (s *State) releaseLock(p *participation, h *hold, isGranted bool) {
 		if h.exclusive {
 			lock.ExclusiveHoldCount--
 		}
-		s.retainLockInterval(p, h)
-		lock.ReleaseTime, lock.LastHolder = s.getAcceptTime(), p.getReference()
+		// A prepared holder may have committed at any time since its prepare.
+		releaseTime := cmp.Or(p.prepareTime, s.getTimerTime())
+		lock.ReleaseTime, lock.LastHolder = max(lock.ReleaseTime, releaseTime), p.getReference()
 		if h.exclusive {
-			lock.ExclusiveReleaseTime = lock.ReleaseTime
+			lock.ExclusiveReleaseTime = max(lock.ExclusiveReleaseTime, releaseTime)
 		}
 		s.storeRecord(&s.locks, h.address, &lock)
+	} else {
+		s.recordEndedLockWait(h)
 	}
-	s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), nil)
+	s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address))
 }

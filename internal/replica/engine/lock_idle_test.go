@@ -43,7 +43,8 @@ func TestDelayedRequestGetsALockAfterAShortIdleInterval(t *testing.T) {
 	testkit.RequireNoError(t, c.checkCommit(waiter))
 }
 
-// runOvertakenRequest delays a request with a timeout of 2 s until a later one holds the lock for holdTime.
+// runOvertakenRequest delays a request with a timeout of 2 s until a later one holds the lock for holdTime. It returns
+// 20 ms before that timeout has passed since the arrival.
 func (c placementCluster) runOvertakenRequest(holdTime time.Duration) (waiter string) {
 	key := c.findKey("key", 1)
 	c.isCutOff[0] = true
@@ -51,24 +52,26 @@ func (c placementCluster) runOvertakenRequest(holdTime time.Duration) (waiter st
 	c.advanceTime(10 * time.Second)
 	c.runBody(1, newLockerBody(time.Minute, holdTime, key))
 	c.isCutOff[0] = false
-	c.advanceTime(3 * time.Second)
+	c.advanceTime(1980 * time.Millisecond)
 	return waiter
 }
 
 func TestTimeoutOfAnOvertakenRequestCountsFromItsArrival(t *testing.T) {
 	for holdTime, expected := range map[time.Duration]string{time.Second: "committed", time.Hour: "lock_timeout"} {
 		c := newPlacementCluster(t, 2)
-		c.requireOutcome(c.runOvertakenRequest(holdTime), expected)
+		waiter := c.runOvertakenRequest(holdTime)
+		c.advanceTime(time.Second)
+		c.requireOutcome(waiter, expected)
 		c.requireNoLeak()
 	}
 }
 
-// journal/delayed-lock-requests.md shows that this conflicts with the bound on a wait.
-func TestKnownIssueDelayedRequestTimesOutBehindALaterHolder(t *testing.T) {
+func TestDelayedRequestTimesOutBehindALaterHolder(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	waiter := c.runOvertakenRequest(5 * time.Second)
-	c.advanceTime(10 * time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(waiter))
+	c.requireOutcome(waiter, "")
+	c.advanceTime(20 * time.Millisecond)
+	c.requireOutcome(waiter, "lock_timeout")
 }
 
 // On one group, the overtaken transaction would have ended before either of the later requests.
@@ -88,8 +91,10 @@ func TestOvertakenRequestCausesNoLaterTimeout(t *testing.T) {
 	testkit.RequireNoError(t, errors.Join(c.checkCommit(writer), c.checkCommit(reader)))
 }
 
-func TestDelayedRequestTimesOutAtOnceBehindEarlierRequests(t *testing.T) {
-	for _, holdTime := range []time.Duration{5 * time.Second, time.Hour} {
+func TestDelayedRequestWaitsItsWholeTimeoutBehindEarlierRequests(t *testing.T) {
+	for holdTime, expected := range map[time.Duration]string{
+		5 * time.Second: "committed", 10900 * time.Millisecond: "committed", 11100 * time.Millisecond: "lock_timeout",
+	} {
 		c := newPlacementCluster(t, 2)
 		key := c.findKey("key", 1)
 		c.runBody(1, newLockerBody(time.Minute, time.Second, key))
@@ -98,8 +103,8 @@ func TestDelayedRequestTimesOutAtOnceBehindEarlierRequests(t *testing.T) {
 		waiter := c.runBody(0, newLockerBody(2*time.Second, 0, key))
 		c.advanceTime(10 * time.Second)
 		c.isCutOff[0] = false
-		c.runUntilIdle()
-		c.requireOutcome(waiter, "lock_timeout")
+		c.advanceTime(2 * time.Second)
+		c.requireOutcome(waiter, expected)
 		c.requireNoLeak()
 	}
 }
@@ -126,34 +131,11 @@ func TestShortHoldsRetainNothingDuringAnOutage(t *testing.T) {
 	}
 	c.advanceTime(time.Second)
 	c.requireCommitCount(10)
-	if count := c.states[1].retained.GetCount() + c.states[1].locks.GetCount(); count != 0 {
+	if count := c.states[1].locks.GetCount(); count != 0 {
 		t.Fatalf("%d items are retained, expected none", count)
 	}
 }
 
-// The first release is within the maximum clock skew of the start of the wait, so the owner cannot refuse the request.
-func TestLaterHolderDoesNotRestartAnExpiredLockWait(t *testing.T) {
-	for _, hasLaterHolder := range []bool{false, true} {
-		c := newPlacementCluster(t, 2)
-		key := c.findKey("key", 1)
-		c.runBody(1, newLockerBody(time.Minute, 900*time.Millisecond, key))
-		c.isCutOff[0] = true
-		waiter := c.runBody(0, newLockerBody(300*time.Millisecond, 0, key))
-		c.advanceTime(900 * time.Millisecond)
-		c.advanceTime(5 * time.Second)
-		if hasLaterHolder {
-			c.runBody(1, newLockerBody(time.Minute, 100*time.Millisecond, key))
-		}
-		c.isCutOff[0] = false
-		c.runUntilIdle()
-		c.advanceTime(100 * time.Millisecond)
-		c.advanceTime(time.Second)
-		c.requireOutcome(waiter, "lock_timeout")
-		c.requireNoLeak()
-	}
-}
-
-// The owner has the same records as in TestLaterHolderDoesNotRestartAnExpiredLockWait, but the request is not delayed.
 func TestFastClockOfAnOwnerDoesNotEndAWaitBehindALaterHolder(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
@@ -170,7 +152,7 @@ func TestFastClockOfAnOwnerDoesNotEndAWaitBehindALaterHolder(t *testing.T) {
 }
 
 // The lock is free at the start of the wait, but the owner's clock is 500 ms fast and the request is delayed by 1.5 s.
-func TestKnownIssueFastClockAndDelayHideAnEarlierRelease(t *testing.T) {
+func TestFastClockAndDelayHideNoEarlierRelease(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
 	c.runBody(1, newLockerBody(time.Minute, 450*time.Millisecond, key))
@@ -184,5 +166,5 @@ func TestKnownIssueFastClockAndDelayHideAnEarlierRelease(t *testing.T) {
 	c.isCutOff[0] = false
 	c.advanceTime(100 * time.Millisecond)
 	c.advanceTime(time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(waiter))
+	c.requireOutcome(waiter, "committed")
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// From format version 4 on, a waiter is granted a message only if that is the earliest one that it can receive, fences
+// A waiter is granted a message only if that is the earliest one that it can receive, fences
 // included, and if no earlier waiter can receive it. Otherwise:
 //
 //   - The waiter is blocked. State.blockedReceivers holds (address hash, position, reference).
@@ -23,17 +23,12 @@ import (
 // them all after sweepInterval.
 const sweepInterval = 50 * time.Millisecond
 
-// The flags in hold.blockingTimestamp of a waiting SELECT or LOCK.
+// The flags in hold.blockingTimestamp of a waiting SELECT.
 const (
 	// waiterStallsWakeUp is set once a wake-up has stalled at the waiter.
 	waiterStallsWakeUp = 1 << iota
-	// waiterIsExpiring is set if the EXPIRE of a blocked waiter has arrived.
+	// waiterIsExpiring is set if the waiter times out as soon as a search finds nothing.
 	waiterIsExpiring
-	// waiterIsRestarted is set until the home group is told that a lock timeout counts from the arrival of the request.
-	waiterIsRestarted
-	// waiterDependsOnSkew is set if a lock was free before the timeout only if this group's clock is ahead. The home group
-	// keeps its timer, and checks the grant by its own clock.
-	waiterDependsOnSkew
 )
 
 // The ranks in State.keyFlags, which holds (address hash, rank, 0).
@@ -88,7 +83,7 @@ func (s *State) resumeKey(addressHash uint64) (visitCount int) {
 			visitCount, hasAdvanced = visitCount+waiterCount+1, status != wakeUpStalled
 		}
 		if first, exists := s.blockedReceivers.SeekKey(addressHash, 0); exists && !hasAdvanced {
-			s.retryReceiver(first)
+			s.retryReceiver(s.findWaiter(first))
 			visitCount, hasAdvanced = visitCount+1, !containsItem(&s.blockedReceivers, first)
 		}
 	}
@@ -105,7 +100,7 @@ func (s *State) resumeKey(addressHash uint64) (visitCount int) {
 func (s *State) scheduleSweep(addressHash uint64) {
 	s.setKeyFlag(addressHash, keyNeedsSweep)
 	if s.setKeyFlag(addressHash, keyHasSweep) {
-		s.timers.Insert(newTimer(s.getAcceptTime()+sweepInterval.Microseconds(), timerSweep, 0, addressHash))
+		s.timers.Insert(newTimer(s.root.Time+sweepInterval.Microseconds(), timerSweep, 0, addressHash))
 	}
 }
 
@@ -121,7 +116,7 @@ func (s *State) continueSweep(addressHash, cursor uint64) (visitCount int) {
 		switch blocked, hasBlocked := s.blockedReceivers.SeekKey(addressHash, cursor); {
 		case hasBlocked && (!hasWaking || blocked.Rank < waking.Rank):
 			cursor = blocked.Rank + 1
-			if result := s.retryReceiver(blocked); result == receiveGranted || result == receiveNothing {
+			if result := s.retryReceiver(s.findWaiter(blocked)); result == receiveGranted || result == receiveNothing {
 				s.scheduleKeyTurn(addressHash)
 			}
 		case hasWaking:
@@ -145,7 +140,7 @@ func (s *State) continueSweep(addressHash, cursor uint64) (visitCount int) {
 	return visitCount
 }
 
-// startMatching is startChannelWakeUp from format version 4 on.
+// startMatching is startWakeUp for a channel.
 func (s *State) startMatching(m *storedMessage) {
 	addressHash := s.hashAddress(m.Content.Address)
 	s.dequeueMessage(m)
@@ -178,7 +173,7 @@ func (s *State) continueChannelWakeUp(m *storedMessage, position uint64, visitLi
 	return visitCount, status
 }
 
-// offerChannelMessage is offerMessage for a channel, from format version 4 on.
+// offerChannelMessage is offerMessage for a channel.
 func (s *State) offerChannelMessage(m *storedMessage, p *participation, h *hold, cases []selectCase) (isStalled bool) {
 	caseIndex := slices.IndexFunc(cases, func(c selectCase) bool { return s.canReceive(p, h, &c, m) })
 	if caseIndex < 0 || p.hasMessage(m.Number) {
@@ -190,7 +185,7 @@ func (s *State) offerChannelMessage(m *storedMessage, p *participation, h *hold,
 		isStalled = true
 	} else if s.isBehindFence(m) || getFirstRank(&s.wakingMessages, addressHash) < m.Number ||
 		getFirstRank(&s.blockedReceivers, addressHash) <= h.position {
-		earliest, isComplete := s.findEarliestOnAddress(p, h, cases, m.Content.Address)
+		earliest, _, isComplete := s.findEarliestOnAddress(p, h, cases, m.Content.Address)
 		if !isComplete {
 			s.startScan(p, h, cases)
 		}
@@ -206,15 +201,15 @@ func (s *State) offerChannelMessage(m *storedMessage, p *participation, h *hold,
 
 func (s *State) findEarliestOnAddress(
 	p *participation, h *hold, cases []selectCase, address []byte,
-) (earliest *storedMessage, isComplete bool) {
+) (earliest *storedMessage, caseIndex int, isComplete bool) {
 	for i := range cases {
 		if bytes.Equal(cases[i].address, address) {
-			if m, _, isComplete := s.findEarliestMessage(p, h, cases, i); m != nil || !isComplete {
-				return m, isComplete
+			if m, caseIndex, isComplete := s.findEarliestMessage(p, h, cases, i); m != nil || !isComplete {
+				return m, caseIndex, isComplete
 			}
 		}
 	}
-	return nil, true
+	return nil, 0, true
 }
 
 // findCompetitor returns zero if no waiter before h can receive the channel message m. Otherwise it returns the position
@@ -248,7 +243,7 @@ func (m *storedMessage) isFenceFor(p *participation) bool {
 	return m.IsPrepared || (!m.isCopy() && (m.RemainingCount == 0 || p.hasMessage(m.Number)))
 }
 
-// tryMatch is tryReceive from format version 4 on. It also returns the address hashes on which h is blocked.
+// tryMatch is the search of tryReceive. It also returns the address hashes on which h is blocked.
 func (s *State) tryMatch(p *participation, h *hold, cases []selectCase) (result receiveResult, blockedKeys []uint64) {
 	var blockedAddresses [][]byte
 	for i := range cases {
@@ -301,15 +296,14 @@ func (s *State) setBlockedKeys(p *participation, h *hold, cases []selectCase, bl
 	}
 }
 
-// retryReceiver repeats the search of a blocked waiter.
-func (s *State) retryReceiver(item memory.Item) receiveResult {
-	p, h := s.findWaiter(item)
+// retryReceiver repeats the search of a waiter that is not scanning.
+func (s *State) retryReceiver(p *participation, h *hold) receiveResult {
 	cases := s.scratch.decodeCases(&h.request)
 	result := s.tryReceive(p, h, cases)
 	if result == receiveIncomplete {
 		s.startScan(p, h, cases)
 	} else if result == receiveNothing && h.isExpiring() && !s.deferTimeout(p, h) {
-		s.handleRelease(p, h.id)
+		s.endWait(p, h)
 	}
 	return result
 }

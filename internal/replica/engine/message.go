@@ -37,8 +37,8 @@ func (m *storedMessage) getSequence() uint64 {
 }
 
 func (s *State) hasExpired(m *storedMessage) bool {
-	return !m.HasDefaultTtl && !m.IsPrepared &&
-		(s.getExpiryTime() >= m.ExpiryTime || s.isMonotonicTimerDue(timerMessage, m.Number))
+	return !m.HasDefaultTtl && !m.IsPrepared && !m.AwaitsOwner &&
+		(s.getTimerTime() >= m.ExpiryTime || s.isMonotonicTimerDue(timerMessage, m.Number))
 }
 
 func (s *State) newMessageChoice(content *enginepb.MessageContent, c *selectCase) *programpb.Choice {
@@ -67,11 +67,7 @@ func (s *State) createMessage(position messagePosition) *storedMessage {
 // acceptMessage completes the unlisted message m for a key that this group owns, and returns its expiry time.
 // age is the part of the TTL that has passed.
 func (s *State) acceptMessage(content *enginepb.MessageContent, ttl, age int64, consumers uint32, m *storedMessage) int64 {
-	remainingTTL := getDuration(ttl, limits.DefaultMessageTTL) - age
-	if remainingTTL > 0 {
-		remainingTTL = s.addMargin(remainingTTL, timerMessage, 0, m.Number)
-	}
-	m.ExpiryTime = s.root.Time + remainingTTL
+	m.ExpiryTime = s.startDuration(getDuration(ttl, limits.DefaultMessageTTL)-age, timerMessage, m.Number)
 	m.Content, m.HasDefaultTtl = content, ttl <= 0
 	if consumers > 1 && m.HasDefaultTtl {
 		m.ConsumerCount = consumers
@@ -94,12 +90,11 @@ func (s *State) setListed(m *storedMessage, listed bool) {
 	if timer := newTimer(m.ExpiryTime, timerMessage, 0, m.Number); listed {
 		s.indexes.messages.addMessage(m)
 		s.scans.invalidateRanges(m.getSequence())
-		if !m.IsPrepared && !m.IsRetained {
+		if !m.IsPrepared {
 			s.timers.Insert(timer)
 		}
 	} else {
 		s.indexes.messages.removeMessage(m)
-		m.IsRetained = false
 		s.timers.Delete(timer)
 	}
 }
@@ -125,31 +120,41 @@ func (s *State) updateMessageIndex(m *storedMessage) {
 	}
 }
 
+// expireMessage is called when the timer of m has fired.
+func (s *State) expireMessage(m *storedMessage) {
+	if m.AwaitsOwner {
+		s.expireCopy(m)
+	} else {
+		s.queryRecipient(m, 0)
+	}
+}
+
 func (s *State) deleteMessage(m *storedMessage) {
 	s.setListed(m, false)
 	s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
-	if m.HasDefaultTtl && s.retained.GetCount() > 0 {
-		s.retained.Delete(newSurplusItem(m))
-	}
 	s.messages.deleteRecord(m)
 }
 
 // isWithinTTL reports whether the wait of h began before m expired.
 func (s *State) isWithinTTL(h *hold, m *storedMessage) bool {
 	precededMessage := h.position != 0 && h.position < m.Number
-	if m.isCopy() && s.hasExpired(m) && h.startTime >= m.ExpiryTime {
-		// The copy may have been delayed beyond its expiry.
-		return precededMessage && h.startTime < m.ExpiryTime+maxClockSkew.Microseconds()
-	}
-	return precededMessage || !s.hasExpired(m) || (h.startTime != 0 && s.precedesExpiry(h.startTime, m))
+	return precededMessage || !s.hasExpired(m) || s.precedesExpiry(h.startTime, m)
 }
 
 func (s *State) precedesExpiry(startTime int64, m *storedMessage) bool {
 	return startTime < m.ExpiryTime && !s.isMonotonicTimerDue(timerMessage, m.Number)
 }
 
+// isInTime reports whether m was available before the end of the wait of h.
+func (s *State) isInTime(h *hold, m *storedMessage) bool {
+	if m.isCopy() {
+		return s.isCopyInTime(h, m)
+	}
+	return !h.isTooLate(max(m.AcceptTime, m.ReturnTime))
+}
+
 func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMessage) bool {
-	return s.isWithinTTL(h, m) && !h.isTooLate(m.AcceptTime) && matchesCase(m.Content, c) &&
+	return s.isWithinTTL(h, m) && matchesCase(m.Content, c) && s.isInTime(h, m) &&
 		// A message for several consumers reaches each transaction once.
 		!s.hasFinalGrant(p, m.Number)
 }
@@ -160,9 +165,7 @@ type receiveResult uint8
 const (
 	receiveNothing receiveResult = iota
 	receiveGranted
-	// receiveDeferred means that earlier waiters must be offered the message first. A wake-up then reaches the hold.
-	receiveDeferred
-	// receiveBlocked replaces receiveDeferred from format version 4 on; see matching.go.
+	// receiveBlocked means that a fence or an earlier waiter delays the answer; see matching.go.
 	receiveBlocked
 	// receiveIncomplete means that the search has exceeded its budget.
 	receiveIncomplete
@@ -178,20 +181,14 @@ func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (resul
 }
 
 func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
-	result, skewedStartTime := receiveIncomplete, h.skewedStartTime
-	h.skewedStartTime = 0
+	h.startTime = s.getTimerTime()
+	result := receiveIncomplete
 	if !s.hasScanningWaiter(cases) {
-		result = s.tryReceive(p, h, cases)
-	}
-	// The home group may refuse such a grant, so it must not displace a message that is certainly in time.
-	if result == receiveNothing && skewedStartTime != 0 && h.isTooLate(s.getAcceptTime()) {
-		h.skewedStartTime = skewedStartTime
 		result = s.tryReceive(p, h, cases)
 	}
 	if result == receiveGranted {
 		return
 	}
-	h.startTime = cmp.Or(h.startTime, s.getExpiryTime())
 	h.position = s.takeSequence()
 	p.insertHold(h)
 	s.indexes.waiters.addWaiter(p.getReference(), h, cases)
@@ -202,7 +199,7 @@ func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
 	}
 	for i := range cases {
 		if c := &cases[i]; isTopic(c.address) {
-			s.addSubscriptionWaiter(c.address)
+			s.startTopicWait(p.transaction, h, c.address)
 		}
 	}
 }
@@ -217,9 +214,7 @@ func (s *State) removeMessageWaiter(p *participation, h *hold, cases []selectCas
 	s.endScan(p, h, cases)
 	s.setBlockedKeys(p, h, cases, nil)
 	s.resumeStalledWakeUps(h, cases)
-	if h.isExpiring() {
-		s.timers.Insert(newTimer(s.getAcceptTime(), timerConfirmation, h.id, p.getReference()))
-	}
+	s.stopWaitTimers(p, h)
 	for i := range cases {
 		if c := &cases[i]; isTopic(c.address) {
 			s.removeSubscriptionWaiter(c.address)
@@ -229,8 +224,6 @@ func (s *State) removeMessageWaiter(p *participation, h *hold, cases []selectCas
 
 // grantMessage is the match. A channel message is consumed tentatively, until the outcome.
 func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, caseIndex int, m *storedMessage) {
-	answerTime := s.getAnswerTime(h, m.AcceptTime)
-	h.exclusive = h.exclusive || h.isPermittedBySkew(m.AcceptTime) // See needsConfirmation.
 	if h.position != 0 {
 		s.removeMessageWaiter(p, h, cases)
 	}
@@ -251,14 +244,14 @@ func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, case
 		}
 		s.holdMessage(h, m)
 	}
-	s.answerHold(p, h, choice, answerTime, s.getAnswerSequence(p, m))
+	s.answerHold(p, h, choice, s.getAnswerSequence(p, m))
 }
 
 // holdMessage counts h as a consumer of m. If h is the only one, it takes the message over, and the caller's
 // updateMessageIndex deletes the record. A monotonic timer, a fence, a withdrawable grant and ConsumerCount need the record.
 func (s *State) holdMessage(h *hold, m *storedMessage) {
 	m.RemainingCount, m.modified = m.RemainingCount-1, true
-	if m.RemainingCount == 0 && m.HeldCount == 0 && s.getRemainingTTL(m) == 0 && !hasKey(&s.tentativeGrants, m.Number) &&
+	if m.RemainingCount == 0 && m.HeldCount == 0 && !s.hasMonotonicTimer(m) && !hasKey(&s.tentativeGrants, m.Number) &&
 		!h.isWithdrawable() && m.ConsumerCount == 0 {
 		h.owned = ownedMessage{m.Content, m.ExpiryTime, m.AcceptTime, m.HasDefaultTtl}
 	} else {
@@ -269,6 +262,7 @@ func (s *State) holdMessage(h *hold, m *storedMessage) {
 // releaseMessage ends the grant of h. An unconfirmed grant must not cost the waiters their message, even if it has expired.
 func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
 	s.setRenewalTime(p, h, 0)
+	returnTime := s.getReturnTime(h)
 	tentative := s.removeTentativeGrant(p, h)
 	if tentative != nil {
 		defer s.resumeKey(s.hashAddress(tentative.Content.Address))
@@ -288,8 +282,11 @@ func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
 		return
 	}
 	m.HeldCount--
-	// An expired message may stay listed for delayed waits, but was not available to them while it was held.
 	if !consumed && (!s.hasExpired(m) || isUnconfirmed) {
+		// A free consumer or a fence has kept the message available.
+		if m.RemainingCount == 0 && tentative == nil && !s.isUndecided(m) {
+			m.ReturnTime = max(m.ReturnTime, returnTime)
+		}
 		m.RemainingCount++
 		s.scans.invalidateRanges(m.Number)
 		if !m.Waking && (!s.hasExpired(m) || isUnconfirmed) {

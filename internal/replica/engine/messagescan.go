@@ -2,13 +2,12 @@ package engine
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // The search for a case's first message skips the messages that have only some of its terms, and those that the
-// transaction holds. From format version 4 on, the searches of an entry have a budget of index seeks. A hold whose search
+// transaction holds. The searches of an entry have a budget of index seeks. A hold whose search
 // exceeds it becomes a scanning waiter, and continues in later entries from hold.scanRanks.
 //
 // No wake-up grants anything to a scanning waiter. So that the receivers keep their order, each later request for that
@@ -25,10 +24,9 @@ type rankRange struct{ begin, end uint64 }
 
 // skipKey identifies the keys of a search. holder is zero, or the reference of the transaction that searches.
 type skipKey struct {
-	keys         termStorage
-	termCount    int
-	retainedRank uint64
-	holder       reference
+	keys      termStorage
+	termCount int
+	holder    reference
 }
 
 // scanState is reset for each entry, and is therefore equal on all replicas.
@@ -43,8 +41,7 @@ type scanState struct {
 }
 
 func (s *State) resetScans() {
-	s.scans = scanState{remainingSeekCount: math.MaxInt}
-	s.scans.remainingSeekCount = s.scanBudget
+	s.scans = scanState{remainingSeekCount: s.scanBudget}
 }
 
 // takeSeeks charges count to the scan budget, and reports whether that much was left.
@@ -88,8 +85,7 @@ func (s *State) findMessage(
 ) (found *storedMessage, nextRank uint64, isComplete bool) {
 	x, addressHash := &s.scans, s.getCaseKey(c)
 	index, nextRank := s.indexes.messages.getReceivable(c.address), max(fromRank, uint64(c.afterSequence)+1)
-	retainedRank := s.findFirstRetainedRank(p, h, addressHash)
-	pivot, exists := s.indexes.messages.seekWithRetained(index, memory.Item{Key: addressHash, Rank: nextRank}, retainedRank)
+	pivot, exists := index.Seek(memory.Item{Key: addressHash, Rank: nextRank})
 	if !exists {
 		return nil, nextRank, true
 	}
@@ -122,10 +118,10 @@ func (s *State) findMessage(
 		if seekCount >= uncachedSeekCount && isCacheable {
 			rank := next.Rank
 			if hasTerms {
-				rank = x.skipRange(skipKey{storage, termCount, retainedRank, 0}, rank)
+				rank = x.skipRange(skipKey{storage, termCount, 0}, rank)
 			}
 			if mayHold {
-				rank = x.skipRange(skipKey{storage, termCount, retainedRank, p.getReference()}, rank)
+				rank = x.skipRange(skipKey{storage, termCount, p.getReference()}, rank)
 			}
 			if rank != next.Rank {
 				next = memory.Item{Rank: rank}
@@ -142,7 +138,7 @@ func (s *State) findMessage(
 			x.remainingSeekCount--
 		}
 		next.Key = keys[seekCount%len(keys)]
-		item, exists := s.indexes.messages.seekWithRetained(index, next, retainedRank)
+		item, exists := index.Seek(next)
 		if !exists {
 			isComplete = true
 			break
@@ -156,10 +152,10 @@ func (s *State) findMessage(
 		return found, nextRank, isComplete
 	}
 	if seekCount >= uncachedSeekCount && isCacheable && hasTerms {
-		x.recordRange(skipKey{storage, termCount, retainedRank, 0}, rankRange{gapBegin, pivot.Rank})
+		x.recordRange(skipKey{storage, termCount, 0}, rankRange{gapBegin, pivot.Rank})
 	}
 	if seekCount >= uncachedSeekCount && mayHold && len(p.holds) > 0 {
-		x.recordRange(skipKey{storage, termCount, retainedRank, p.getReference()}, rankRange{heldBegin, pivot.Rank})
+		x.recordRange(skipKey{storage, termCount, p.getReference()}, rankRange{heldBegin, pivot.Rank})
 	}
 	if s.isOwnRank(c, pivot.Rank) {
 		nextRank = pivot.Rank
@@ -222,7 +218,7 @@ func (s *State) startScan(p *participation, h *hold, cases []selectCase) {
 
 func (s *State) endScan(p *participation, h *hold, cases []selectCase) {
 	if h.isScanning() {
-		h.scanRanks, h.isLastScan, p.record.modified = nil, false, true
+		h.scanRanks, p.record.modified = nil, true
 		s.updateScanItems(p, h, cases, (*memory.Set).Delete)
 	}
 }
@@ -261,8 +257,8 @@ func (s *State) continueScans() {
 			}
 		} else if result := s.tryReceive(p, h, cases); result == receiveIncomplete {
 			s.scans.isFollowing = true
-		} else if result == receiveNothing && (h.isLastScan || h.isExpiring()) {
-			s.handleRelease(p, h.id)
+		} else if result == receiveNothing && h.isExpiring() && !s.deferTimeout(p, h) {
+			s.endWait(p, h)
 		} else {
 			s.endScan(p, h, cases)
 			if result == receiveNothing {

@@ -165,7 +165,7 @@ func (t *Transaction) comparePending(issued []*programpb.Operation) string {
 }
 
 func hasArguments(operation *programpb.Operation) bool {
-	return len(operation.Address)+len(operation.Cases)+len(operation.Endpoint)+int(operation.Timeout) > 0
+	return len(operation.Address)+len(operation.Cases)+len(operation.Endpoint)+int(operation.Timeout+operation.TimeoutTime) > 0
 }
 
 func (s *State) migrateTransaction(migration *enginepb.Migration) {

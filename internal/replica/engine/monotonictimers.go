@@ -30,16 +30,54 @@ func (s *State) advanceMonotonicTime(entry *enginepb.Entry) {
 	s.timerMargin = max(0, entry.LatestTime-s.root.Time)
 }
 
-// addMargin returns the duration of a new ordinary timer. If that includes a margin, it sets the monotonic timer.
-func (s *State) addMargin(duration int64, kind timerKind, operationID uint32, subject uint64) int64 {
-	// The SDK refuses a longer duration. From any other worker, it could reach the keys of the monotonic timers.
-	if duration > limits.MaxDuration.Microseconds() {
-		duration = limits.MaxDuration.Microseconds()
+// dueTime is when an ordinary timer and its monotonic timer are due. monotonicTime is zero if time has no margin.
+type dueTime struct{ time, monotonicTime int64 }
+
+// newDueTime returns the end of a duration that begins now. The duration may be negative.
+func (s *State) newDueTime(duration int64) dueTime {
+	if duration <= 0 {
+		return dueTime{time: max(1, s.getTimerTime()+duration)}
 	}
+	// The SDK refuses a longer duration. From any other worker, it could overflow the key of a timer.
+	duration = min(duration, limits.MaxDuration.Microseconds())
+	due := dueTime{time: s.getDueTime(duration + s.timerMargin)}
 	if s.timerMargin > 0 {
-		s.insertMonotonicTimer(newTimer(0, kind, operationID, subject), duration)
+		due.monotonicTime = s.root.MonotonicTime + duration
 	}
-	return duration + s.timerMargin
+	return due
+}
+
+// getDelay returns the duration until due, if the log time does not jump. It is not positive if due has passed.
+func (s *State) getDelay(due dueTime) int64 {
+	delay := min(due.time-s.getTimerTime(), s.getRemainingDuration(due.time))
+	if due.monotonicTime != 0 {
+		return min(delay, due.monotonicTime-s.root.MonotonicTime)
+	}
+	return delay
+}
+
+// findDueTime adds the time of its monotonic timer to that of an ordinary timer.
+func (s *State) findDueTime(timer memory.Item) dueTime {
+	monotonicTime, _ := s.findMonotonicTimer(timer)
+	return dueTime{getTime(timer), int64(monotonicTime)}
+}
+
+// startDuration returns the time for a new ordinary timer. If that includes a margin, it sets the monotonic timer.
+func (s *State) startDuration(duration int64, kind timerKind, subject uint64) int64 {
+	due := s.newDueTime(duration)
+	if due.monotonicTime != 0 {
+		s.insertMonotonicTimer(newTimer(0, kind, 0, subject), due.monotonicTime-s.root.MonotonicTime)
+	}
+	return due.time
+}
+
+// insertTimer sets an ordinary timer and its monotonic timer.
+func (s *State) insertTimer(due dueTime, kind timerKind, operationID uint32, subject uint64) {
+	timer := newTimer(due.time, kind, operationID, subject)
+	s.timers.Insert(timer)
+	if due.monotonicTime != 0 {
+		s.insertMonotonicTimer(timer, due.monotonicTime-s.root.MonotonicTime)
+	}
 }
 
 func newMonotonicItems(timer memory.Item, dueTime uint64) (byDueTime, bySubject memory.Item) {
@@ -64,7 +102,10 @@ func (s *State) findMonotonicTimer(timer memory.Item) (dueTime uint64, exists bo
 	}
 	_, expected := newMonotonicItems(timer, 0)
 	found, exists := s.timers.SeekKey(expected.Key, expected.Rank)
-	return found.Value, exists && found.Rank == expected.Rank
+	if !exists || found.Rank != expected.Rank {
+		return 0, false
+	}
+	return found.Value, true
 }
 
 func (s *State) deleteMonotonicTimer(timer memory.Item) {
@@ -111,29 +152,23 @@ func (s *State) removeDeadlineMargin(t *Transaction) {
 func (s *State) fireMonotonicTimer() {
 	timer, _ := s.timers.Seek(memory.Item{Key: monotonicKeyBase})
 	timer.Rank &^= monotonicRankFlag
-	switch timerKind(timer.Rank >> 32) {
+	kind, operationID, subject := getKind(timer), uint32(timer.Rank), timer.Value
+	var ordinaryTime int64
+	switch kind {
 	case timerDeadline:
-		s.removeDeadlineMargin(s.transactions.modifyRecord(timer.Value))
-	case timerOperation:
-		timer.Key = uint64(s.transactions.modifyRecord(timer.Value).FindPending(uint32(timer.Rank)).TimeoutTime)
+		s.removeDeadlineMargin(s.transactions.modifyRecord(subject))
+	case timerOperation, timerSleep:
+		ordinaryTime = s.transactions.modifyRecord(subject).FindPending(operationID).TimeoutTime
+	case timerWait:
+		ordinaryTime = s.findParticipation(subject).findHold(operationID).timeoutTime
 	case timerMessage:
-		m := s.messages.modifyRecord(timer.Value)
-		timer.Key, m.ExpiryTime = uint64(m.ExpiryTime), min(m.ExpiryTime, s.root.Time)
+		m := s.messages.modifyRecord(subject)
+		ordinaryTime, m.ExpiryTime = m.ExpiryTime, min(m.ExpiryTime, s.getTimerTime())
 	}
-	s.fireTimer(timer)
+	s.fireTimer(newTimer(ordinaryTime, kind, operationID, subject))
 }
 
-// getRemainingTTL returns the time until the monotonic timer of m, or zero if m has none.
-func (s *State) getRemainingTTL(m *storedMessage) int64 {
-	if dueTime, exists := s.findMonotonicTimer(newTimer(0, timerMessage, 0, m.Number)); exists {
-		return max(1, int64(dueTime)-s.root.MonotonicTime)
-	}
-	return 0
-}
-
-// limitCopyTTL gives the copy of a publication the monotonic timer that the original has.
-func (s *State) limitCopyTTL(m *storedMessage, remainingTTL int64) {
-	if remainingTTL > 0 {
-		s.insertMonotonicTimer(newTimer(0, timerMessage, 0, m.Number), remainingTTL)
-	}
+func (s *State) hasMonotonicTimer(m *storedMessage) bool {
+	_, exists := s.findMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
+	return exists
 }

@@ -28,6 +28,7 @@ const (
 
 	operationFetchIDChoiceCountTag = 12*wire.TagStride + wire.VarintTag
 	operationDecodesReplyTag       = 13*wire.TagStride + wire.VarintTag
+	operationTimeoutTimeTag        = 20*wire.TagStride + wire.VarintTag
 
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
 	caseAddressTag       = 2*wire.TagStride + wire.BytesTag
@@ -54,11 +55,11 @@ type request struct {
 // operation is a programpb.Operation.
 type operation struct {
 	request
-	digest, fetchID    uint64
-	timeout            int64
-	endpoint, body     []byte
-	continuedOperation uint32
-	decodesReply       *bool
+	digest, fetchID      uint64
+	timeout, timeoutTime int64
+	endpoint, body       []byte
+	continuedOperation   uint32
+	decodesReply         *bool
 
 	fetchIDChoiceCount uint32
 	// decodedCases is set by decodedStep.
@@ -89,6 +90,8 @@ func (o *operation) decodeFields(encoded []byte) bool {
 			o.cases, casesEnd = encoded[reader.Start-len(o.cases):reader.End], reader.End
 		case operationTimeoutTag:
 			o.timeout = int64(reader.Number)
+		case operationTimeoutTimeTag:
+			o.timeoutTime = int64(reader.Number)
 		case operationEndpointTag:
 			o.endpoint = reader.Bytes
 		case operationBodyTag:

@@ -168,7 +168,11 @@ func TestPartitionDoesNotChangeOrderOfMessageAndTimeout(t *testing.T) {
 				c.advanceTime(time.Hour)
 				c.isCutOff[1] = false
 				c.advanceTime(time.Minute)
-				c.requireOutcome(id, expected)
+				if isRequestDelayed && keyspace.GetHome(input.Keys[0], 2) == 1 {
+					c.requireOutcome(id, "sender") // The wait has begun after the message.
+				} else {
+					c.requireOutcome(id, expected)
+				}
 			})
 		}
 	}

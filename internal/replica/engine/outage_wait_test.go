@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestReservationDoesNotWaitForAnUnreachableParticipantOfItsHolder(t *testing.T) {
@@ -47,14 +46,32 @@ func TestReservationWaitsForTheUnreachableHomeOfAReportedCredit(t *testing.T) {
 	c.requireOutcome(id, "committed")
 }
 
-func TestKnownIssueLockOfAReportedCommitCausesATimeout(t *testing.T) {
-	c := newPlacementCluster(t, 3)
-	key := c.findKey("key", 1)
-	lock := func(tx *reprise.Tx) error { return lockKey(tx, key, time.Second) }
-	c.commitUnnoticed(lock)
-	id := c.runBody(1, lock)
-	c.endOutageAfter(2 * time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(id))
+func TestLockOfAReportedCommitCausesNoTimeout(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("key", 1)
+		lock := func(tx *reprise.Tx) error { return lockKey(tx, key, time.Second) }
+		c.commitUnnoticed(lock)
+		id := c.runBody(home, lock)
+		c.advanceTime(time.Minute)
+		c.requireOutcome(id, "")
+		c.states[1] = reloadState(t, c.states[1])
+		c.endOutageAfter(0)
+		c.requireOutcome(id, "committed")
+	})
+}
+
+func TestLockTimeoutDoesNotWaitForTheDecisionOfAPreparedHolder(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("key", 1)
+		lock := func(tx *reprise.Tx) error { return lockKey(tx, key, time.Second) }
+		c.withholdDecisions = true
+		holder := c.runBody(2, lock)
+		c.withholdDecisions = false
+		id := c.runBody(home, lock)
+		c.advanceTime(time.Second)
+		c.requireOutcome(id, "lock_timeout")
+		c.certifyTransaction(holder)
+	})
 }
 
 func TestFurtherUndecidedCreditsDelayNoReservation(t *testing.T) {

@@ -138,14 +138,19 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	transaction := newReference(source, message.transaction)
 	switch message.kind {
 	case kindRequest:
-		cases := s.scratch.decodeCases(message.request)
-		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, cases, message.timestamp,
-			message.startTime, message.mayHaveRunInSource)
-		s.setLockTimeout(transaction, message.request.id, message)
+		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, s.scratch.decodeCases(message.request),
+			s.readTimeout(message), s.readDeadline(message))
+		s.reportLongWait(source, message)
+	case kindUpdateWait:
+		s.updateWait(transaction, message)
+	case kindReturnRequest:
+		s.repeatRequest(source, message)
+	case kindStart:
+		s.handleStart(source, message)
+	case kindStarted:
+		s.handleStarted(source, message)
 	case kindResumed:
 		s.handleResumed(message)
-	case kindLockTimeout:
-		s.setLockTimeout(transaction, message.operationID, message)
 	case kindRelease:
 		s.handleRelease(s.modifyParticipation(transaction), message.operationID)
 	case kindPrepare:
@@ -153,8 +158,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindCommit, kindAbort:
 		s.handleOutcome(source, message)
 	case kindAnswer:
-		t := s.expireOrModifyTransaction(message.transaction)
-		s.recordTimedAnswer(source, t, message.choice, message.timestamp, message.operationID, message.sequence)
+		s.handleAnswer(source, s.expireOrModifyTransaction(message.transaction), message.choice, message.operationID, message.sequence)
 	case kindPrepared:
 		s.handlePrepared(source, message)
 	case kindAborted:
@@ -168,7 +172,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindExpire:
 		s.handleExpire(transaction, message)
 	case kindExpired:
-		s.handleExpired(source, message.transaction, message.operationID, message.timestamp)
+		s.handleExpired(source, message.transaction, message.operationID)
 	case kindProbeLock:
 		s.handleLockProbe(transaction, message.operationID, message.probe)
 	case kindProbeHolder:
@@ -198,7 +202,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindQueryRecipient:
 		s.handleRecipientQuery(source, message.recipient)
 	case kindReportRecipient:
-		s.handleRecipientReport(message.recipient)
+		s.handleRecipientReport(source, message.recipient)
 	case kindReject:
 		s.handleReject(s.modifyParticipation(transaction), message.operationID)
 	default:

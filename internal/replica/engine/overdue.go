@@ -67,7 +67,7 @@ func (s *State) scanDelayedTransactions(scan *OverdueScan, limit int) (isComplet
 
 func (s *State) scanOverdueTimers(scan *OverdueScan, timerLimit int) (isComplete bool) {
 	for range timerLimit {
-		timer, exists := s.seekTimer(scan.next)
+		timer, exists := s.seekDeadline(scan.next)
 		switch {
 		case !exists || timer.Key > monotonicKeyBase+uint64(scan.monotonicTime):
 			return true
@@ -113,7 +113,7 @@ func (s *State) countOverdueTimer(scan *OverdueScan, timer memory.Item) {
 // findOverdueOperation returns the first overdue operation of t, or nil if there is none or the deadline has passed.
 func (s *State) findOverdueOperation(scan *OverdueScan, t *Transaction) *enginepb.PendingOperation {
 	index := slices.IndexFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
-		timer := newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number)
+		timer := t.newOperationTimer(pending)
 		return pending.TimeoutTime != 0 && s.isOverdue(scan, timer) && !s.isTimerHeld(t, pending)
 	})
 	if index < 0 || s.isOverdue(scan, newTimer(t.getDeadline(), timerDeadline, 0, t.Number)) {

@@ -57,9 +57,8 @@ func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 	panic(fmt.Sprintf("engine: waiter %d of transaction reference %#x has no hold", item.Rank, item.Value))
 }
 
-// answerHold passes the choice for a hold to its transaction. answerTime is from getAnswerTime, or zero.
-// sequence is from getAnswerSequence, or zero.
-func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime int64, sequence uint64) {
+// answerHold passes the choice for a hold to its transaction. sequence is from getAnswerSequence, or zero.
+func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, sequence uint64) {
 	p.record.modified, choice.Operation = true, h.id
 	isDeferred := !s.takeAnswerBytes(p, choice)
 	var flags uint32
@@ -67,11 +66,11 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 		flags = uint32(encodeFlag(tentativeAnswer, h.needsConfirmation()) | encodeFlag(withdrawableAnswer, h.isWithdrawable()))
 	}
 	if p.transaction != nil && !isDeferred {
-		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime, flags, sequence})
+		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, flags, sequence})
 		return
 	}
 	message := s.newGroupMessage(kindAnswer, p.number)
-	message.choice, message.timestamp, message.operationID, message.sequence = choice, answerTime, flags, sequence
+	message.choice, message.operationID, message.sequence = choice, flags, sequence
 	if isDeferred {
 		s.deferAnswer(p.home, message)
 	} else {
@@ -81,39 +80,32 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 
 // handleRequest creates a hold. It becomes part of p when it starts to wait or is granted. Here and in the
 // functions for messages, cases are the decoded ones of the request.
-func (s *State) handleRequest(
-	p *participation, requested *request, cases []selectCase, timeoutTime, startTime int64, isBackdated bool,
-) {
-	// The request may have been in its sender's outbox at the backup.
-	if s.isTimeoutSuspended(timeoutTime) {
-		timeoutTime = 0
-	}
+func (s *State) handleRequest(p *participation, requested *request, cases []selectCase, timeout dueTime, deadlineTime int64) {
 	h := p.allocateHold()
-	h.request, h.timeoutTime = *requested, timeoutTime
-	if isBackdated {
-		h.startTime = s.root.Restoration.GetBackupTime()
-	} else {
-		h.requestTime, h.startTime = startTime, min(startTime, s.getExpiryTime())
-	}
-	if timeoutTime != 0 && timeoutTime < startTime+maxClockSkew.Microseconds() {
-		h.skewedStartTime = startTime + maxClockSkew.Microseconds()
-	}
-	switch h.kind {
-	case operationReserve, operationRead:
+	h.request = *requested
+	if !h.isWait() {
 		s.requestCommittedValue(p, h)
-	case operationLock:
+		return
+	}
+	h.timeoutTime, h.deadlineTime = timeout.time, deadlineTime
+	if h.kind == operationLock {
 		s.requestLock(p, h)
-	case operationSelect:
+	} else {
 		s.requestMessage(p, h, cases)
+	}
+	if h.position != 0 && p.findWaitingHold(h.position) != nil {
+		s.startWaitTimers(p, h, timeout.monotonicTime)
 	}
 }
 
 // handleRelease gives up the hold of an operation, if there is one. p may be nil.
 func (s *State) handleRelease(p *participation, operationID uint32) {
-	h := p.findHold(operationID)
-	if h == nil {
-		return
+	if h := p.findHold(operationID); h != nil {
+		s.removeHold(p, h)
 	}
+}
+
+func (s *State) removeHold(p *participation, h *hold) {
 	p.removeHold(h)
 	s.removeWaiter(p, h)
 	s.releaseHold(p, h, false)
@@ -145,7 +137,6 @@ func (s *State) getKeyWaiters(h *hold) *memory.Set {
 // retained.
 func (s *State) addKeyWaiter(p *participation, h *hold) {
 	s.getKeyWaiters(h).Insert(s.newWaiterItem(p, h))
-	s.updateLockWaitTimer(p, h, (*memory.Set).Insert)
 	s.updateUndecidedAmount(h, (*memory.Set).Insert)
 	s.accounts.getAccount(h.address).retain()
 }
@@ -158,7 +149,7 @@ func (s *State) removeWaiter(p *participation, h *hold) {
 		s.removeMessageWaiter(p, h, s.scratch.decodeCases(&h.request))
 	default:
 		s.getKeyWaiters(h).Delete(s.newWaiterItem(p, h))
-		s.updateLockWaitTimer(p, h, (*memory.Set).Delete)
+		s.stopWaitTimers(p, h)
 		s.updateUndecidedAmount(h, (*memory.Set).Delete)
 		s.indexes.updateBlockedAmount(h, (*memory.Set).Delete)
 		s.accounts.getAccount(h.address).release()

@@ -25,6 +25,10 @@ type participation struct {
 	// effects is set once the program has ended. prepareTimestamp stays zero in the home group; see commitIfReady.
 	effects          []effect
 	prepareTimestamp int64
+	// prepareTime is the time of the prepare on the timer clock.
+	prepareTime int64
+	// overflowCheck is zero unless the prepare or the commit has waited for a barrier.
+	overflowCheck overflowCheck
 	// The first holds and effects are in the record itself, so that one prefetch reaches them.
 	createdHoldCount int
 	holdPointers     [2]*hold
@@ -43,18 +47,13 @@ type hold struct {
 	selectors  string
 	isRejected bool
 	owned      ownedMessage
-	// startTime is when a SELECT began to wait, or when a LOCK reached this group. It is zero before format version 4.
-	// A granted SELECT has the due time of its timerHeldMessage instead, or zero.
-	startTime int64
-	// requestTime is zero, or when another group sent the request of a new hold. It is not stored.
-	requestTime int64
-	// skewedStartTime is zero, or the latest time of this group at which the wait of a new hold may have begun. It is
-	// not stored.
-	skewedStartTime int64
+	// deadlineTime is zero, or when the wait of another group's transaction ends without an answer.
+	deadlineTime int64
+	// startTime is when a SELECT began to wait. A granted one has the due time of its timerHeldMessage instead, or zero.
+	startTime  int64
+	topicWaits []topicWait
 	// scanRanks is nil, or has for each case of a scanning waiter the rank at which its search continues.
 	scanRanks []uint64
-	// isLastScan is set in a scanning waiter whose timeout has passed.
-	isLastScan bool
 }
 
 // isReservation reports whether h is part of the reserved amount of its counter.
@@ -71,7 +70,9 @@ type ownedMessage struct {
 }
 
 // clearFields omits the fields that initializeFields sets.
-func (p *participation) clearFields() { p.index, p.prepareTimestamp, p.createdHoldCount = nil, 0, 0 }
+func (p *participation) clearFields() {
+	p.index, p.prepareTimestamp, p.prepareTime, p.overflowCheck, p.createdHoldCount = nil, 0, 0, overflowCheck{}, 0
+}
 
 func (p *participation) initializeLists(record *recordHeader) {
 	p.record, p.holds, p.effects = record, p.holdPointers[:0], p.effectStorage[:0]
@@ -131,9 +132,7 @@ func (p *participation) grantHold(h *hold, message uint64) {
 	}
 	p.index.updateTotals(h, -1)
 	h.position, h.timeoutTime, h.blockingTimestamp, h.cases, h.selectors, h.message = 0, 0, 0, nil, "", message
-	if h.kind != operationLock {
-		h.startTime = 0
-	}
+	h.deadlineTime, h.startTime, h.topicWaits = 0, 0, nil
 	p.index.updateTotals(h, 1)
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // A transaction's pending operations are sorted by ID.
@@ -50,10 +50,15 @@ func (t *Transaction) FindPending(id uint32) *enginepb.PendingOperation {
 }
 
 func (s *State) issueOperation(t *Transaction, issued *operation) {
+	if issued.timeoutTime > s.root.Time+limits.MaxDuration.Microseconds() {
+		s.failTransaction(t, abortcode.LimitExceeded, fmt.Sprintf("the time of Until is %s, beyond the limit MaxDuration = %v",
+			programtext.FormatTime(issued.timeoutTime), limits.MaxDuration))
+		return
+	}
 	pending := t.addPending(issued)
-	if issued.timeout > 0 {
-		s.startOperationTimer(t, pending, issued)
-		s.extendDefaultDeadline(t, pending)
+	if issued.timeout > 0 || issued.timeoutTime > 0 {
+		s.startTimeout(t, pending, issued)
+		s.extendDefaultDeadline(t, getTimeout(pending))
 	}
 	switch issued.kind {
 	case operationReserve, operationLock, operationRead:
@@ -82,20 +87,19 @@ func (s *State) sendRequest(
 ) {
 	t.addParticipant(group)
 	pending.Groups = append(pending.Groups, uint32(group))
-	timeoutTime := s.getRequestTimeoutTime(t, pending, group)
 	if group == s.group {
-		s.handleRequest(&t.local, requested, cases, timeoutTime, 0, s.isBackdatedWait(t, requested))
-		return
+		s.handleRequest(&t.local, requested, cases, getTimeout(pending), 0)
+	} else {
+		s.sendRemoteRequest(t, pending, group, requested)
 	}
+}
+
+func (s *State) sendRemoteRequest(t *Transaction, pending *enginepb.PendingOperation, group int, requested *request) {
 	message := s.newGroupMessage(kindRequest, t.Number)
-	message.request, message.timestamp = requested, timeoutTime
-	message.mayHaveRunInSource = s.isBackdatedWait(t, requested)
-	if requested.kind == operationSelect || requested.kind == operationLock {
-		message.startTime = s.getStartTime()
-	}
-	if requested.kind == operationLock && s.root.Restoration.GetChecksKeys() {
-		message.restoreNumber = s.getRestoreNumber()
-		s.updateResumedLockWaitTimer(t, pending, (*memory.Set).Insert)
+	message.request = requested
+	if requested.isWait() {
+		s.writeTimeout(message, pending)
+		message.timeToDeadline = s.getTimeToDeadline(t)
 	}
 	s.sendMessage(group, message)
 }
@@ -131,7 +135,7 @@ func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOper
 }
 
 // cancelKnownOperations cancels the operations of earlier steps among ids, so that their grants do not affect the new
-// requests of the step. It returns the IDs to cancel after those requests, which before format version 4 are all.
+// requests of the step. It returns the IDs to cancel after those requests.
 func (s *State) cancelKnownOperations(t *Transaction, ids []uint32) (remainingIDs []uint32) {
 	for _, id := range ids {
 		if GetOperationID(id) >= t.OperationCount {
@@ -180,10 +184,9 @@ func (s *State) sendReleases(t *Transaction, id uint32, groups []uint32, exceptG
 }
 
 func (s *State) removePending(t *Transaction, pending *enginepb.PendingOperation) {
-	if pending.TimeoutTime != 0 {
-		s.deleteTimer(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
+	if pending.TimeoutTime != 0 && len(pending.Groups) == 0 {
+		s.deleteTimer(t.newOperationTimer(pending))
 	}
-	s.updateResumedLockWaitTimer(t, pending, (*memory.Set).Delete)
 	first := t.searchPending(pending.Id)
 	t.Pending = deleteElement(t.Pending, first+slices.Index(t.Pending[first:], pending))
 	if len(t.Pending) == 0 {
@@ -194,15 +197,32 @@ func (s *State) removePending(t *Transaction, pending *enginepb.PendingOperation
 	}
 }
 
-// recordAnswer records the first answer to an operation. A later one has already been released. t is a result
-// of expireTransaction.
-func (s *State) recordAnswer(source int, t *Transaction, choice *programpb.Choice) {
+// handleAnswer handles an ANSWER with its flags and its sequence. A grant that follows another answer has already been
+// released. t is a result of expireTransaction.
+func (s *State) handleAnswer(source int, t *Transaction, choice *programpb.Choice, flags uint32, sequence uint64) {
 	if t == nil {
 		return
 	}
-	if pending := t.FindPending(choice.Operation); pending != nil {
-		s.sendReleases(t, pending.Id, pending.Groups, source)
-		s.recordChoice(t, pending, choice)
+	s.observeGrant(t, source, choice, sequence)
+	pending := t.FindPending(choice.Operation)
+	if pending == nil {
+		return
+	}
+	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT {
+		s.handleTimeout(t, pending, source)
+		return
+	}
+	isFirstChoice := !t.Runnable && t.Phase == phaseRunning
+	s.sendReleases(t, pending.Id, pending.Groups, source)
+	s.recordChoice(t, pending, choice)
+	if t.Phase == phaseAborting {
+		return
+	}
+	if flags&withdrawableAnswer != 0 {
+		s.scheduleReceipt(t, source, choice.Operation, isFirstChoice)
+	}
+	if flags&tentativeAnswer != 0 {
+		s.sendOperationMessage(source, kindConfirmGrant, t.Number, choice.Operation)
 	}
 }
 
@@ -246,7 +266,7 @@ func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation,
 	}
 	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK {
 		if choice.Kind == operationSelect && pending.TimeoutTime != 0 {
-			s.saveOperationTimer(t, pending)
+			t.saveTimeout(pending)
 		} else if choice.Kind == operationLock && t.DeadlockCheck == nil {
 			t.DeadlockCheck = &enginepb.DeadlockCheck{}
 		} else if choice.Kind == operationLock {

@@ -10,7 +10,6 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/program/execution"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // The tests of this file require the same answer wherever a key lives, and whatever the delay between the groups.
@@ -300,13 +299,13 @@ func TestExpiredLockWaitBlocksNoOtherWaiter(t *testing.T) {
 	})
 }
 
-func TestDelayedRequestGetsALockOnlyIfReleasedBeforeItsTimeout(t *testing.T) {
+func TestUnreachableWaiterGetsALockOnlyIfReleasedBeforeItsTimeout(t *testing.T) {
 	for holdTime, expected := range map[time.Duration]string{time.Second: "committed", 6 * time.Second: "lock_timeout"} {
 		runForEachGroup(t, func(c placementCluster, home int) {
 			key := c.findKey("key", 1)
 			c.runBody(1, newLockerBody(time.Minute, holdTime, key))
-			c.isCutOff[0] = true
 			waiter := c.runBody(home, newLockerBody(4*time.Second, 0, key))
+			c.isCutOff[0] = true
 			c.advanceTime(20 * time.Second)
 			c.advanceTime(5 * time.Hour)
 			c.isCutOff[0] = false
@@ -323,8 +322,8 @@ func TestPublicationReachesExactlyTheWaitsWithinItsTTL(t *testing.T) {
 			if isSubscribed {
 				c.runBody(home, newReceiverBody(keyspace.Topic, key, time.Minute, "sender"))
 			}
-			c.isCutOff[0] = true
 			early := c.runBody(home, newReceiverBody(keyspace.Topic, key, 12*time.Second, "sender"))
+			c.isCutOff[0] = true
 			c.sendMessage(keyspace.NewAddress(keyspace.Topic, "orders", key), "sender", second)
 			c.advanceTime(8 * time.Second)
 			late := c.runBody(home, newReceiverBody(keyspace.Topic, key, 2*time.Second, "timeout"))
@@ -363,6 +362,7 @@ func TestCopyOfAPublicationExpiresWhileLogTimeLags(t *testing.T) {
 	c.sendMessage(keyspace.NewAddress(keyspace.Topic, "orders", key), "sender", second)
 	for range 5 {
 		c.time += second
+		c.states[1].root.Time += second
 		c.next[0].ElapsedTime, c.next[0].LatestTime = second, c.time+lag
 		c.runRound()
 	}
@@ -371,19 +371,23 @@ func TestCopyOfAPublicationExpiresWhileLogTimeLags(t *testing.T) {
 	c.requireOutcome(late, "committed")
 }
 
-func TestDelayedWaitReceivesAChannelMessageThatExpiredAfterItsStart(t *testing.T) {
-	c := newPlacementCluster(t, 2)
-	key := c.findKey("key", 1)
-	c.isCutOff[0] = true
-	id := c.runBody(0, newReceiverBody(keyspace.Channel, key, 10*time.Second, "sender"))
-	c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "sender", second)
-	c.advanceTime(5 * time.Second)
-	c.isCutOff[0] = false
-	c.advanceTime(10 * time.Second)
-	testkit.RequireNoError(t, c.checkCommit(id))
+func TestDelayedWaitReceivesAMessageOnlyIfItArrivesWithinTheTTL(t *testing.T) {
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		for delay, expected := range map[time.Duration]string{980 * time.Millisecond: "sender", time.Second: "timeout"} {
+			c := newPlacementCluster(t, 2)
+			key := c.findKey("key", 1)
+			c.isCutOff[0] = true
+			id := c.runBody(0, newReceiverBody(kind, key, 10*time.Second, expected))
+			c.sendMessage(keyspace.NewAddress(kind, "orders", key), "sender", second)
+			c.endOutageAfter(delay)
+			c.advanceTime(10 * time.Second)
+			c.requireOutcome(id, "committed")
+			c.requireNoLeak()
+		}
+	}
 }
 
-func TestKnownIssueFastClockAndDelayHideAnEarlierMessage(t *testing.T) {
+func TestFastClockAndDelayHideNoEarlierMessage(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
 	c.states[1].root.Time = c.time + second
@@ -393,7 +397,7 @@ func TestKnownIssueFastClockAndDelayHideAnEarlierMessage(t *testing.T) {
 	c.advanceTime(time.Second)
 	c.isCutOff[0] = false
 	c.advanceTime(time.Second)
-	testkit.ExpectFailure(t, c.checkCommit(id))
+	c.requireOutcome(id, "committed")
 }
 
 func TestTTLOfAProgramMessageCountsFromItsCommit(t *testing.T) {
@@ -420,7 +424,7 @@ func TestTTLOfAProgramMessageCountsFromItsCommit(t *testing.T) {
 	}
 }
 
-func TestRetainedMessageReachesNoLaterWait(t *testing.T) {
+func TestExpiredMessageReachesNoLaterWait(t *testing.T) {
 	runForEachGroup(t, func(c placementCluster, home int) {
 		key := c.findKey("key", 1)
 		c.isCutOff[2] = true
@@ -430,47 +434,6 @@ func TestRetainedMessageReachesNoLaterWait(t *testing.T) {
 		c.advanceTime(2 * time.Second)
 		c.requireOutcome(late, "committed")
 	})
-}
-
-func TestRetainedMessagesDoNotProlongALaterSearch(t *testing.T) {
-	c := newPlacementCluster(t, 2)
-	key := c.findKey("key", 1)
-	c.isCutOff[0], c.states[1].scanBudget = true, 10
-	delayed := c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Hour, "first"))
-	c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "first", 2*second)
-	for range 100 {
-		c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", key), "expired", second)
-	}
-	c.advanceTime(3 * time.Second)
-	c.queueBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "timeout"))
-	c.applyNext(1)
-	if count := c.states[1].scanningWaiters.GetCount(); count != 0 {
-		t.Fatalf("%d searches have exceeded the scan budget, expected none", count)
-	}
-	c.isCutOff[0] = false
-	c.advanceTime(2 * time.Second)
-	c.requireOutcome(delayed, "committed")
-	c.requireCommitCount(2)
-	c.requireNoLeak()
-}
-
-func TestDelayedWaitReceivesAPublicationAmongManyExpiredOnes(t *testing.T) {
-	const publicationCount, messageBytes = 3000, 60_000 // The product is above 128 MiB.
-	c := newPlacementCluster(t, 2)
-	c.checksInvariants = false
-	key, otherKey := c.findKey("key", 1), c.findKey("other", 1)
-	c.isCutOff[0] = true
-	receiver := c.runBody(0, newReceiverBody(keyspace.Topic, key, time.Minute, "sender"))
-	for range publicationCount {
-		c.sendMessage(keyspace.NewAddress(keyspace.Topic, "orders", otherKey), "other", second)
-	}
-	c.sendMessage(keyspace.NewAddress(keyspace.Topic, "orders", key), "sender", 2*second)
-	c.next[1].Messages[publicationCount].Content.Id = strings.Repeat("x", messageBytes)
-	c.advanceTime(5 * time.Second)
-	c.isCutOff[0] = false
-	c.advanceTime(time.Second)
-	c.requireOutcome(receiver, "committed")
-	c.requireNoLeak()
 }
 
 func (c placementCluster) checkCommit(id string) error {

@@ -90,7 +90,8 @@ func (s *State) PredictAnswers(content []byte, prediction *Prediction) {
 					s.predictWakeUp(message.topic.Content, message.topic.Sequence, prediction)
 				}
 			} else if t := s.transactions.findRecord(message.transaction); t != nil && t.IsSuspended() {
-				if pending := t.FindPending(message.choice.Operation); pending != nil {
+				pending := t.FindPending(message.choice.Operation)
+				if pending != nil && (len(pending.Groups) == 1 || message.choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT) {
 					prediction.Visit(t, s.predictRecord(t.Record, pending, message.choice))
 				}
 			}
@@ -135,7 +136,7 @@ func (s *State) predictSelect(record []byte, step *decodedStep) (predicted []byt
 	s.scans.remainingSeekCount = 0
 	for i := range issued.decodedCases {
 		m, caseIndex, isComplete :=
-			s.findEarliestMessage(&s.scratch.emptyParticipation, &hold{}, issued.decodedCases, i)
+			s.findEarliestMessage(&s.scratch.emptyParticipation, &hold{startTime: s.getTimerTime()}, issued.decodedCases, i)
 		if !isComplete {
 			return nil
 		}

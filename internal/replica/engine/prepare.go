@@ -14,14 +14,18 @@ import (
 func (s *State) handlePrepare(transaction reference, effects []effect) {
 	p := s.modifyOrCreateParticipation(transaction)
 	if failure := s.checkEffects(p, effects); failure != nil {
-		s.refusePrepare(transaction, failure)
+		if s.awaitsPreparedChanges(p, effects) {
+			p.effects = append(p.effects[:0], effects...)
+			s.retainAccounts(p)
+		} else {
+			s.refusePrepare(transaction, failure)
+		}
 		return
 	}
 	s.root.Clock++
-	p.prepareTimestamp, p.effects = s.root.Clock, append(p.effects[:0], effects...)
+	p.prepareTimestamp, p.prepareTime, p.effects = s.root.Clock, s.getTimerTime(), append(p.effects[:0], effects...)
 	s.markPrepared(p)
 	s.addPrepare(p)
-	// A home group with format version 3 could not withdraw the positions.
 	s.prepareMessages(p)
 	awaitsStartChecks := s.prepareStarts(p)
 	if !awaitsStartChecks {

@@ -9,9 +9,7 @@ import (
 )
 
 // A transaction stays prepared while any of its participants is unreachable, but a read depends only on its home group.
-// From format version 4 on, a group therefore sends barriers to the home of a lasting prepare. A barrier raises the
-// clock of that home, and its answer follows every earlier COMMIT. A transaction that is still prepared then was
-// undecided when the barrier was sent, and commits above its clock, so no earlier read has to wait for it.
+// A group therefore sends barriers to the home of a lasting prepare, after which no earlier read has to wait for it.
 //
 // A reservation that its outcome may cover still waits, because the transaction first gets the marks of undecided.go.
 //
@@ -60,7 +58,7 @@ func (s *State) removePrepare(p *participation) {
 
 // visitPrepares marks the prepared transactions, and sends a barrier to each home that had a marked one already.
 func (s *State) visitPrepares() {
-	for home, stream := range s.root.Streams {
+	for home := range s.groupCount {
 		_, isLasting := s.findFirstPrepare(home + markedQueueOffset)
 		for item, exists := s.findFirstPrepare(home); exists; item, exists = s.findFirstPrepare(home) {
 			p := s.findParticipation(item.Value)
@@ -74,26 +72,13 @@ func (s *State) visitPrepares() {
 			s.insertMarks(p, item.Rank)
 			s.releaseRecords()
 		}
-		if isLasting && stream.PendingBarrierTime == 0 {
-			s.root.Clock++
-			stream.PendingBarrierClock = s.root.Clock
+		if isLasting {
 			s.sendBarrier(home)
 		}
 	}
 	if s.prepares.GetCount() > 0 {
 		s.startPrepareTimer()
 	}
-}
-
-// passBarrierClock is called when home has answered a barrier.
-func (s *State) passBarrierClock(home int) {
-	stream := s.root.Streams[home]
-	// A continuation may have a COMMIT that preceded the answer.
-	if stream.PendingBarrierClock != 0 && !s.hasContinuations() {
-		stream.PassedBarrierClock = stream.PendingBarrierClock
-		s.resumeAllBlockedWaiters(s.newContinuation(timerAllBlockedWaiters, appendWord(nil, uint64(0))))
-	}
-	stream.PendingBarrierClock = 0
 }
 
 // resumeAllBlockedWaiters visits State.blockedWaiters from the address hash in c.address on. Another address with an
@@ -110,10 +95,4 @@ func (s *State) resumeAllBlockedWaiters(c continuation) {
 		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, h.address))
 		s.usedWork++
 	}
-}
-
-// mayCommitBy reports whether a transaction of home that is prepared here may commit at or below timestamp, or may have
-// committed before the clock passed timestamp.
-func (s *State) mayCommitBy(home int, timestamp int64) bool {
-	return s.root.Streams[home].PassedBarrierClock <= timestamp
 }

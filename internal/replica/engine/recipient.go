@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,60 +17,65 @@ import (
 // At the end of the default TTL, the group therefore asks the home group of each key part in turn whether that part is
 // the ID of an open transaction. The message stays available meanwhile.
 //
-// A program can also wait on any other key. From format version 4 on, the group then asks every group in turn for an
+// A program can also wait on any other key. The group then asks every group in turn for an
 // open transaction that has started within the original TTL or before, and whose deployment declares the channel or topic.
-// That extension ends early if memory is short; see eviction.go.
 
 // recipientQueryInterval is the time by which an open recipient extends a TTL.
 const recipientQueryInterval = 24 * time.Hour
 
-// An outbox of queryOutboxBytesPerWork times the work budget gets no query for an evictable message. Such queries outlast
-// their messages, so the message limit does not bound them. The group counts as having a recipient instead.
-const queryOutboxBytesPerWork = 8 << 10
+const (
+	retainedByRecipient  = enginepb.RetentionCause_RETENTION_CAUSE_RECIPIENT
+	retainedByDeployment = enginepb.RetentionCause_RETENTION_CAUSE_DEPLOYMENT
+	retainedByQuery      = enginepb.RetentionCause_RETENTION_CAUSE_QUERY
+	retainedByWait       = enginepb.RetentionCause_RETENTION_CAUSE_WAIT
+)
 
-// expireMessage is called when the timer of m has fired.
-func (s *State) expireMessage(m *storedMessage) { s.queryRecipient(m, 0) }
+// shortDigestBytes of a deployment's digest identify it for an operator.
+const shortDigestBytes = 6
 
 func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 	var keyParts []string
 	if m.HasDefaultTtl {
 		_, keyParts = keyspace.SplitAddress(m.Content.Address)
 	}
-	if offset := int(keyPartIndex) - len(keyParts); m.HasDefaultTtl && offset >= 0 && offset < s.groupCount {
-		s.retained.Insert(newSurplusItem(m))
-		group := (s.group + offset) % s.groupCount
-		if int(s.root.Streams[group].UnacknowledgedBytes) >= s.workBudget*queryOutboxBytesPerWork {
-			s.extendDefaultTTL(m)
-			return
-		}
-		// AcceptTime is zero while a restore holds the timers.
-		acceptTime := cmp.Or(m.AcceptTime, s.root.Restoration.GetResumptionTime())
-		s.sendMessage(group, &groupMessage{kind: kindQueryRecipient, recipient: &enginepb.RecipientQuery{
-			Message: m.Number, KeyPartIndex: keyPartIndex, Address: m.Content.Address,
-			StartTime: acceptTime + limits.DefaultMessageTTL.Microseconds(),
-		}})
-		return
-	}
-	if int(keyPartIndex) >= len(keyParts) {
+	offset := int(keyPartIndex) - len(keyParts)
+	if !m.HasDefaultTtl || offset >= s.groupCount {
 		m.HasDefaultTtl = false
-		s.retained.Delete(newSurplusItem(m))
 		s.updateMessageIndex(m)
 		return
 	}
-	query := &enginepb.RecipientQuery{Message: m.Number, KeyPartIndex: keyPartIndex, KeyPart: keyParts[keyPartIndex]}
-	s.sendMessage(s.getHome(query.KeyPart), &groupMessage{kind: kindQueryRecipient, recipient: query})
+	query, group := &enginepb.RecipientQuery{Message: m.Number, KeyPartIndex: keyPartIndex}, (s.group+offset)%s.groupCount
+	if offset < 0 {
+		query.KeyPart, group = keyParts[keyPartIndex], s.getHome(keyParts[keyPartIndex])
+	} else {
+		query.Address, query.StartTime = m.Content.Address, cmp.Or(m.AcceptTime, s.root.Time)+limits.DefaultMessageTTL.Microseconds()
+	}
+	s.setRetention(m, &enginepb.MessageRetention{Cause: retainedByQuery, Group: uint32(group)})
+	s.sendMessage(group, &groupMessage{kind: kindQueryRecipient, recipient: query})
+}
+
+func (s *State) setRetention(m *storedMessage, retention *enginepb.MessageRetention) {
+	if m.Listed {
+		s.indexes.messages.buffer.updateShare(m, -1)
+		defer s.indexes.messages.buffer.updateShare(m, 1)
+	}
+	m.Retention, m.modified = retention, true
 }
 
 func (s *State) handleRecipientQuery(source int, query *enginepb.RecipientQuery) {
-	_, isOpen := s.FindTransactionNumber(query.KeyPart)
-	isOpen = isOpen || (len(query.Address) > 0 && s.hasPossibleRecipient(query))
-	report := &enginepb.RecipientQuery{Message: query.Message, KeyPartIndex: query.KeyPartIndex, IsOpen: isOpen}
+	report := &enginepb.RecipientQuery{Message: query.Message, KeyPartIndex: query.KeyPartIndex}
+	if len(query.Address) == 0 {
+		_, report.IsOpen = s.FindTransactionNumber(query.KeyPart)
+	} else if index := s.findRecipientDeployment(query); index >= 0 {
+		report.IsOpen, report.Deployment = true, fmt.Sprintf("%.*x", shortDigestBytes, s.root.Deployments[index].Digest)
+	}
 	s.sendMessage(source, &groupMessage{kind: kindReportRecipient, recipient: report})
 }
 
-func (s *State) hasPossibleRecipient(query *enginepb.RecipientQuery) bool {
+// findRecipientDeployment returns an index of Root.deployments, or -1.
+func (s *State) findRecipientDeployment(query *enginepb.RecipientQuery) int {
 	name, _ := keyspace.SplitAddress(query.Address)
-	return slices.ContainsFunc(s.root.Deployments, func(deployment *enginepb.Deployment) bool {
+	return slices.IndexFunc(s.root.Deployments, func(deployment *enginepb.Deployment) bool {
 		declaredNames := deployment.Manifest.GetChannels()
 		if isTopic(query.Address) {
 			declaredNames = deployment.Manifest.GetTopics()
@@ -78,15 +84,17 @@ func (s *State) hasPossibleRecipient(query *enginepb.RecipientQuery) bool {
 	})
 }
 
-func (s *State) handleRecipientReport(report *enginepb.RecipientQuery) {
+func (s *State) handleRecipientReport(source int, report *enginepb.RecipientQuery) {
 	m := s.messages.modifyRecord(report.Message)
 	switch {
 	// A message that was unlisted and listed again has fired its timer twice, and gets two reports.
 	case m == nil || !m.HasDefaultTtl || m.ExpiryTime > s.root.Time:
 	case report.IsOpen:
+		retention := &enginepb.MessageRetention{Cause: retainedByDeployment, Group: uint32(source), Deployment: report.Deployment}
 		if _, keyParts := keyspace.SplitAddress(m.Content.Address); int(report.KeyPartIndex) < len(keyParts) {
-			s.retained.Delete(newSurplusItem(m))
+			retention.Cause, retention.Transaction = retainedByRecipient, keyParts[report.KeyPartIndex]
 		}
+		s.setRetention(m, retention)
 		s.extendDefaultTTL(m)
 	default:
 		s.queryRecipient(m, report.KeyPartIndex+1)

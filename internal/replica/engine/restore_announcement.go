@@ -28,7 +28,7 @@ func (s *State) announceResumption() {
 
 // handleResumed ignores a message that was in its sender's outbox at the backup.
 func (s *State) handleResumed(message *groupMessage) {
-	if restoration := s.root.Restoration; s.suspendsWaits() && !restoration.IsPaused &&
+	if restoration := s.root.Restoration; s.AreTimersStopped() && !restoration.IsPaused &&
 		message.restoreNumber == s.getRestoreNumber() && message.timestamp == s.hashDecisions() {
 		restoration.IsResumptionDue = true
 	}

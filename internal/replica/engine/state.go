@@ -73,11 +73,8 @@ type State struct {
 	// scanningWaiters holds (0, position, reference) for each scanning waiter, and scannedAddresses
 	// (address hash, position, 0) for each of its cases.
 	scanningWaiters, scannedAddresses memory.Set
-	// retained holds (kind, time, subject); see retention.go.
-	retained memory.Set
-	// lock_delay.go describes retainedLocks and lockIntervals.
-	retainedLocks memory.Table
-	lockIntervals memory.Set
+	// barrier.go describes barrierWaiters.
+	barrierWaiters memory.Set
 	// fence.go describes fences. tentativeGrants holds (message sequence, reference, operation ID), and preparedMessages maps
 	// a reference to the sequences of its messages.
 	fences, tentativeGrants memory.Set
@@ -157,7 +154,7 @@ func (s *State) listTables() []*memory.Table {
 	return []*memory.Table{
 		&s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox, &s.scheduledStarts,
 		&s.startReservations, &s.continuations,
-		&s.answers.messages, &s.answers.values, &s.retainedLocks, &s.preparedMessages,
+		&s.answers.messages, &s.answers.values, &s.preparedMessages,
 	}
 }
 
@@ -166,8 +163,8 @@ func (s *State) listSets() []*memory.Set {
 	return []*memory.Set{
 		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
-		&s.retained, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.keyFlags,
-		&s.undecidedWaiters, &s.lockIntervals, &s.undecidedAmounts, &s.prepares,
+		&s.barrierWaiters, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.keyFlags,
+		&s.undecidedWaiters, &s.undecidedAmounts, &s.prepares,
 		&s.withdrawableGrants, &s.waitingHolders,
 	}
 }

@@ -55,7 +55,7 @@ func (s *State) openTransaction(start *enginepb.Start) *Transaction {
 	t.MayHaveRunInSource = start.MayHaveRunInSource
 	t.StartDigest = start.StartDigest
 	t.StartTime, t.HasDefaultDeadline = s.root.Time, start.Duration <= 0
-	t.Duration = s.addMargin(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, 0, t.Number)
+	t.Duration = s.startDuration(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, t.Number) - t.StartTime
 	s.indexes.addTransaction(t)
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++

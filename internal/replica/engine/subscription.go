@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -100,10 +99,7 @@ func (s *State) findCopy(address []byte, sequence uint64) *storedMessage {
 
 func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address []byte, generation uint64) {
 	topic := &enginepb.TopicMessage{Generation: generation, Content: &enginepb.MessageContent{Address: address}}
-	if kind == kindSubscribe {
-		topic.AcceptTime = s.getExpiryTime() + s.timerMargin
-	}
-	s.sendMessage(s.getOwner(address), &groupMessage{kind: kind, topic: topic, startTime: s.getStartTime()})
+	s.sendMessage(s.getOwner(address), &groupMessage{kind: kind, topic: topic})
 }
 
 func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
@@ -111,8 +107,7 @@ func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
 	c.group = uint32(source)
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, c.address, &list)
-	added := &enginepb.Subscriber{Group: c.group, Generation: request.Generation, NextSequence: 1}
-	added.StartTime = min(cmp.Or(request.AcceptTime, math.MaxInt64), s.getExpiryTime())
+	added := &enginepb.Subscriber{Group: c.group, Generation: request.Generation, NextSequence: 1, StartTime: s.getTimerTime()}
 	list.Subscribers = append(list.Subscribers, added)
 	s.storeRecord(&s.subscribers, c.address, &list)
 	s.sendRetainedPublications(c)
@@ -130,19 +125,6 @@ func (s *State) sendRetainedPublications(c continuation) {
 	}
 }
 
-// resumeSubscribers lets the subscribers catch up that a fence has stopped.
-func (s *State) resumeSubscribers(address []byte) {
-	var list enginepb.Subscribers
-	loadRecord(&s.subscribers, address, &list)
-	for _, subscriber := range list.Subscribers {
-		if subscriber.NextSequence != 0 {
-			c := s.newContinuation(timerPublications, address)
-			c.group = subscriber.Group
-			s.sendRetainedPublications(c)
-		}
-	}
-}
-
 func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscriber) (nextSequence uint64) {
 	originals := &s.indexes.messages.originals
 	item, exists := originals.SeekKey(s.hashAddress(c.address), subscriber.NextSequence)
@@ -152,9 +134,8 @@ func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscr
 			return item.Rank
 		}
 		m := s.messages.findRecord(item.Value)
-		// The TTL counts as of the subscription. The publication's timer follows the continuation.
-		wasAvailable := !s.hasExpired(m) || (c.acceptTime != 0 && c.isResumed && m.ExpiryTime > c.acceptTime) ||
-			(subscriber.StartTime != 0 && s.precedesExpiry(subscriber.StartTime, m)) || s.isKeptForGracePeriod(m)
+		// The TTL counts as of the subscription.
+		wasAvailable := !s.hasExpired(m) || s.precedesExpiry(subscriber.StartTime, m)
 		if wasAvailable && bytes.Equal(m.Content.Address, c.address) {
 			s.usedWork += s.getByteWork(m.Content.SizeVT())
 			s.sendPublication(subscriber, m)
@@ -181,21 +162,14 @@ func hasReachedPublication(subscriber *enginepb.Subscriber, m *storedMessage) bo
 func (s *State) forwardPublication(m *storedMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, m.Content.Address, &list)
-	mayOvertakeFence := false
 	for _, subscriber := range list.Subscribers {
-		switch {
-		case !hasReachedPublication(subscriber, m):
-			mayOvertakeFence = !m.IsPrepared && s.isBehindFence(m)
-		default:
+		if hasReachedPublication(subscriber, m) {
 			s.sendPublication(subscriber, m)
 		}
 	}
-	if mayOvertakeFence {
-		s.resumeSubscribers(m.Content.Address)
-	}
 }
 
-// forwardDiscard tells the groups with a copy of the prepared message m to delete it.
+// forwardDiscard tells the groups with a copy of m to delete it.
 func (s *State) forwardDiscard(m *storedMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, m.Content.Address, &list)
@@ -210,16 +184,15 @@ func (s *State) forwardDiscard(m *storedMessage) {
 }
 
 func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessage) {
-	var sendTime int64
-	sendTime = s.getExpiryTime()
-	s.sendMessage(int(subscriber.Group), &groupMessage{
-		kind: kindPublication,
-		topic: &enginepb.TopicMessage{
-			Generation: subscriber.Generation, Content: m.Content, Sequence: m.getSequence(),
-			ExpiryTime: m.ExpiryTime, RemainingTtl: s.getRemainingTTL(m),
-			AcceptTime: m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl, SendTime: sendTime, IsPrepared: m.IsPrepared,
-		},
-	})
+	publication := &enginepb.TopicMessage{
+		Generation: subscriber.Generation, Content: m.Content, Sequence: m.getSequence(), ExpiryTime: m.ExpiryTime,
+		AcceptTime: m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl, IsPrepared: m.IsPrepared,
+	}
+	if !m.IsPrepared {
+		expiry := s.findDueTime(newTimer(m.ExpiryTime, timerMessage, 0, m.Number))
+		publication.RemainingTtl, publication.MonotonicTime = s.getDelay(expiry), expiry.monotonicTime
+	}
+	s.sendMessage(int(subscriber.Group), &groupMessage{kind: kindPublication, topic: publication})
 }
 
 // handlePublication keeps a copy for later waiters and wakes the present ones.
@@ -229,12 +202,10 @@ func (s *State) handlePublication(source int, publication *enginepb.TopicMessage
 	if subscription.Generation != publication.Generation {
 		return
 	}
-	latestAcceptTime := int64(math.MaxInt64)
 	if previous := s.findCopy(publication.Content.Address, publication.Sequence); previous != nil {
-		if !previous.IsPrepared {
+		if !previous.IsPrepared && !publication.IsDiscarded {
 			return // An earlier subscription has left the copy.
 		}
-		latestAcceptTime = previous.AcceptTime
 		s.fences.Delete(s.newFence(previous))
 		s.deleteMessage(previous)
 		s.scheduleKeyTurn(s.hashAddress(publication.Content.Address))
@@ -243,22 +214,16 @@ func (s *State) handlePublication(source int, publication *enginepb.TopicMessage
 		return
 	}
 	m := s.messages.createRecord(s.takeSequence())
-	m.Content, m.ExpiryTime, m.OriginSequence = publication.Content, publication.ExpiryTime, publication.Sequence
-	acceptTime, remainingTTL := publication.AcceptTime, publication.RemainingTtl
-	// The owner's clock may be ahead, and this group's log time may lag.
-	acceptTime = min(acceptTime, s.root.Time+s.timerMargin)
-	if remainingTTL == 0 && s.timerMargin > 0 && publication.SendTime != 0 && source != s.group {
-		remainingTTL = max(1, publication.ExpiryTime-publication.SendTime)
-	}
-	m.AcceptTime = min(latestAcceptTime, max(0, acceptTime-s.getClockSkewMargin(source)))
+	m.Content, m.AcceptTime, m.OriginSequence = publication.Content, publication.AcceptTime, publication.Sequence
 	if publication.IsPrepared {
 		m.IsPrepared = true
 		s.setListed(m, true)
 		s.fences.Insert(s.newFence(m))
 		return
 	}
-	m.HasDefaultTtl = publication.HasDefaultTtl
-	s.limitCopyTTL(m, remainingTTL)
+	m.ExpiryTime = s.startDuration(publication.RemainingTtl, timerMessage, m.Number)
+	m.OriginExpiryTime, m.OriginMonotonicTime = publication.ExpiryTime, publication.MonotonicTime
+	m.HasDefaultTtl, m.AwaitsOwner = publication.HasDefaultTtl, source != s.group
 	s.setListed(m, true)
 	s.startWakeUp(m)
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -12,14 +11,12 @@ type timerKind uint64
 
 const (
 	timerDeadline     timerKind = 0  // A transaction's deadline.
-	timerOperation    timerKind = 1  // The timeout of a transaction's pending operation.
+	timerOperation    timerKind = 1  // The end of a sleep or a fetch of a transaction, unless it is a timerSleep.
 	timerRelease      timerKind = 2  // An aborted transaction's wait for its participants.
 	timerMessage      timerKind = 3  // A listed message's expiry.
 	timerSubscription timerKind = 4  // The end of an idle subscription, by generation.
-	timerConfirmation timerKind = 5  // The next attempt to confirm a timeout, by reference.
 	timerDeadlock     timerKind = 6  // A transaction's next deadlock probe.
-	timerRetention    timerKind = 22 // The next visit of the retention queue.
-	timerLockWait     timerKind = 23 // The timeout of another group's wait for a lock, by reference.
+	timerRetention    timerKind = 22 // The next check of an expired message.
 	timerSweep        timerKind = 24 // The next sweep of a key, by address hash.
 	timerWithdrawal   timerKind = 25 // The withdrawal of the positions of an undecided transaction's messages.
 	timerPrepares     timerKind = 27 // The next barriers to the homes of prepared transactions.
@@ -28,9 +25,19 @@ const (
 	timerHeldMessage   timerKind = 61 // The next renewal of the receipt of a granted message, by reference.
 	timerDeferral      timerKind = 62 // The end of the time in which a withdrawable grant defers timeouts, by reference.
 
-	timerResumedLockWait timerKind = 70 // The LOCK_TIMEOUT message for a transaction's wait, after a restore.
-
 	timerCheck timerKind = 80 // The repetition of a check of a cancellation.
+
+	timerSleep         timerKind = 90 // The end of a sleep that is its transaction's only operation.
+	timerWait          timerKind = 91 // The timeout of a waiting hold, by reference.
+	timerWaitDeadline  timerKind = 92 // The deadline of a waiting hold, by reference.
+	timerTopicTimeout  timerKind = 93 // The timeout in an EXPIRE, by reference.
+	timerOverflowCheck timerKind = 94 // The next attempt to prepare or commit a credit, by reference.
+
+	// These kinds are above those of the continuations, so that they follow all of an equal time.
+	timerConfirmation   timerKind = 95 // The next attempt to confirm the timeout of a waiting hold, by reference.
+	timerExpired        timerKind = 96 // The answer to an EXPIRE, by reference.
+	timerBarrier        timerKind = 97 // The effect of the answer to a barrier, by group.
+	timerBarrierWaiters timerKind = 98 // The start of the remaining timers that have waited for a barrier, by group.
 
 	// The remaining kinds are continuations.
 	timerOutcome           timerKind = 7  // The local part of a transaction's commit or abort.
@@ -44,15 +51,14 @@ const (
 	timerDeadlockWalk      timerKind = 45 // The next move of a deadlock probe without a list of waits.
 )
 
-// Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's budget.
-const (
-	recentDeadlineAge     = 400 * time.Millisecond
-	recentDeadlineDivisor = 4
-)
-
-func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
-	return memory.Item{Key: uint64(dueTime), Rank: uint64(kind)<<32 | uint64(operationID), Value: subject}
+// newTimer returns the item (queue and due time, kind and operation, subject).
+func newTimer(time int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
+	return memory.Item{Key: kind.getQueue().getFirstKey() + uint64(time), Rank: uint64(kind)<<32 | uint64(operationID), Value: subject}
 }
+
+func getTime(timer memory.Item) int64 { return int64(timer.Key & (1<<timerQueueShift - 1)) }
+
+func getKind(timer memory.Item) timerKind { return timerKind(timer.Rank >> 32) }
 
 // getDuration returns microseconds, or fallback in microseconds if it is not positive.
 func getDuration(microseconds int64, fallback time.Duration) int64 {
@@ -76,84 +82,21 @@ func seekTimeline(deadlines *memory.Timeline, pivot memory.Item) (timer memory.I
 	return newTimer(int64(event.Time), timerDeadline, 0, event.Subject), exists
 }
 
-// seekTimer returns the first deadline or other timer that is not less than pivot.
-func (s *State) seekTimer(pivot memory.Item) (timer memory.Item, exists bool) {
-	timer, exists = s.timers.Seek(pivot)
-	if deadline, hasDeadline := s.seekDeadline(pivot); hasDeadline && (!exists || deadline.Key <= timer.Key) {
-		return deadline, true
-	}
-	return timer, exists
-}
-
 // deleteDeadline deletes the deadline of t and its monotonic timer.
 func (s *State) deleteDeadline(t *Transaction) {
 	s.indexes.deadlines.Delete(t.getDeadlineEvent())
 	s.deleteMonotonicTimer(newTimer(0, timerDeadline, 0, t.Number))
 }
 
-// HasDueTimer reports whether an entry with the given time and a timer budget would fire a timer.
-func (s *State) HasDueTimer(entryTime int64) bool {
-	return s.GetNextTimerTime() <= entryTime
-}
-
-// GetNextTimerTime returns the least Entry.Time with which the next entry fires a timer, or math.MaxInt64.
-func (s *State) GetNextTimerTime() int64 {
-	timer, exists := s.seekTimer(memory.Item{})
-	_, probeTime := s.seekHeldProbe()
-	if !exists || int64(timer.Key) > s.limitExpiryTime(math.MaxInt64) {
-		return probeTime
-	}
-	if s.root.Restoration.GetHoldsTimers() {
-		return 0
-	}
-	return min(int64(timer.Key), probeTime)
-}
-
-func (s *State) fireTimers(budget int) {
-	s.usedWork = 0
-	for ; budget > 0 && s.usedWork < s.workBudget && s.GetMonotonicTimerDelay() <= 0; budget-- {
-		s.fireMonotonicTimer()
-	}
-	budget -= s.fireRecentDeadlines(budget / recentDeadlineDivisor)
-	for ; budget > 0 && s.usedWork < s.workBudget; budget-- {
-		timer, exists := s.seekTimer(memory.Item{})
-		if !exists || int64(timer.Key) > s.getExpiryTime() {
-			probe, probeTime := s.seekHeldProbe()
-			if probeTime > s.root.Time {
-				return
-			}
-			timer = probe
-		}
-		s.fireTimer(timer)
-	}
-}
-
-// fireRecentDeadlines lets up to budget deadlines overtake a backlog of older timers, and returns their number.
-func (s *State) fireRecentDeadlines(budget int) (firedCount int) {
-	pivot := memory.Item{Key: uint64(max(0, s.getExpiryTime()-recentDeadlineAge.Microseconds()))}
-	// Without older deadlines, the timers keep their order.
-	if oldest, exists := s.seekDeadline(memory.Item{}); !exists || oldest.Key >= pivot.Key {
-		return 0
-	}
-	for ; firedCount < budget && s.usedWork < s.workBudget/recentDeadlineDivisor; firedCount++ {
-		timer, exists := s.seekDeadline(pivot)
-		if !exists || int64(timer.Key) > s.getExpiryTime() {
-			break
-		}
-		s.fireTimer(timer)
-	}
-	return firedCount
-}
-
 // fireTimer removes a due timer and handles it. A deadline is removed by the abort.
 func (s *State) fireTimer(timer memory.Item) {
 	s.deleteTimer(timer)
-	switch subject := timer.Value; timerKind(timer.Rank >> 32) {
+	switch subject := timer.Value; getKind(timer) {
 	case timerDeadline:
 		if t := s.expireOrModifyTransaction(subject); t != nil && t.MissedDeadline == 0 {
 			s.failAssertion("the deadline %d of transaction %d has fired early", t.getDeadline(), subject)
 		}
-	case timerOperation:
+	case timerOperation, timerSleep:
 		s.expireOperation(subject, uint32(timer.Rank))
 	case timerCheck:
 		s.repeatCheck(subject, uint32(timer.Rank))
@@ -164,7 +107,7 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerMessage:
 		s.expireMessage(s.messages.modifyRecord(subject))
 	case timerConfirmation:
-		s.confirmExpiry(subject, uint32(timer.Rank))
+		s.confirmTimeout(subject, uint32(timer.Rank))
 	case timerDeadlock:
 		s.startDeadlockProbe(s.transactions.modifyRecord(subject))
 	case timerSubscription:
@@ -176,16 +119,26 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerPublications:
 		s.sendRetainedPublications(s.takeContinuation(timer))
 	case timerLockWaiters:
-		s.serveLockWaiters(s.takeContinuation(timer), nil)
+		s.serveLockWaiters(s.takeContinuation(timer))
 	case timerRemoteOutcome:
 		c := s.takeContinuation(timer)
 		s.handleOutcome(int(c.group), s.decodeStoredGroupMessage(c.address))
 	case timerDeadlockWalk:
 		s.resumeWalk(s.takeContinuation(timer))
-	case timerLockWait:
-		s.expireLockWait(s.modifyParticipation(subject), uint32(timer.Rank))
-	case timerResumedLockWait:
-		s.sendLockTimeout(subject, uint32(timer.Rank))
+	case timerWait:
+		s.expireWait(subject, uint32(timer.Rank))
+	case timerWaitDeadline:
+		s.expireWaitDeadline(subject, uint32(timer.Rank))
+	case timerTopicTimeout:
+		s.confirmExpiry(subject, uint32(timer.Rank))
+	case timerExpired:
+		s.sendExpired(subject, uint32(timer.Rank))
+	case timerBarrier:
+		s.passBarrier(int(subject))
+	case timerBarrierWaiters:
+		s.resumeBarrierWaiters(int(subject))
+	case timerOverflowCheck:
+		s.repeatOverflowCheck(subject)
 	case timerUndecidedWait:
 		s.expireUndecidedWait(s.findParticipation(subject), uint32(timer.Rank))
 	case timerHeldMessage:
@@ -204,7 +157,7 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerPositions:
 		s.updatePositions(subject, uint32(timer.Rank))
 	case timerRetention:
-		s.visitRetained()
+		s.checkRetention(subject)
 	case timerImportedCancellation:
 		s.repeatCancellation(subject)
 	case timerCopies:
@@ -216,8 +169,8 @@ func (s *State) fireTimer(timer memory.Item) {
 // visitTimers is an iterator over the items that t has in State.timers, apart from the monotonic ones.
 func (t *Transaction) visitTimers(yield func(memory.Item) bool) {
 	for _, pending := range t.Pending {
-		isRunning := pending.TimeoutTime != 0 && len(pending.UnconfirmedGroups) == 0
-		if isRunning && !yield(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number)) {
+		isRunning := pending.TimeoutTime != 0 && len(pending.Groups) == 0
+		if isRunning && !yield(t.newOperationTimer(pending)) {
 			return
 		}
 	}

@@ -172,7 +172,7 @@ func (s *State) expireTransaction(t *Transaction) *Transaction {
 	if s.isMonotonicTimerDue(timerDeadline, t.Number) {
 		s.removeDeadlineMargin(t)
 	}
-	if s.getExpiryTime() >= t.getDeadline() {
+	if s.getTimerTime() >= t.getDeadline() {
 		s.passDeadline(t)
 		if t.Phase == phaseAborting {
 			return nil

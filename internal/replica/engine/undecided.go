@@ -9,7 +9,7 @@ import (
 )
 
 // A reservation that would fail first waits for the transactions that are prepared on its counter. The home group does
-// not prepare. From format version 4 on it marks the counters of its finished transactions instead, so that the answer
+// not prepare. It marks the counters of its finished transactions instead, so that the answer
 // does not depend on the home of such a transaction.
 //
 // An unreachable participant can keep a transaction undecided. It had not committed at the time of the request, so a

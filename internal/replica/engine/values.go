@@ -70,7 +70,7 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 		a.reserved += h.amount
 		s.removeWaiter(p, h)
 		p.grantHold(h, 0)
-		s.answerHold(p, h, s.scratch.choices.allocateElement(), 0, 0)
+		s.answerHold(p, h, s.scratch.choices.allocateElement(), 0)
 		return true
 	}
 	_, isBlocked := a.findBlockingPrepare(blockingTimestamp, s.mayCommitBy)
@@ -92,7 +92,7 @@ func (s *State) answerWithoutGrant(p *participation, h *hold) {
 	}
 	s.removeWaiter(p, h)
 	p.dropHold(h)
-	s.answerHold(p, h, choice, 0, 0)
+	s.answerHold(p, h, choice, 0)
 }
 
 func (s *State) resumeBlockedWaiters(c continuation) {

@@ -63,12 +63,10 @@ func countDeliveryEntries(t *testing.T, waiterPrefix string) int {
 	return len(c.logs[0]) - previousCount
 }
 
-func TestKnownIssueExpiredRemoteWaitsDelayEachMessage(t *testing.T) {
-	var violation error
-	if actual, expected := countDeliveryEntries(t, "key"), countDeliveryEntries(t, "other"); actual > expected {
-		violation = fmt.Errorf("the delivery takes %d entries, expected %d", actual, expected)
+func TestExpiredRemoteWaitsDelayNoMessage(t *testing.T) {
+	if actual, expected := countDeliveryEntries(t, "key"), countDeliveryEntries(t, "other"); actual != expected {
+		t.Errorf("the delivery takes %d entries, expected %d", actual, expected)
 	}
-	testkit.ExpectFailure(t, violation)
 }
 
 // checkDeadlineBesideLockWaiters returns an error if a deadline is over 500 ms late while 2,000 transactions wait for
@@ -97,7 +95,7 @@ func checkDeadlineBesideLockWaiters(t *testing.T, holdsLocks bool) error {
 	return nil
 }
 
-func TestKnownIssueDeadlockProbesDelayDeadlines(t *testing.T) {
+func TestDeadlockProbesDelayNoDeadline(t *testing.T) {
 	testkit.RequireNoError(t, checkDeadlineBesideLockWaiters(t, false))
-	testkit.ExpectFailure(t, checkDeadlineBesideLockWaiters(t, true))
+	testkit.RequireNoError(t, checkDeadlineBesideLockWaiters(t, true))
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -75,7 +74,7 @@ func (s *State) queueTurn(message, position uint64) {
 }
 
 func (s *State) endWakeUp(m *storedMessage) {
-	m.Waking, m.FirstDeferredPosition, m.modified = false, 0, true
+	m.Waking, m.modified = false, true
 	s.updateMessageIndex(m)
 }
 
@@ -85,40 +84,27 @@ func (s *State) offerMessage(m *storedMessage, waiter memory.Item) (isStalled bo
 	if !m.isCopy() {
 		return s.offerChannelMessage(m, p, h, cases)
 	}
-	s.offerWithoutStall(m, p, h, cases)
+	s.offerCopy(m, p, h, cases)
 	return false
 }
 
-func (s *State) offerWithoutStall(m *storedMessage, p *participation, h *hold, cases []selectCase) {
+func (s *State) offerCopy(m *storedMessage, p *participation, h *hold, cases []selectCase) {
 	if h.isScanning() {
 		p.rewindScan(h, cases, m)
 		return
 	}
-	isMatch := func(c selectCase) bool { return matchesCase(m.Content, &c) }
-	if m.isCopy() && !slices.ContainsFunc(cases, isMatch) {
+	if !slices.ContainsFunc(cases, func(c selectCase) bool { return matchesCase(m.Content, &c) }) {
 		return
 	}
-	for i := range cases {
-		c := &cases[i]
-		if !bytes.Equal(c.address, m.Content.Address) {
-			continue
-		}
-		if m.isCopy() {
-			// An earlier publication whose wake-up has not reached this waiter takes precedence.
-			if earliest, caseIndex, isComplete := s.findEarliestMessage(p, h, cases, i); !isComplete {
-				s.startScan(p, h, cases)
-				return
-			} else if earliest != nil && earliest.IsPrepared {
-				s.blockedReceivers.Insert(memory.Item{Key: s.getCaseKey(c), Rank: h.position, Value: p.getReference()})
-				return
-			} else if earliest != nil {
-				s.grantMessage(p, h, cases, caseIndex, earliest)
-				return
-			}
-		} else if s.canReceive(p, h, c, m) {
-			s.grantMessage(p, h, cases, i, m)
-			return
-		}
+	// An earlier publication whose wake-up has not reached this waiter takes precedence.
+	switch earliest, caseIndex, isComplete := s.findEarliestOnAddress(p, h, cases, m.Content.Address); {
+	case !isComplete:
+		s.startScan(p, h, cases)
+	case earliest == nil:
+	case earliest.IsPrepared:
+		s.blockedReceivers.Insert(memory.Item{Key: s.getCaseKey(&cases[caseIndex]), Rank: h.position, Value: p.getReference()})
+	default:
+		s.grantMessage(p, h, cases, caseIndex, earliest)
 	}
 }
 
@@ -132,15 +118,7 @@ func (s *State) continueWakeUps(budget int) {
 		budget--
 		if turn.Rank&keyTurnFlag != 0 {
 			budget -= s.runKeyTurn(turn)
-			s.finishCommand()
-			continue
-		}
-		// A copy is deleted with its subscription.
-		switch m := s.messages.findRecord(turn.Rank); {
-		case m == nil:
-		case !m.isCopy():
-			budget -= s.resumeKey(s.hashAddress(m.Content.Address))
-		default:
+		} else if m := s.messages.findRecord(turn.Rank); m != nil { // A copy is deleted with its subscription.
 			budget -= s.runWakeUpTurn(m, turn.Value)
 		}
 		s.finishCommand()

@@ -7,8 +7,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// The answer to another operation can make a program cancel a wait that has already been granted a channel message. From
-// format version 4 on, the grant to such a wait is withdrawable until the home group confirms that the program receives it.
+// The answer to another operation can make a program cancel a wait that has already been granted a channel message.
+// The grant to such a wait is withdrawable until the home group confirms that the program receives it.
 //
 // Unlike a fence, it stays unlisted and delays no other grant. It only defers the timeouts of the waiters that could
 // receive the message, and only for maxTimeoutDeferral, because the grantee's group or step may be delayed without limit.
@@ -55,7 +55,7 @@ func (s *State) updateWithdrawableGrant(holder reference, m *storedMessage, upda
 // addWithdrawableGrant is called for each grant of a channel message.
 func (s *State) addWithdrawableGrant(p *participation, h *hold, m *storedMessage) {
 	if h.isWithdrawable() {
-		h.amount = s.root.Time + maxTimeoutDeferral.Microseconds()
+		h.amount = s.root.Time + maxTimeoutDeferral.Microseconds() + 1
 		s.timers.Insert(newTimer(h.amount, timerDeferral, h.id, p.getReference()))
 		s.updateWithdrawableGrant(p.getReference(), m, (*memory.Set).Insert)
 	} else if h.isWithdrawable() {
@@ -116,17 +116,25 @@ func (s *State) sendReceipts(t *Transaction) {
 	t.UnconfirmedReceipts = nil
 }
 
+// getReturnTime returns the time from which the message of h counts as available if h returns it now.
+func (s *State) getReturnTime(h *hold) int64 {
+	if h.defersTimeouts() && s.root.Time < h.amount {
+		return s.getTimerTime() - maxTimeoutDeferral.Microseconds()
+	}
+	return s.getTimerTime()
+}
+
 // deferTimeout reports whether a withdrawal could still give the expired waiter h a message, and then schedules the next
-// call of confirmExpiry. The intervals double, so a waiter has at most eight such calls.
+// call of confirmTimeout. The intervals double, so a waiter has at most eight such calls.
 func (s *State) deferTimeout(p *participation, h *hold) bool {
-	endTime := h.timeoutTime + maxTimeoutDeferral.Microseconds()
-	if s.withdrawableGrants.GetCount() == 0 || s.root.Time >= endTime {
+	delay := s.getTimerTime() - h.timeoutTime
+	if s.withdrawableGrants.GetCount() == 0 || delay >= maxTimeoutDeferral.Microseconds() {
 		return false
 	}
 	for c := range h.visitCases {
 		if !isTopic(c.address) && s.matchesWithdrawableGrant(p, h, &c) {
-			interval := max(confirmationRetryInterval.Microseconds(), s.root.Time-h.timeoutTime)
-			s.timers.Insert(newTimer(min(s.root.Time+interval, endTime), timerConfirmation, h.id, p.getReference()))
+			interval := min(max(confirmationRetryInterval.Microseconds(), delay), maxTimeoutDeferral.Microseconds()-delay)
+			s.timers.Insert(newTimer(s.root.Time+interval, timerConfirmation, h.id, p.getReference()))
 			h.blockingTimestamp, p.record.modified = h.blockingTimestamp&^waiterIsExpiring, true
 			return true
 		}

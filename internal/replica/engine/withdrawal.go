@@ -10,8 +10,7 @@ import (
 // involve that participant. The home group knows that no commit has been reported, so after withdrawalTimeout it
 // withdraws the positions of those messages. It then commits only after their owners have reserved new positions.
 //
-// The withdrawal is a RELEASE of positionsOperation, and the renewal an EXPIRE of it. An owner with format version 3
-// has no fences. It finds no such hold, so it ignores the first and confirms the second.
+// The withdrawal is a RELEASE of positionsOperation, and the renewal an EXPIRE of it.
 const (
 	positionsOperation = math.MaxUint32
 	// withdrawalTimeout doubles with each renewal, so that a transaction also commits over slow links.

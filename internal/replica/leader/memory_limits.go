@@ -19,8 +19,6 @@ const (
 	// fetchJobBytes estimates the leader's memory for one pending fetch, without its body.
 	fetchJobBytes      = 1 << 10
 	memoryAlarmPercent = 80
-	// Above evictionPercent of a limit, the engine deletes what it retains beyond a TTL or a release.
-	evictionPercent = 70
 )
 
 // MemoryLimits holds the sizes at which a group refuses starts, and messages without a waiter.
@@ -37,22 +35,18 @@ func NewMemoryLimits(memoryBytes int) MemoryLimits {
 }
 
 // CheckUsage returns the cause of an alarm if usage has reached memoryAlarmPercent of a limit.
-func (l MemoryLimits) CheckUsage(usage engine.Usage) error {
+func (l MemoryLimits) CheckUsage(usage engine.Usage, largestShare engine.BufferShare) error {
 	stateBytes := estimateStateBytes(usage)
 	switch {
 	case usage.MessageBytes >= l.messageBytes*memoryAlarmPercent/100:
-		return fmt.Errorf("buffered messages have %d bytes; from %d bytes, those without a waiter can be refused",
-			usage.MessageBytes, l.messageBytes)
+		return fmt.Errorf("buffered messages have %d bytes; from %d bytes, those without a waiter can be refused; "+
+			"%d bytes of %s are retained by %s; see `reprise message list`",
+			usage.MessageBytes, l.messageBytes, largestShare.ByteCount, largestShare.Source, largestShare.Retention)
 	case stateBytes >= l.stateBytes*memoryAlarmPercent/100:
 		return fmt.Errorf("the state and its pending work have %d bytes; from %d bytes, starts are refused",
 			stateBytes, l.stateBytes)
 	}
 	return nil
-}
-
-// getEvictionBytes returns by how much usage exceeds evictionPercent of a limit.
-func (l MemoryLimits) getEvictionBytes(usage engine.Usage) int {
-	return max(0, usage.MessageBytes-l.messageBytes*evictionPercent/100, estimateStateBytes(usage)-l.stateBytes*evictionPercent/100)
 }
 
 func estimateStateBytes(usage engine.Usage) int {

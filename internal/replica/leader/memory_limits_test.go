@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +36,7 @@ func TestMemoryShortageRaisesAlarmAndThenRefusesOnlyStarts(t *testing.T) {
 		hasAlarm, isRefused  bool
 	}{{100, 0, false, false}, {450, 0, true, false}, {512, 0, true, true}, {100, 500_000, true, true}} {
 		usage := engine.Usage{RecordBytes: test.stateMiB << 20, LeaderWorkCount: test.fetchCount}
-		status, alarm := measureMemoryLoad(limits, usage, test.fetchCount), limits.CheckUsage(usage)
+		status, alarm := measureMemoryLoad(limits, usage, test.fetchCount), limits.CheckUsage(usage, engine.BufferShare{})
 		if (status.start != nil) != test.isRefused || (alarm != nil) != test.hasAlarm || status.resumption != nil {
 			t.Errorf("with %+v the load is %+v and the alarm is %v", test, status, alarm)
 		}
@@ -93,13 +95,10 @@ func TestEndedFetchesLeaveTheBacklogWithoutAFreeSlot(t *testing.T) {
 	}
 }
 
-func TestEvictionPrecedesTheMemoryAlarm(t *testing.T) {
-	limits := MemoryLimits{stateBytes: 1000, messageBytes: 100}
-	for usage, expected := range map[engine.Usage]int{
-		{RecordBytes: 700, MessageBytes: 70}: 0, {RecordBytes: 790}: 90, {MessageBytes: 79}: 9,
-	} {
-		if actual, alarm := limits.getEvictionBytes(usage), limits.CheckUsage(usage); actual != expected || alarm != nil {
-			t.Errorf("%+v evicts %d bytes with the alarm %v, expected %d bytes and no alarm", usage, actual, alarm, expected)
-		}
+func TestMemoryAlarmNamesWhatRetainsMessages(t *testing.T) {
+	share := engine.BufferShare{Source: `channel "proofs"`, Retention: "an unanswered query to group 1", ByteCount: 70}
+	alarm := MemoryLimits{stateBytes: 1000, messageBytes: 100}.CheckUsage(engine.Usage{MessageBytes: 80}, share)
+	if expected := `70 bytes of channel "proofs" are retained by an unanswered query to group 1`; !strings.Contains(fmt.Sprint(alarm), expected) {
+		t.Errorf("the alarm is %q, expected it to contain %q", alarm, expected)
 	}
 }

@@ -44,6 +44,17 @@ func (l *Leader) ProposeEntry(done func(isApplied bool)) {
 	callScheduler(l, func(s *scheduler, answer func(bool)) { s.proposals.reserveEntryWithCallback(0, answer) }, done)
 }
 
+// DeleteMessages proposes the deletion of buffered messages. done is as for ProposeEntry.
+func (l *Leader) DeleteMessages(sequences []uint64, done func(isApplied bool)) {
+	callScheduler(l, func(s *scheduler, answer func(bool)) {
+		// One request bounds the work of an entry.
+		if len(s.proposals.getOpenEntry().GetMessageDeletions()) > 0 {
+			s.proposals.sealEntry()
+		}
+		s.proposals.reserveEntryWithCallback(0, answer).MessageDeletions = sequences
+	}, done)
+}
+
 // GetReadServer returns the server of this term's reads and exports.
 func (l *Leader) GetReadServer() *read.Server { return l.reads }
 

@@ -34,7 +34,6 @@ type proposerConfig struct {
 	configuration *configurationWriter
 	backups       *backupManager
 	streams       *streamManager
-	memory        MemoryLimits
 
 	getBusyTransactionCount func() int
 	hasFetchBacklog         func() bool
@@ -104,7 +103,6 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	wakeBudget := p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer())
 	entry.WakeBudget = max(entry.WakeBudget, uint32(wakeBudget))
 	entry.PausesAnswers = p.getBusyTransactionCount() >= maxBusyCountForAnswers && now-p.lastAnswerTime < minAnswerInterval
-	entry.EvictionBytes = uint64(p.memory.getEvictionBytes(p.state.Usage))
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.backups.addCut(entry) // A cut overrides Audit and FullAudit.

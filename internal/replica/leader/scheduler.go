@@ -174,7 +174,7 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		term: s.term, loop: s.stage, log: c.Log, clock: s.clock, state: s.state, proposals: s.proposals,
 		background: s.background, configuration: s.configuration, backups: s.backups, streams: s.streams,
 		getBusyTransactionCount: s.load.getBusyTransactionCount, hasFetchBacklog: s.fetches.hasBacklog,
-		selectFetchAttester: s.fetches.getGate().SelectAttester, memory: s.load.memory,
+		selectFetchAttester: s.fetches.getGate().SelectAttester,
 	})
 }
 

@@ -208,7 +208,7 @@ type GroupCut struct {
 	// The values of the fields of Root.
 	Sequence            uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PublicationSequence uint64 `protobuf:"varint,3,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
-	Time                int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Clock               int64  `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -264,9 +264,9 @@ func (x *GroupCut) GetPublicationSequence() uint64 {
 	return 0
 }
 
-func (x *GroupCut) GetTime() int64 {
+func (x *GroupCut) GetClock() int64 {
 	if x != nil {
-		return x.Time
+		return x.Clock
 	}
 	return 0
 }
@@ -355,12 +355,12 @@ const file_reprise_engine_v1_cancellation_proto_rawDesc = "" +
 	"\x10unchecked_groups\x18\x02 \x03(\rR\x0funcheckedGroups\x12\x1b\n" +
 	"\tis_select\x18\x03 \x01(\bR\bisSelect\x12\x17\n" +
 	"\ais_poll\x18\x04 \x01(\bR\x06isPoll\x12\x14\n" +
-	"\x05cases\x18\x05 \x01(\fR\x05cases\"\x83\x01\n" +
+	"\x05cases\x18\x05 \x01(\fR\x05cases\"\x85\x01\n" +
 	"\bGroupCut\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +
-	"\x14publication_sequence\x18\x03 \x01(\x04R\x13publicationSequence\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\"}\n" +
+	"\x14publication_sequence\x18\x03 \x01(\x04R\x13publicationSequence\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x03R\x05clock\"}\n" +
 	"\tWaitCheck\x12\"\n" +
 	"\fcancellation\x18\x01 \x01(\x04R\fcancellation\x12-\n" +
 	"\x03cut\x18\x02 \x01(\v2\x1b.reprise.engine.v1.GroupCutR\x03cut\x12\x1d\n" +

@@ -230,8 +230,8 @@ func (m *GroupCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Time != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Time))
+	if m.Clock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Clock))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -393,8 +393,8 @@ func (m *GroupCut) SizeVT() (n int) {
 	if m.PublicationSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PublicationSequence))
 	}
-	if m.Time != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Time))
+	if m.Clock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Clock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -945,9 +945,9 @@ func (m *GroupCut) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
 			}
-			m.Time = 0
+			m.Clock = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -957,7 +957,7 @@ func (m *GroupCut) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Time |= int64(b&0x7F) << shift
+				m.Clock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1632,9 +1632,9 @@ func (m *GroupCut) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
 			}
-			m.Time = 0
+			m.Clock = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1644,7 +1644,7 @@ func (m *GroupCut) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Time |= int64(b&0x7F) << shift
+				m.Clock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -153,9 +153,16 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_SUBSCRIBE   GroupMessageKind = 9
 	GroupMessageKind_GROUP_MESSAGE_KIND_UNSUBSCRIBE GroupMessageKind = 10
 	GroupMessageKind_GROUP_MESSAGE_KIND_PUBLICATION GroupMessageKind = 11
-	// The home group reports that an operation's timeout has passed. The owner confirms that no answer follows.
+	// To the owner of a topic key, which confirms that a wait's timeout has passed. Also a barrier or a renewal of positions.
 	GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRE  GroupMessageKind = 12
 	GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRED GroupMessageKind = 13
+	// To the owner of a topic key, which answers with the start and the timeout of a wait on its clock.
+	GroupMessageKind_GROUP_MESSAGE_KIND_START   GroupMessageKind = 90
+	GroupMessageKind_GROUP_MESSAGE_KIND_STARTED GroupMessageKind = 91
+	// To the owner of a wait: the transaction's deadline has moved.
+	GroupMessageKind_GROUP_MESSAGE_KIND_UPDATE_WAIT GroupMessageKind = 92
+	// To the home group: the owner has dropped a wait at the transaction's deadline.
+	GroupMessageKind_GROUP_MESSAGE_KIND_RETURN_REQUEST GroupMessageKind = 93
 	// A deadlock probe alternates between the owner of a lock and the home group of one of its holders.
 	GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_LOCK   GroupMessageKind = 14
 	GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_HOLDER GroupMessageKind = 15
@@ -210,6 +217,10 @@ var (
 		11: "GROUP_MESSAGE_KIND_PUBLICATION",
 		12: "GROUP_MESSAGE_KIND_EXPIRE",
 		13: "GROUP_MESSAGE_KIND_EXPIRED",
+		90: "GROUP_MESSAGE_KIND_START",
+		91: "GROUP_MESSAGE_KIND_STARTED",
+		92: "GROUP_MESSAGE_KIND_UPDATE_WAIT",
+		93: "GROUP_MESSAGE_KIND_RETURN_REQUEST",
 		14: "GROUP_MESSAGE_KIND_PROBE_LOCK",
 		15: "GROUP_MESSAGE_KIND_PROBE_HOLDER",
 		16: "GROUP_MESSAGE_KIND_DEADLOCK",
@@ -244,6 +255,10 @@ var (
 		"GROUP_MESSAGE_KIND_PUBLICATION":      11,
 		"GROUP_MESSAGE_KIND_EXPIRE":           12,
 		"GROUP_MESSAGE_KIND_EXPIRED":          13,
+		"GROUP_MESSAGE_KIND_START":            90,
+		"GROUP_MESSAGE_KIND_STARTED":          91,
+		"GROUP_MESSAGE_KIND_UPDATE_WAIT":      92,
+		"GROUP_MESSAGE_KIND_RETURN_REQUEST":   93,
 		"GROUP_MESSAGE_KIND_PROBE_LOCK":       14,
 		"GROUP_MESSAGE_KIND_PROBE_HOLDER":     15,
 		"GROUP_MESSAGE_KIND_DEADLOCK":         16,
@@ -329,8 +344,8 @@ type Entry struct {
 	WakeBudget  uint32 `protobuf:"varint,18,opt,name=wake_budget,json=wakeBudget,proto3" json:"wake_budget,omitempty"`
 	// The entry delivers no deferred answer, because the leader has too many transactions to execute.
 	PausesAnswers bool `protobuf:"varint,60,opt,name=pauses_answers,json=pausesAnswers,proto3" json:"pauses_answers,omitempty"`
-	// How many bytes of expired messages and lock intervals are deleted early. From format version 4.
-	EvictionBytes uint64 `protobuf:"varint,90,opt,name=eviction_bytes,json=evictionBytes,proto3" json:"eviction_bytes,omitempty"`
+	// The sequences of the buffered messages that an operator deletes.
+	MessageDeletions []uint64 `protobuf:"varint,90,rep,packed,name=message_deletions,json=messageDeletions,proto3" json:"message_deletions,omitempty"`
 	// Replicas compare their state hashes after this entry.
 	Audit bool `protobuf:"varint,19,opt,name=audit,proto3" json:"audit,omitempty"`
 	// The source of the seeds that programs ask for in this entry.
@@ -560,11 +575,11 @@ func (x *Entry) GetPausesAnswers() bool {
 	return false
 }
 
-func (x *Entry) GetEvictionBytes() uint64 {
+func (x *Entry) GetMessageDeletions() []uint64 {
 	if x != nil {
-		return x.EvictionBytes
+		return x.MessageDeletions
 	}
-	return 0
+	return nil
 }
 
 func (x *Entry) GetAudit() bool {
@@ -1591,8 +1606,8 @@ type GroupMessage struct {
 	Kind  GroupMessageKind       `protobuf:"varint,1,opt,name=kind,proto3,enum=reprise.engine.v1.GroupMessageKind" json:"kind,omitempty"`
 	// The transaction's number in its home group.
 	Transaction uint64 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// REQUEST. From format version 4 on, exclusive marks a SELECT that has further cases in another group, an amount of 1
-	// marks one that a step may cancel, and the EXPIRE of a wait on topics has its cases.
+	// REQUEST and RETURN_REQUEST. exclusive marks a SELECT that has further cases in another group, and an amount of 1
+	// one that a step may cancel. CHECK has the cases of a wait on topics.
 	Operation *programpb.Operation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
 	// RELEASE, REJECT, EXPIRE, EXPIRED, CONFIRM_GRANT, PROBE_LOCK and DEADLOCK. PROBE_HOLDER: zero, or 1 plus the wait
 	// that the probe must follow. ANSWER, from format version 4 on: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
@@ -1600,10 +1615,16 @@ type GroupMessage struct {
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// PREPARE.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
-	// PREPARED and COMMIT: the timestamp. REQUEST: Hold.timeout_time. ANSWER, for a wait that began before format
-	// version 3: when the message was accepted or the lock became free. EXPIRED: zero, or the remaining time of a
-	// restarted lock wait.
+	// PREPARED and COMMIT: the timestamp. REQUEST, START, STARTED and EXPIRE: the timeout on the owner's clock, or zero.
+	// UPDATE_WAIT: PendingOperation.timeout_time.
 	Timestamp int64 `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// STARTED and EXPIRE: the timeout on the owner's Root.monotonic_time, or zero.
+	MonotonicTime int64 `protobuf:"varint,20,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
+	// REQUEST and START: the timeout as a duration from the arrival, or zero. It is negative if a wait continues after it.
+	// STARTED repeats it.
+	Timeout int64 `protobuf:"varint,21,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// UPDATE_WAIT, and the REQUEST of a SELECT or a LOCK.
+	TimeToDeadline int64 `protobuf:"varint,22,opt,name=time_to_deadline,json=timeToDeadline,proto3" json:"time_to_deadline,omitempty"`
 	// ANSWER.
 	Choice *programpb.Choice `protobuf:"bytes,7,opt,name=choice,proto3" json:"choice,omitempty"`
 	// The ANSWER that grants a message: the position that is compared with GroupCut.sequence.
@@ -1621,8 +1642,7 @@ type GroupMessage struct {
 	// For COMMIT: Transaction.may_have_run_in_source of the prepared starts. For the REQUEST of a SELECT, from format
 	// version 4: the wait counts as begun at the time of the backup.
 	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
-	// From format version 4 on: when the home group sent the REQUEST of a SELECT or a LOCK, a SUBSCRIBE, a PREPARE, the
-	// COMMIT of a sender, or the EXPIRE of a wait on topics. In an ANSWER: when the owner accepted the message.
+	// STARTED: the start of the wait. COMMIT of a sender: the start of the TTLs.
 	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// LOCK_TIMEOUT, RESUMED, and from format version 4 on the REQUEST of a LOCK: the number of restores from which the sender
 	// descends. A further restore invalidates timestamp.
@@ -1699,6 +1719,27 @@ func (x *GroupMessage) GetEffects() []*programpb.Effect {
 func (x *GroupMessage) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetMonotonicTime() int64 {
+	if x != nil {
+		return x.MonotonicTime
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetTimeout() int64 {
+	if x != nil {
+		return x.Timeout
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetTimeToDeadline() int64 {
+	if x != nil {
+		return x.TimeToDeadline
 	}
 	return 0
 }
@@ -2045,6 +2086,8 @@ type RecipientQuery struct {
 	KeyPartIndex uint32 `protobuf:"varint,2,opt,name=key_part_index,json=keyPartIndex,proto3" json:"key_part_index,omitempty"`
 	KeyPart      string `protobuf:"bytes,3,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
 	IsOpen       bool   `protobuf:"varint,4,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	// MessageRetention.deployment, in the answer for an address.
+	Deployment string `protobuf:"bytes,5,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	// From format version 4 on, these replace key_part to ask for any open transaction that has started before start_time
 	// and whose deployment declares the channel or topic of address.
 	Address       []byte `protobuf:"bytes,10,opt,name=address,proto3" json:"address,omitempty"`
@@ -2111,6 +2154,13 @@ func (x *RecipientQuery) GetIsOpen() bool {
 	return false
 }
 
+func (x *RecipientQuery) GetDeployment() string {
+	if x != nil {
+		return x.Deployment
+	}
+	return ""
+}
+
 func (x *RecipientQuery) GetAddress() []byte {
 	if x != nil {
 		return x.Address
@@ -2133,13 +2183,13 @@ type TopicMessage struct {
 	Content    *MessageContent `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
 	Sequence   uint64          `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	ExpiryTime int64           `protobuf:"varint,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
-	// As in StoredMessage. In a SUBSCRIBE, accept_time is Subscriber.start_time.
+	// As in StoredMessage.
 	AcceptTime    int64 `protobuf:"varint,5,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
 	HasDefaultTtl bool  `protobuf:"varint,6,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
-	// Set if expiry_time includes a margin: the microseconds that remain of the TTL.
+	// The duration until expiry_time. It is not positive if that has passed.
 	RemainingTtl int64 `protobuf:"varint,40,opt,name=remaining_ttl,json=remainingTtl,proto3" json:"remaining_ttl,omitempty"`
-	// The owner's log time when it sent a PUBLICATION, from format version 4 on.
-	SendTime int64 `protobuf:"varint,41,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The expiry on Root.monotonic_time if expiry_time includes a margin, and otherwise zero.
+	MonotonicTime int64 `protobuf:"varint,42,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
 	// As in StoredMessage. Another PUBLICATION with the same sequence follows: the committed one, or one with is_discarded.
 	IsPrepared    bool `protobuf:"varint,50,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
 	IsDiscarded   bool `protobuf:"varint,51,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
@@ -2226,9 +2276,9 @@ func (x *TopicMessage) GetRemainingTtl() int64 {
 	return 0
 }
 
-func (x *TopicMessage) GetSendTime() int64 {
+func (x *TopicMessage) GetMonotonicTime() int64 {
 	if x != nil {
-		return x.SendTime
+		return x.MonotonicTime
 	}
 	return 0
 }
@@ -2588,7 +2638,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa9\x0f\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xaf\x0f\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12\x12\n" +
@@ -2619,8 +2669,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\ftimer_budget\x18\x11 \x01(\rR\vtimerBudget\x12\x1f\n" +
 	"\vwake_budget\x18\x12 \x01(\rR\n" +
 	"wakeBudget\x12%\n" +
-	"\x0epauses_answers\x18< \x01(\bR\rpausesAnswers\x12%\n" +
-	"\x0eeviction_bytes\x18Z \x01(\x04R\revictionBytes\x12\x14\n" +
+	"\x0epauses_answers\x18< \x01(\bR\rpausesAnswers\x12+\n" +
+	"\x11message_deletions\x18Z \x03(\x04R\x10messageDeletions\x12\x14\n" +
 	"\x05audit\x18\x13 \x01(\bR\x05audit\x12\x1f\n" +
 	"\vrandom_seed\x18\x14 \x01(\fR\n" +
 	"randomSeed\x12\x1d\n" +
@@ -2714,14 +2764,17 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"may_repeat\x18\x04 \x01(\bR\tmayRepeat\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x81\x06\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xec\x06\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
 	"\toperation\x18\x03 \x01(\v2\x1d.reprise.program.v1.OperationR\toperation\x12!\n" +
 	"\foperation_id\x18\x04 \x01(\rR\voperationId\x124\n" +
 	"\aeffects\x18\x05 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\x12\x1c\n" +
-	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x122\n" +
+	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x12%\n" +
+	"\x0emonotonic_time\x18\x14 \x01(\x03R\rmonotonicTime\x12\x18\n" +
+	"\atimeout\x18\x15 \x01(\x03R\atimeout\x12(\n" +
+	"\x10time_to_deadline\x18\x16 \x01(\x03R\x0etimeToDeadline\x122\n" +
 	"\x06choice\x18\a \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\x12\x1a\n" +
 	"\bsequence\x18\x0e \x01(\x04R\bsequence\x122\n" +
 	"\x05check\x18P \x01(\v2\x1c.reprise.engine.v1.WaitCheckR\x05check\x124\n" +
@@ -2757,16 +2810,19 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x03 \x01(\rR\toperation\x12!\n" +
-	"\ftimeout_time\x18\x04 \x01(\x03R\vtimeoutTime\"\xbd\x01\n" +
+	"\ftimeout_time\x18\x04 \x01(\x03R\vtimeoutTime\"\xdd\x01\n" +
 	"\x0eRecipientQuery\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x04R\amessage\x12$\n" +
 	"\x0ekey_part_index\x18\x02 \x01(\rR\fkeyPartIndex\x12\x19\n" +
 	"\bkey_part\x18\x03 \x01(\tR\akeyPart\x12\x17\n" +
-	"\ais_open\x18\x04 \x01(\bR\x06isOpen\x12\x18\n" +
+	"\ais_open\x18\x04 \x01(\bR\x06isOpen\x12\x1e\n" +
+	"\n" +
+	"deployment\x18\x05 \x01(\tR\n" +
+	"deployment\x12\x18\n" +
 	"\aaddress\x18\n" +
 	" \x01(\fR\aaddress\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\v \x01(\x03R\tstartTime\"\xf7\x02\n" +
+	"start_time\x18\v \x01(\x03R\tstartTime\"\x81\x03\n" +
 	"\fTopicMessage\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2778,8 +2834,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\vaccept_time\x18\x05 \x01(\x03R\n" +
 	"acceptTime\x12&\n" +
 	"\x0fhas_default_ttl\x18\x06 \x01(\bR\rhasDefaultTtl\x12#\n" +
-	"\rremaining_ttl\x18( \x01(\x03R\fremainingTtl\x12\x1b\n" +
-	"\tsend_time\x18) \x01(\x03R\bsendTime\x12\x1f\n" +
+	"\rremaining_ttl\x18( \x01(\x03R\fremainingTtl\x12%\n" +
+	"\x0emonotonic_time\x18* \x01(\x03R\rmonotonicTime\x12\x1f\n" +
 	"\vis_prepared\x182 \x01(\bR\n" +
 	"isPrepared\x12!\n" +
 	"\fis_discarded\x183 \x01(\bR\visDiscarded\"7\n" +
@@ -2822,7 +2878,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe0\b\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe9\t\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2838,7 +2894,11 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_PUBLICATION\x10\v\x12\x1d\n" +
 	"\x19GROUP_MESSAGE_KIND_EXPIRE\x10\f\x12\x1e\n" +
-	"\x1aGROUP_MESSAGE_KIND_EXPIRED\x10\r\x12!\n" +
+	"\x1aGROUP_MESSAGE_KIND_EXPIRED\x10\r\x12\x1c\n" +
+	"\x18GROUP_MESSAGE_KIND_START\x10Z\x12\x1e\n" +
+	"\x1aGROUP_MESSAGE_KIND_STARTED\x10[\x12\"\n" +
+	"\x1eGROUP_MESSAGE_KIND_UPDATE_WAIT\x10\\\x12%\n" +
+	"!GROUP_MESSAGE_KIND_RETURN_REQUEST\x10]\x12!\n" +
 	"\x1dGROUP_MESSAGE_KIND_PROBE_LOCK\x10\x0e\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_PROBE_HOLDER\x10\x0f\x12\x1f\n" +
 	"\x1bGROUP_MESSAGE_KIND_DEADLOCK\x10\x10\x12&\n" +

@@ -82,6 +82,65 @@ func (Phase) EnumDescriptor() ([]byte, []int) {
 	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{0}
 }
 
+type RetentionCause int32
+
+const (
+	RetentionCause_RETENTION_CAUSE_UNSPECIFIED RetentionCause = 0
+	// A part of the key is the ID of an open transaction.
+	RetentionCause_RETENTION_CAUSE_RECIPIENT RetentionCause = 1
+	// The deployment of an open transaction declares the channel or topic.
+	RetentionCause_RETENTION_CAUSE_DEPLOYMENT RetentionCause = 2
+	// A group has not answered whether it has such a transaction.
+	RetentionCause_RETENTION_CAUSE_QUERY RetentionCause = 3
+	// A wait that began within the TTL is delayed.
+	RetentionCause_RETENTION_CAUSE_WAIT RetentionCause = 4
+)
+
+// Enum value maps for RetentionCause.
+var (
+	RetentionCause_name = map[int32]string{
+		0: "RETENTION_CAUSE_UNSPECIFIED",
+		1: "RETENTION_CAUSE_RECIPIENT",
+		2: "RETENTION_CAUSE_DEPLOYMENT",
+		3: "RETENTION_CAUSE_QUERY",
+		4: "RETENTION_CAUSE_WAIT",
+	}
+	RetentionCause_value = map[string]int32{
+		"RETENTION_CAUSE_UNSPECIFIED": 0,
+		"RETENTION_CAUSE_RECIPIENT":   1,
+		"RETENTION_CAUSE_DEPLOYMENT":  2,
+		"RETENTION_CAUSE_QUERY":       3,
+		"RETENTION_CAUSE_WAIT":        4,
+	}
+)
+
+func (x RetentionCause) Enum() *RetentionCause {
+	p := new(RetentionCause)
+	*p = x
+	return p
+}
+
+func (x RetentionCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RetentionCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_engine_v1_state_proto_enumTypes[1].Descriptor()
+}
+
+func (RetentionCause) Type() protoreflect.EnumType {
+	return &file_reprise_engine_v1_state_proto_enumTypes[1]
+}
+
+func (x RetentionCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RetentionCause.Descriptor instead.
+func (RetentionCause) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{1}
+}
+
 // Root holds the scalars and the short lists of the state.
 type Root struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -96,6 +155,8 @@ type Root struct {
 	OverdueTransactionCount uint64 `protobuf:"varint,100,opt,name=overdue_transaction_count,json=overdueTransactionCount,proto3" json:"overdue_transaction_count,omitempty"`
 	// The transactions with a cancellation.
 	CancellationCount uint64 `protobuf:"varint,101,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
+	// The queue of timers whose turn the budget of the last entry has prevented.
+	NextTimerQueue uint32 `protobuf:"varint,46,opt,name=next_timer_queue,json=nextTimerQueue,proto3" json:"next_timer_queue,omitempty"`
 	// The hybrid logical clock.
 	Clock int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The last number given to a transaction, message, waiter or subscription.
@@ -131,8 +192,6 @@ type Root struct {
 	LastVersion2HistorySequence uint64 `protobuf:"varint,21,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
 	// The sequence of the last publication that this group has accepted under format version 3.
 	PublicationSequence uint64 `protobuf:"varint,30,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
-	// The due time of the timer of the retention queue, or zero.
-	RetentionTimerTime int64 `protobuf:"varint,60,opt,name=retention_timer_time,json=retentionTimerTime,proto3" json:"retention_timer_time,omitempty"`
 	// The deadline at which the scan for the lock waits of format version 2 continues.
 	ConvertedScanDeadline uint64 `protobuf:"varint,70,opt,name=converted_scan_deadline,json=convertedScanDeadline,proto3" json:"converted_scan_deadline,omitempty"`
 	// Set from the raise of a converted group to format version 4 until a MessageRepair with is_complete.
@@ -211,6 +270,13 @@ func (x *Root) GetOverdueTransactionCount() uint64 {
 func (x *Root) GetCancellationCount() uint64 {
 	if x != nil {
 		return x.CancellationCount
+	}
+	return 0
+}
+
+func (x *Root) GetNextTimerQueue() uint32 {
+	if x != nil {
+		return x.NextTimerQueue
 	}
 	return 0
 }
@@ -351,13 +417,6 @@ func (x *Root) GetLastVersion2HistorySequence() uint64 {
 func (x *Root) GetPublicationSequence() uint64 {
 	if x != nil {
 		return x.PublicationSequence
-	}
-	return 0
-}
-
-func (x *Root) GetRetentionTimerTime() int64 {
-	if x != nil {
-		return x.RetentionTimerTime
 	}
 	return 0
 }
@@ -605,11 +664,8 @@ type Stream struct {
 	LastAcknowledged    uint64                 `protobuf:"varint,2,opt,name=last_acknowledged,json=lastAcknowledged,proto3" json:"last_acknowledged,omitempty"`
 	LastReceived        uint64                 `protobuf:"varint,3,opt,name=last_received,json=lastReceived,proto3" json:"last_received,omitempty"`
 	UnacknowledgedBytes uint64                 `protobuf:"varint,4,opt,name=unacknowledged_bytes,json=unacknowledgedBytes,proto3" json:"unacknowledged_bytes,omitempty"`
-	// The time of the barrier that the group has not answered, or zero.
-	PendingBarrierTime int64 `protobuf:"varint,5,opt,name=pending_barrier_time,json=pendingBarrierTime,proto3" json:"pending_barrier_time,omitempty"`
-	// Everything that the group had sent before this group's log reached this time has arrived.
-	PassedBarrierTime int64 `protobuf:"varint,6,opt,name=passed_barrier_time,json=passedBarrierTime,proto3" json:"passed_barrier_time,omitempty"`
-	// Root.clock when those two barriers were sent. A transaction of the group that is still prepared in this one commits
+	// Root.clock at the unanswered barrier, or zero, and at the last answered one.
+	// A transaction of the group that is still prepared in this one commits
 	// above passed_barrier_clock.
 	PendingBarrierClock int64 `protobuf:"varint,20,opt,name=pending_barrier_clock,json=pendingBarrierClock,proto3" json:"pending_barrier_clock,omitempty"`
 	PassedBarrierClock  int64 `protobuf:"varint,21,opt,name=passed_barrier_clock,json=passedBarrierClock,proto3" json:"passed_barrier_clock,omitempty"`
@@ -675,20 +731,6 @@ func (x *Stream) GetLastReceived() uint64 {
 func (x *Stream) GetUnacknowledgedBytes() uint64 {
 	if x != nil {
 		return x.UnacknowledgedBytes
-	}
-	return 0
-}
-
-func (x *Stream) GetPendingBarrierTime() int64 {
-	if x != nil {
-		return x.PendingBarrierTime
-	}
-	return 0
-}
-
-func (x *Stream) GetPassedBarrierTime() int64 {
-	if x != nil {
-		return x.PassedBarrierTime
 	}
 	return 0
 }
@@ -1727,15 +1769,20 @@ type PendingOperation struct {
 	Id     uint32                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind   programpb.OperationKind `protobuf:"varint,2,opt,name=kind,proto3,enum=reprise.program.v1.OperationKind" json:"kind,omitempty"`
 	Digest uint64                  `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The groups that were sent a request for it.
-	Groups      []uint32    `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	TimeoutTime int64       `protobuf:"varint,5,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
+	// The groups that were sent a request for it, and have not answered with a timeout.
+	Groups []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// While it has groups, they decide its timeout, and this is the home's estimate.
+	TimeoutTime int64 `protobuf:"varint,5,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
+	// The same on Root.monotonic_time if timeout_time includes a margin, and otherwise zero.
+	MonotonicTimeoutTime int64 `protobuf:"varint,30,opt,name=monotonic_timeout_time,json=monotonicTimeoutTime,proto3" json:"monotonic_timeout_time,omitempty"`
+	// timeout_time is Operation.timeout_time, which each owner compares with its own clock.
+	HasFixedTimeout bool `protobuf:"varint,31,opt,name=has_fixed_timeout,json=hasFixedTimeout,proto3" json:"has_fixed_timeout,omitempty"`
+	// A sleep that is its transaction's only operation.
+	IsSoleSleep bool        `protobuf:"varint,32,opt,name=is_sole_sleep,json=isSoleSleep,proto3" json:"is_sole_sleep,omitempty"`
 	Endpoint    string      `protobuf:"bytes,6,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	Body        []byte      `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
 	Claimed     bool        `protobuf:"varint,8,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	Fetch       *FetchState `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	// After timeout_time: the groups that have not yet confirmed that they have no earlier answer.
-	UnconfirmedGroups []uint32 `protobuf:"varint,10,rep,packed,name=unconfirmed_groups,json=unconfirmedGroups,proto3" json:"unconfirmed_groups,omitempty"`
 	// Operation.fetch_id if the transaction has uses_fetch_ids.
 	FetchId uint64 `protobuf:"fixed64,15,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// If the source cluster of a restore has run the transaction, it may have sent this request under another idempotency
@@ -1816,6 +1863,27 @@ func (x *PendingOperation) GetTimeoutTime() int64 {
 	return 0
 }
 
+func (x *PendingOperation) GetMonotonicTimeoutTime() int64 {
+	if x != nil {
+		return x.MonotonicTimeoutTime
+	}
+	return 0
+}
+
+func (x *PendingOperation) GetHasFixedTimeout() bool {
+	if x != nil {
+		return x.HasFixedTimeout
+	}
+	return false
+}
+
+func (x *PendingOperation) GetIsSoleSleep() bool {
+	if x != nil {
+		return x.IsSoleSleep
+	}
+	return false
+}
+
 func (x *PendingOperation) GetEndpoint() string {
 	if x != nil {
 		return x.Endpoint
@@ -1840,13 +1908,6 @@ func (x *PendingOperation) GetClaimed() bool {
 func (x *PendingOperation) GetFetch() *FetchState {
 	if x != nil {
 		return x.Fetch
-	}
-	return nil
-}
-
-func (x *PendingOperation) GetUnconfirmedGroups() []uint32 {
-	if x != nil {
-		return x.UnconfirmedGroups
 	}
 	return nil
 }
@@ -1955,7 +2016,7 @@ type Hold struct {
 	Operation *programpb.Operation `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
 	// The position in the queue of waiters. Zero once granted.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// RESERVE and READ wait for the transactions prepared at or below this timestamp.
+	// RESERVE and READ, and a LOCK whose timeout has passed, wait for the transactions that may commit by this timestamp.
 	BlockingTimestamp int64 `protobuf:"varint,3,opt,name=blocking_timestamp,json=blockingTimestamp,proto3" json:"blocking_timestamp,omitempty"`
 	// The sequence of the channel message that a SELECT was granted.
 	Message uint64 `protobuf:"varint,4,opt,name=message,proto3" json:"message,omitempty"`
@@ -2051,11 +2112,8 @@ type LockState struct {
 	LastHolder uint64 `protobuf:"varint,5,opt,name=last_holder,json=lastHolder,proto3" json:"last_holder,omitempty"`
 	// A continuation serves the waiters.
 	HasContinuation bool `protobuf:"varint,6,opt,name=has_continuation,json=hasContinuation,proto3" json:"has_continuation,omitempty"`
-	// Since these times the lock has always had a holder or a waiter, and an exclusive one.
-	BusyTime          int64 `protobuf:"varint,11,opt,name=busy_time,json=busyTime,proto3" json:"busy_time,omitempty"`
-	ExclusiveBusyTime int64 `protobuf:"varint,12,opt,name=exclusive_busy_time,json=exclusiveBusyTime,proto3" json:"exclusive_busy_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LockState) Reset() {
@@ -2130,20 +2188,6 @@ func (x *LockState) GetHasContinuation() bool {
 	return false
 }
 
-func (x *LockState) GetBusyTime() int64 {
-	if x != nil {
-		return x.BusyTime
-	}
-	return 0
-}
-
-func (x *LockState) GetExclusiveBusyTime() int64 {
-	if x != nil {
-		return x.ExclusiveBusyTime
-	}
-	return 0
-}
-
 // StoredMessage is a channel message, a publication retained by its owner, or a subscriber's copy.
 type StoredMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2160,21 +2204,23 @@ type StoredMessage struct {
 	Listed bool `protobuf:"varint,7,opt,name=listed,proto3" json:"listed,omitempty"`
 	// The time that is compared with Hold.timeout_time. Zero precedes every timeout.
 	AcceptTime int64 `protobuf:"varint,8,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
+	// If it is above accept_time: the time since which a returned channel message has been available again.
+	ReturnTime int64 `protobuf:"varint,12,opt,name=return_time,json=returnTime,proto3" json:"return_time,omitempty"`
+	// For a copy: the expiry on the owner's two clocks. accept_time is the owner's too, and expiry_time this group's.
+	OriginExpiryTime    int64 `protobuf:"varint,13,opt,name=origin_expiry_time,json=originExpiryTime,proto3" json:"origin_expiry_time,omitempty"`
+	OriginMonotonicTime int64 `protobuf:"varint,15,opt,name=origin_monotonic_time,json=originMonotonicTime,proto3" json:"origin_monotonic_time,omitempty"`
+	// A copy from another group outlasts expiry_time until that group has confirmed origin_expiry_time.
+	AwaitsOwner bool `protobuf:"varint,16,opt,name=awaits_owner,json=awaitsOwner,proto3" json:"awaits_owner,omitempty"`
+	// Set once the message outlasts its TTL.
+	Retention *MessageRetention `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The message outlasts expiry_time while a part of its key is the ID of an open transaction.
 	HasDefaultTtl bool `protobuf:"varint,9,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
 	// The original number of consumers if it exceeds 1 and has_default_ttl is set. From format version 4.
 	ConsumerCount uint32 `protobuf:"varint,40,opt,name=consumer_count,json=consumerCount,proto3" json:"consumer_count,omitempty"`
-	// The lowest position of a waiter that has not taken a message of this key because of this
-	// message's wake-up, or zero.
-	FirstDeferredPosition uint64 `protobuf:"varint,10,opt,name=first_deferred_position,json=firstDeferredPosition,proto3" json:"first_deferred_position,omitempty"`
 	// For a publication at its owner: its sequence minus its number.
 	SequenceOffset uint64 `protobuf:"varint,11,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
 	// Its sender is undecided, so it has neither a payload nor an expiry_time. From format version 4.
-	IsPrepared bool `protobuf:"varint,50,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
-	// An expired channel message that is listed only for delayed waits. From format version 4.
-	IsRetained bool `protobuf:"varint,51,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
-	// A subscriber has passed this prepared publication without a copy of it. From format version 4.
-	IsOvertaken   bool `protobuf:"varint,52,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
+	IsPrepared    bool `protobuf:"varint,50,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2265,6 +2311,41 @@ func (x *StoredMessage) GetAcceptTime() int64 {
 	return 0
 }
 
+func (x *StoredMessage) GetReturnTime() int64 {
+	if x != nil {
+		return x.ReturnTime
+	}
+	return 0
+}
+
+func (x *StoredMessage) GetOriginExpiryTime() int64 {
+	if x != nil {
+		return x.OriginExpiryTime
+	}
+	return 0
+}
+
+func (x *StoredMessage) GetOriginMonotonicTime() int64 {
+	if x != nil {
+		return x.OriginMonotonicTime
+	}
+	return 0
+}
+
+func (x *StoredMessage) GetAwaitsOwner() bool {
+	if x != nil {
+		return x.AwaitsOwner
+	}
+	return false
+}
+
+func (x *StoredMessage) GetRetention() *MessageRetention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 func (x *StoredMessage) GetHasDefaultTtl() bool {
 	if x != nil {
 		return x.HasDefaultTtl
@@ -2275,13 +2356,6 @@ func (x *StoredMessage) GetHasDefaultTtl() bool {
 func (x *StoredMessage) GetConsumerCount() uint32 {
 	if x != nil {
 		return x.ConsumerCount
-	}
-	return 0
-}
-
-func (x *StoredMessage) GetFirstDeferredPosition() uint64 {
-	if x != nil {
-		return x.FirstDeferredPosition
 	}
 	return 0
 }
@@ -2300,18 +2374,74 @@ func (x *StoredMessage) GetIsPrepared() bool {
 	return false
 }
 
-func (x *StoredMessage) GetIsRetained() bool {
-	if x != nil {
-		return x.IsRetained
-	}
-	return false
+// MessageRetention tells operators why a message outlasts its TTL.
+type MessageRetention struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Cause       RetentionCause         `protobuf:"varint,1,opt,name=cause,proto3,enum=reprise.engine.v1.RetentionCause" json:"cause,omitempty"`
+	Group       uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Transaction string                 `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// A prefix of its ID.
+	Deployment    string `protobuf:"bytes,4,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StoredMessage) GetIsOvertaken() bool {
+func (x *MessageRetention) Reset() {
+	*x = MessageRetention{}
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageRetention) ProtoMessage() {}
+
+func (x *MessageRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	if x != nil {
-		return x.IsOvertaken
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageRetention.ProtoReflect.Descriptor instead.
+func (*MessageRetention) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MessageRetention) GetCause() RetentionCause {
+	if x != nil {
+		return x.Cause
+	}
+	return RetentionCause_RETENTION_CAUSE_UNSPECIFIED
+}
+
+func (x *MessageRetention) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *MessageRetention) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
+}
+
+func (x *MessageRetention) GetDeployment() string {
+	if x != nil {
+		return x.Deployment
+	}
+	return ""
 }
 
 // Subscription is this group's interest in a topic key.
@@ -2327,7 +2457,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2469,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2482,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscription) GetGeneration() uint64 {
@@ -2386,7 +2516,7 @@ type Subscribers struct {
 
 func (x *Subscribers) Reset() {
 	*x = Subscribers{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2528,7 @@ func (x *Subscribers) String() string {
 func (*Subscribers) ProtoMessage() {}
 
 func (x *Subscribers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2541,7 @@ func (x *Subscribers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribers.ProtoReflect.Descriptor instead.
 func (*Subscribers) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Subscribers) GetSubscribers() []*Subscriber {
@@ -2427,7 +2557,7 @@ type Subscriber struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The retained publications from this sequence on have not been sent. Zero once the subscriber has caught up.
 	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	// When the first wait of the subscription began, or zero.
+	// When its SUBSCRIBE arrived.
 	StartTime     int64 `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2435,7 +2565,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2577,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2590,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Subscriber) GetGroup() uint32 {
@@ -2495,14 +2625,15 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xf4\v\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xec\v\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
 	"\x15monotonic_timer_count\x18) \x01(\x04R\x13monotonicTimerCount\x12.\n" +
 	"\x13deferred_walk_count\x18- \x01(\x04R\x11deferredWalkCount\x12:\n" +
 	"\x19overdue_transaction_count\x18d \x01(\x04R\x17overdueTransactionCount\x12-\n" +
-	"\x12cancellation_count\x18e \x01(\x04R\x11cancellationCount\x12\x14\n" +
+	"\x12cancellation_count\x18e \x01(\x04R\x11cancellationCount\x12(\n" +
+	"\x10next_timer_queue\x18. \x01(\rR\x0enextTimerQueue\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12)\n" +
 	"\x10history_sequence\x18\x04 \x01(\x04R\x0fhistorySequence\x12!\n" +
@@ -2525,8 +2656,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"map_fields\x18\x8c\x01 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\tmapFields\x12I\n" +
 	"\x10past_activations\x18\x8d\x01 \x03(\v2\x1d.reprise.engine.v1.ActivationR\x0fpastActivations\x12C\n" +
 	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\x121\n" +
-	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x120\n" +
-	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\x126\n" +
+	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x126\n" +
 	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
 	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\x12,\n" +
 	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\xaf\a\n" +
@@ -2554,14 +2684,12 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x12has_uncertain_keys\x18\x11 \x01(\bR\x10hasUncertainKeys\x12#\n" +
 	"\rdecision_time\x18\x12 \x01(\x03R\fdecisionTime\x125\n" +
 	"\x17has_held_uncertain_keys\x18\x13 \x01(\bR\x14hasHeldUncertainKeys\x12*\n" +
-	"\x11is_resumption_due\x18\x14 \x01(\bR\x0fisResumptionDue\"\xcb\x03\n" +
+	"\x11is_resumption_due\x18\x14 \x01(\bR\x0fisResumptionDue\"\xe9\x02\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
 	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\x121\n" +
-	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\x120\n" +
-	"\x14pending_barrier_time\x18\x05 \x01(\x03R\x12pendingBarrierTime\x12.\n" +
-	"\x13passed_barrier_time\x18\x06 \x01(\x03R\x11passedBarrierTime\x122\n" +
+	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\x122\n" +
 	"\x15pending_barrier_clock\x18\x14 \x01(\x03R\x13pendingBarrierClock\x120\n" +
 	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12!\n" +
 	"\fhas_version4\x18\x16 \x01(\bR\vhasVersion4\x124\n" +
@@ -2671,19 +2799,20 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
-	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\x9e\x04\n" +
+	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xf5\x04\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06groups\x18\x04 \x03(\rR\x06groups\x12!\n" +
-	"\ftimeout_time\x18\x05 \x01(\x03R\vtimeoutTime\x12\x1a\n" +
+	"\ftimeout_time\x18\x05 \x01(\x03R\vtimeoutTime\x124\n" +
+	"\x16monotonic_timeout_time\x18\x1e \x01(\x03R\x14monotonicTimeoutTime\x12*\n" +
+	"\x11has_fixed_timeout\x18\x1f \x01(\bR\x0fhasFixedTimeout\x12\"\n" +
+	"\ris_sole_sleep\x18  \x01(\bR\visSoleSleep\x12\x1a\n" +
 	"\bendpoint\x18\x06 \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\a \x01(\fR\x04body\x12\x18\n" +
 	"\aclaimed\x18\b \x01(\bR\aclaimed\x123\n" +
-	"\x05fetch\x18\t \x01(\v2\x1d.reprise.engine.v1.FetchStateR\x05fetch\x12-\n" +
-	"\x12unconfirmed_groups\x18\n" +
-	" \x03(\rR\x11unconfirmedGroups\x12\x19\n" +
+	"\x05fetch\x18\t \x01(\v2\x1d.reprise.engine.v1.FetchStateR\x05fetch\x12\x19\n" +
 	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\x12*\n" +
 	"\x11has_uncertain_key\x18\x10 \x01(\bR\x0fhasUncertainKey\x12#\n" +
 	"\rfetch_timeout\x18\x11 \x01(\x03R\ffetchTimeout\x12-\n" +
@@ -2700,7 +2829,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\x04R\amessage\x12!\n" +
 	"\ftimeout_time\x18\x05 \x01(\x03R\vtimeoutTime\x12\x1f\n" +
 	"\vis_rejected\x18\x06 \x01(\bR\n" +
-	"isRejected\"\xce\x02\n" +
+	"isRejected\"\x81\x02\n" +
 	"\tLockState\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x01 \x01(\rR\tholdCount\x120\n" +
@@ -2709,9 +2838,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x16exclusive_release_time\x18\x04 \x01(\x03R\x14exclusiveReleaseTime\x12\x1f\n" +
 	"\vlast_holder\x18\x05 \x01(\x04R\n" +
 	"lastHolder\x12)\n" +
-	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12\x1b\n" +
-	"\tbusy_time\x18\v \x01(\x03R\bbusyTime\x12.\n" +
-	"\x13exclusive_busy_time\x18\f \x01(\x03R\x11exclusiveBusyTime\"\xc4\x04\n" +
+	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\"\xb1\x05\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -2723,17 +2850,25 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x06waking\x18\x06 \x01(\bR\x06waking\x12\x16\n" +
 	"\x06listed\x18\a \x01(\bR\x06listed\x12\x1f\n" +
 	"\vaccept_time\x18\b \x01(\x03R\n" +
-	"acceptTime\x12&\n" +
+	"acceptTime\x12\x1f\n" +
+	"\vreturn_time\x18\f \x01(\x03R\n" +
+	"returnTime\x12,\n" +
+	"\x12origin_expiry_time\x18\r \x01(\x03R\x10originExpiryTime\x122\n" +
+	"\x15origin_monotonic_time\x18\x0f \x01(\x03R\x13originMonotonicTime\x12!\n" +
+	"\fawaits_owner\x18\x10 \x01(\bR\vawaitsOwner\x12A\n" +
+	"\tretention\x18\x0e \x01(\v2#.reprise.engine.v1.MessageRetentionR\tretention\x12&\n" +
 	"\x0fhas_default_ttl\x18\t \x01(\bR\rhasDefaultTtl\x12%\n" +
-	"\x0econsumer_count\x18( \x01(\rR\rconsumerCount\x126\n" +
-	"\x17first_deferred_position\x18\n" +
-	" \x01(\x04R\x15firstDeferredPosition\x12'\n" +
+	"\x0econsumer_count\x18( \x01(\rR\rconsumerCount\x12'\n" +
 	"\x0fsequence_offset\x18\v \x01(\x04R\x0esequenceOffset\x12\x1f\n" +
 	"\vis_prepared\x182 \x01(\bR\n" +
-	"isPrepared\x12\x1f\n" +
-	"\vis_retained\x183 \x01(\bR\n" +
-	"isRetained\x12!\n" +
-	"\fis_overtaken\x184 \x01(\bR\visOvertaken\"}\n" +
+	"isPrepared\"\xa3\x01\n" +
+	"\x10MessageRetention\x127\n" +
+	"\x05cause\x18\x01 \x01(\x0e2!.reprise.engine.v1.RetentionCauseR\x05cause\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12 \n" +
+	"\vtransaction\x18\x03 \x01(\tR\vtransaction\x12\x1e\n" +
+	"\n" +
+	"deployment\x18\x04 \x01(\tR\n" +
+	"deployment\"}\n" +
 	"\fSubscription\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2756,7 +2891,13 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0ePHASE_FINISHED\x10\x01\x12\x12\n" +
 	"\x0ePHASE_ABORTING\x10\x02\x12\x0e\n" +
 	"\n" +
-	"PHASE_HELD\x10\x03B?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"PHASE_HELD\x10\x03*\xa5\x01\n" +
+	"\x0eRetentionCause\x12\x1f\n" +
+	"\x1bRETENTION_CAUSE_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19RETENTION_CAUSE_RECIPIENT\x10\x01\x12\x1e\n" +
+	"\x1aRETENTION_CAUSE_DEPLOYMENT\x10\x02\x12\x19\n" +
+	"\x15RETENTION_CAUSE_QUERY\x10\x03\x12\x18\n" +
+	"\x14RETENTION_CAUSE_WAIT\x10\x04B?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_state_proto_rawDescOnce sync.Once
@@ -2770,90 +2911,94 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 	return file_reprise_engine_v1_state_proto_rawDescData
 }
 
-var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(Phase)(0),                    // 0: reprise.engine.v1.Phase
-	(*Root)(nil),                  // 1: reprise.engine.v1.Root
-	(*Restoration)(nil),           // 2: reprise.engine.v1.Restoration
-	(*Stream)(nil),                // 3: reprise.engine.v1.Stream
-	(*Activation)(nil),            // 4: reprise.engine.v1.Activation
-	(*Deployment)(nil),            // 5: reprise.engine.v1.Deployment
-	(*Transaction)(nil),           // 6: reprise.engine.v1.Transaction
-	(*UnconfirmedReceipt)(nil),    // 7: reprise.engine.v1.UnconfirmedReceipt
-	(*DeadlineExtension)(nil),     // 8: reprise.engine.v1.DeadlineExtension
-	(*StoppedTimer)(nil),          // 9: reprise.engine.v1.StoppedTimer
-	(*DeadlockCheck)(nil),         // 10: reprise.engine.v1.DeadlockCheck
-	(*Ending)(nil),                // 11: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),      // 12: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),         // 13: reprise.engine.v1.Participation
-	(*Hold)(nil),                  // 14: reprise.engine.v1.Hold
-	(*LockState)(nil),             // 15: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),         // 16: reprise.engine.v1.StoredMessage
-	(*Subscription)(nil),          // 17: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),           // 18: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),            // 19: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),             // 20: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),             // 21: reprise.engine.v1.BackupCut
-	(*ShardMap)(nil),              // 22: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),         // 23: reprise.engine.v1.Configuration
-	(*programpb.MapSchema)(nil),   // 24: reprise.program.v1.MapSchema
-	(UncertainKeyPolicy)(0),       // 25: reprise.engine.v1.UncertainKeyPolicy
-	(*EndpointPolicy)(nil),        // 26: reprise.engine.v1.EndpointPolicy
-	(*programpb.Manifest)(nil),    // 27: reprise.program.v1.Manifest
-	(*programpb.SentRequest)(nil), // 28: reprise.program.v1.SentRequest
-	(*Cancellation)(nil),          // 29: reprise.engine.v1.Cancellation
-	(*Start)(nil),                 // 30: reprise.engine.v1.Start
-	(*programpb.SelectCase)(nil),  // 31: reprise.program.v1.SelectCase
-	(*programpb.Choice)(nil),      // 32: reprise.program.v1.Choice
-	(*Failure)(nil),               // 33: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),  // 34: reprise.program.v1.OperationKind
-	(*FetchState)(nil),            // 35: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),      // 36: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),   // 37: reprise.program.v1.Operation
-	(*MessageContent)(nil),        // 38: reprise.engine.v1.MessageContent
+	(RetentionCause)(0),           // 1: reprise.engine.v1.RetentionCause
+	(*Root)(nil),                  // 2: reprise.engine.v1.Root
+	(*Restoration)(nil),           // 3: reprise.engine.v1.Restoration
+	(*Stream)(nil),                // 4: reprise.engine.v1.Stream
+	(*Activation)(nil),            // 5: reprise.engine.v1.Activation
+	(*Deployment)(nil),            // 6: reprise.engine.v1.Deployment
+	(*Transaction)(nil),           // 7: reprise.engine.v1.Transaction
+	(*UnconfirmedReceipt)(nil),    // 8: reprise.engine.v1.UnconfirmedReceipt
+	(*DeadlineExtension)(nil),     // 9: reprise.engine.v1.DeadlineExtension
+	(*StoppedTimer)(nil),          // 10: reprise.engine.v1.StoppedTimer
+	(*DeadlockCheck)(nil),         // 11: reprise.engine.v1.DeadlockCheck
+	(*Ending)(nil),                // 12: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),      // 13: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),         // 14: reprise.engine.v1.Participation
+	(*Hold)(nil),                  // 15: reprise.engine.v1.Hold
+	(*LockState)(nil),             // 16: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),         // 17: reprise.engine.v1.StoredMessage
+	(*MessageRetention)(nil),      // 18: reprise.engine.v1.MessageRetention
+	(*Subscription)(nil),          // 19: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),           // 20: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),            // 21: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),             // 22: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),             // 23: reprise.engine.v1.BackupCut
+	(*ShardMap)(nil),              // 24: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),         // 25: reprise.engine.v1.Configuration
+	(*programpb.MapSchema)(nil),   // 26: reprise.program.v1.MapSchema
+	(UncertainKeyPolicy)(0),       // 27: reprise.engine.v1.UncertainKeyPolicy
+	(*EndpointPolicy)(nil),        // 28: reprise.engine.v1.EndpointPolicy
+	(*programpb.Manifest)(nil),    // 29: reprise.program.v1.Manifest
+	(*programpb.SentRequest)(nil), // 30: reprise.program.v1.SentRequest
+	(*Cancellation)(nil),          // 31: reprise.engine.v1.Cancellation
+	(*Start)(nil),                 // 32: reprise.engine.v1.Start
+	(*programpb.SelectCase)(nil),  // 33: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),      // 34: reprise.program.v1.Choice
+	(*Failure)(nil),               // 35: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),  // 36: reprise.program.v1.OperationKind
+	(*FetchState)(nil),            // 37: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),      // 38: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),   // 39: reprise.program.v1.Operation
+	(*MessageContent)(nil),        // 40: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
-	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
-	5,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
-	20, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
-	21, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
-	22, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
-	23, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
-	24, // 7: reprise.engine.v1.Root.map_fields:type_name -> reprise.program.v1.MapSchema
-	4,  // 8: reprise.engine.v1.Root.past_activations:type_name -> reprise.engine.v1.Activation
-	2,  // 9: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
-	25, // 10: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	26, // 11: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	27, // 12: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	4,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
+	6,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
+	22, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
+	23, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	3,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
+	24, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
+	25, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
+	26, // 7: reprise.engine.v1.Root.map_fields:type_name -> reprise.program.v1.MapSchema
+	5,  // 8: reprise.engine.v1.Root.past_activations:type_name -> reprise.engine.v1.Activation
+	3,  // 9: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
+	27, // 10: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	28, // 11: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	29, // 12: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 13: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	12, // 14: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	28, // 15: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
-	29, // 16: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
-	30, // 17: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
-	11, // 18: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	9,  // 19: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	31, // 20: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	32, // 21: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
-	10, // 22: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	12, // 23: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	8,  // 24: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	7,  // 25: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	33, // 26: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	33, // 27: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
-	34, // 28: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	35, // 29: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	14, // 30: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	36, // 31: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	37, // 32: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	38, // 33: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	19, // 34: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	13, // 14: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	30, // 15: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
+	31, // 16: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
+	32, // 17: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
+	12, // 18: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	10, // 19: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	33, // 20: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	34, // 21: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	11, // 22: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	13, // 23: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	9,  // 24: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	8,  // 25: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	35, // 26: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	35, // 27: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	36, // 28: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	37, // 29: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	15, // 30: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	38, // 31: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	39, // 32: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	40, // 33: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	18, // 34: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
+	1,  // 35: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
+	21, // 36: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2870,8 +3015,8 @@ func file_reprise_engine_v1_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_state_proto_rawDesc), len(file_reprise_engine_v1_state_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -303,8 +303,10 @@ type Operation struct {
 	Exclusive bool          `protobuf:"varint,6,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	Cases     []*SelectCase `protobuf:"bytes,7,rep,name=cases,proto3" json:"cases,omitempty"`
 	// For SELECT, LOCK and FETCH. Zero means no timeout.
-	Timeout  int64  `protobuf:"varint,8,opt,name=timeout,proto3" json:"timeout,omitempty"`
-	Endpoint string `protobuf:"bytes,9,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Timeout int64 `protobuf:"varint,8,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// For SELECT: a fixed end of the wait, or zero. If it precedes timeout, the Choice of the timeout has it as its number.
+	TimeoutTime int64  `protobuf:"varint,20,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
+	Endpoint    string `protobuf:"bytes,9,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// The JSON request body of a FETCH.
 	Body []byte `protobuf:"bytes,10,opt,name=body,proto3" json:"body,omitempty"`
 	// Identifies a FETCH within its transaction independently of id, and so of the order of the choices. digest does not
@@ -404,6 +406,13 @@ func (x *Operation) GetCases() []*SelectCase {
 func (x *Operation) GetTimeout() int64 {
 	if x != nil {
 		return x.Timeout
+	}
+	return 0
+}
+
+func (x *Operation) GetTimeoutTime() int64 {
+	if x != nil {
+		return x.TimeoutTime
 	}
 	return 0
 }
@@ -1945,7 +1954,7 @@ var File_reprise_program_v1_program_proto protoreflect.FileDescriptor
 
 const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
-	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xfb\x03\n" +
+	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\x9e\x04\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1954,7 +1963,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x1c\n" +
 	"\texclusive\x18\x06 \x01(\bR\texclusive\x124\n" +
 	"\x05cases\x18\a \x03(\v2\x1e.reprise.program.v1.SelectCaseR\x05cases\x12\x18\n" +
-	"\atimeout\x18\b \x01(\x03R\atimeout\x12\x1a\n" +
+	"\atimeout\x18\b \x01(\x03R\atimeout\x12!\n" +
+	"\ftimeout_time\x18\x14 \x01(\x03R\vtimeoutTime\x12\x1a\n" +
 	"\bendpoint\x18\t \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\n" +
 	" \x01(\fR\x04body\x12\x19\n" +

@@ -50,6 +50,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeoutTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ContinuedOperation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContinuedOperation))
 		i--
@@ -1567,6 +1574,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.ContinuedOperation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContinuedOperation))
 	}
+	if m.TimeoutTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeoutTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2483,6 +2493,25 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContinuedOperation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutTime", wireType)
+			}
+			m.TimeoutTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6475,6 +6504,25 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContinuedOperation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutTime", wireType)
+			}
+			m.TimeoutTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

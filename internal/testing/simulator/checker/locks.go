@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -10,109 +9,36 @@ import (
 
 // lockWait is what the log of a key's owner has shown of a lock request.
 type lockWait struct {
-	// hasArrived is set once the owner has applied the request from another group.
-	hasArrived bool
-	// arrivalTime is the owner's time of that entry.
-	arrivalTime int64
-	// followsEarlierRequest is set if a request from before its start was still queued after its arrival, or held the
-	// lock beyond its timeout.
-	followsEarlierRequest bool
+	// isOverdue is set once the owner's clock has passed the timeout.
+	isOverdue bool
+	// mustBeGranted is set if every other transaction that had requested the lock had committed by then.
+	mustBeGranted bool
 	// mustTimeOut is set if another transaction still held the lock when the owner's clock had passed the timeout.
 	mustTimeOut bool
 }
 
-// noteLockArrivals is called before the group applies chunks.
-func (c *Checker) noteLockArrivals(g *groupLog, chunks []*enginepb.Chunk) {
-	appliedCounts := make([]uint64, len(c.groups))
-	for _, chunk := range chunks {
-		if chunk.Sequence != g.state.GetStream(int(chunk.Group)).LastReceived+appliedCounts[chunk.Group]+1 {
-			continue
-		}
-		appliedCounts[chunk.Group]++
-		var content enginepb.ChunkContent
-		decodeMessage(chunk.Content, &content)
-		for _, message := range content.Messages {
-			if message.Operation.GetKind() == programpb.OperationKind_OPERATION_KIND_LOCK {
-				c.noteLockArrival(c.groups[chunk.Group], g, message)
-			}
-		}
-	}
-}
-
-func (c *Checker) noteLockArrival(home, owner *groupLog, request *enginepb.GroupMessage) {
-	stored := home.state.FindTransaction(request.Transaction)
-	if stored == nil {
-		return
-	}
-	for _, wait := range c.transactions[stored.Id].locks {
-		if wait.Id == request.Operation.Id {
-			wait.hasArrived, wait.arrivalTime, wait.requestEntry = true, owner.time.wall, c.entryCount
-		}
-	}
-}
-
-// markLostLockWaits is called when the owner g has the time of an entry, but has not applied its commands.
-func (c *Checker) markLostLockWaits(g *groupLog) {
+// markOverdueLockWaits is called when the owner g has the time of an entry, but has not applied its commands.
+func (c *Checker) markOverdueLockWaits(g *groupLog) {
 	for _, home := range c.groups {
 		for _, t := range home.openTransactions {
 			for _, wait := range t.locks {
-				isQueued := wait.choice == nil && c.getOwner(wait.Address) == g.group && (wait.hasArrived || home == g)
-				if isQueued && wait.hasArrived && !wait.followsEarlierRequest {
-					wait.followsEarlierRequest = c.hasEarlierRequest(wait, g)
+				arrival, hasArrived := wait.getArrival(g.group)
+				if wait.choice != nil || c.getOwner(wait.Address) != g.group || !hasArrived {
+					continue
 				}
-				isOverdue := g.time.wall >= wait.latestStartTime+wait.getOwnerTimeout(g.group)
-				if isOverdue && !isQueued && wait.choice == nil && c.getOwner(wait.Address) == g.group {
-					wait.followsEarlierRequest = wait.followsEarlierRequest || c.hasEarlierHolder(wait)
+				if !wait.isOverdue && arrival.start.getOverdueTime(arrival.timeout, g.time) >= 0 {
+					wait.isOverdue, wait.mustBeGranted = true, !c.hasCompetingRequest(wait)
 				}
-				if isQueued && isOverdue {
-					wait.mustTimeOut = wait.mustTimeOut || c.hasConflictingHolder(wait, g.time.wall)
-				}
+				wait.mustTimeOut = wait.mustTimeOut || (g.time.wall >= arrival.latestTimeoutTime && c.hasConflictingHolder(wait))
 			}
 		}
 	}
 }
 
-// hasEarlierRequest reports whether a conflicting request has reached owner before the start of wait, and is still pending.
-func (c *Checker) hasEarlierRequest(wait *issuedOperation, owner *groupLog) bool {
+func (c *Checker) hasConflictingHolder(wait *issuedOperation) bool {
 	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
-		home := c.groups[other.transaction.home]
-		isEarlier := (other.hasArrived || home == owner) && cmp.Or(other.arrivalTime, other.latestStartTime) <= wait.timerStart.logTime
-		if !isEarlier || other.choice != nil || !c.isConflicting(wait, other) {
-			return false
-		}
-		number, _ := home.state.FindTransactionNumber(other.transaction.id)
-		pending := home.state.FindTransaction(number).FindPending(other.Id)
-		return pending != nil && pending.Digest == other.Digest && len(pending.UnconfirmedGroups) == 0 &&
-			(pending.TimeoutTime == 0 || owner.time.wall < other.timerStart.logTime+other.Timeout)
-	})
-}
-
-// hasEarlierHolder reports whether a conflicting request that has reached the owner before the start of wait holds the lock.
-func (c *Checker) hasEarlierHolder(wait *issuedOperation) bool {
-	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
-		return cmp.Or(other.arrivalTime, other.latestStartTime) <= wait.timerStart.logTime && c.isConflictingHolder(wait, other)
-	})
-}
-
-func (c *Checker) isConflictingHolder(wait, other *issuedOperation) bool {
-	return other.choice != nil && other.mayBeGranted() && c.isConflicting(wait, other)
-}
-
-func (c *Checker) isConflicting(wait, other *issuedOperation) bool {
-	return other.transaction != wait.transaction && (other.Exclusive || wait.Exclusive) && !other.isCancelled &&
-		c.isRunning(other.transaction)
-}
-
-// hasConflictingHolder counts the timeout of a delayed request from its arrival for a holder that has overtaken it,
-// unless the request would also have been queued without the delay.
-func (c *Checker) hasConflictingHolder(wait *issuedOperation, ownerTime int64) bool {
-	isDelayed := !wait.followsEarlierRequest && wait.arrivalTime > wait.timerStart.logTime+clockAllowance.Microseconds()
-	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
-		hasOvertaken := isDelayed && cmp.Or(other.arrivalTime, other.latestStartTime) > wait.timerStart.logTime
-		if hasOvertaken && ownerTime < wait.arrivalTime+wait.Timeout {
-			return false
-		}
-		return c.isConflictingHolder(wait, other)
+		return other.transaction != wait.transaction && (other.Exclusive || wait.Exclusive) && other.choice != nil &&
+			other.mayBeGranted() && !other.isCancelled && c.isRunning(other.transaction)
 	})
 }
 
@@ -134,17 +60,18 @@ func checkLockGrant(wait *issuedOperation) {
 	}
 }
 
-// hasCompetingRequest reports whether another transaction has ever requested the lock of wait.
+// hasCompetingRequest reports whether another transaction has requested the lock of wait, and has not committed.
 func (c *Checker) hasCompetingRequest(wait *issuedOperation) bool {
 	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
-		return other.transaction != wait.transaction
+		outcome := other.transaction.outcome
+		return other.transaction != wait.transaction && (outcome == nil || outcome.ErrorCode != "")
 	})
 }
 
 // checkLockTimeout requires that a delay between the groups alone does not cause a timeout.
 func (c *Checker) checkLockTimeout(wait *issuedOperation) {
-	if !c.hasCompetingRequest(wait) {
-		Fail(CheckOrder, "operation %d of transaction %q times out on a lock that no other transaction has requested",
+	if wait.mustBeGranted {
+		Fail(CheckOrder, "operation %d of transaction %q times out on a lock whose holders had all committed",
 			wait.Id, wait.transaction.id)
 	}
 }

@@ -236,9 +236,9 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	c.entryCount++
 	now := max(entry.Time, g.state.GetTime())
 	g.time = logTime{now, g.time.monotonic + entry.ElapsedTime}
-	c.markLostLockWaits(g)
-	c.noteLockArrivals(g, entry.Chunks)
+	c.markOverdueLockWaits(g)
 	timerStart := c.newTimerStart(entry, g.time)
+	c.noteArrivals(g, entry.Chunks, timerStart)
 	for _, start := range entry.Starts {
 		c.applyStart(g, start, timerStart)
 	}

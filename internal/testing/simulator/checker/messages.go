@@ -124,15 +124,12 @@ func (c *Checker) checkMessageChoice(t *transaction, operation *programpb.Operat
 	if !m.hasTTL && slices.ContainsFunc(keyParts, func(part string) bool { return c.transactions[part] != nil }) {
 		return // An open transaction extends the default TTL of the keys that name it.
 	}
-	// The start of a wait is measured by the clock of the waiter's group. So is the expiry of a publication.
-	ownerTime := t.groupTimes[keyspace.GetOwner(selectCase.Address, len(c.groups))]
-	overdueTime := m.timerStart.getOverdueTime(m.ttl, ownerTime)
-	if c.getOwner(selectCase.Address) != t.home {
-		// Unlike the home's log time, the start of a timer is at most maxTimeLag behind the true time of its proposal.
-		startTime := t.operations[operationKey{choice.Operation, choice.Digest}].timerStart.logTime
-		overdueTime -= max(0, ownerTime.wall-startTime)
+	// The wait has reached the owner after the start of its transaction.
+	ownerTime := t.groupTimes[c.getOwner(selectCase.Address)]
+	if keyspace.GetKind(selectCase.Address) == keyspace.Topic {
+		ownerTime.monotonic = 0 // A copy outlasts the monotonic timer of its publication by a round trip.
 	}
-	if m.ttl != 0 && overdueTime >= 0 && keyspace.GetKind(selectCase.Address) == keyspace.Channel {
+	if overdueTime := m.timerStart.getOverdueTime(m.ttl, ownerTime); m.ttl != 0 && overdueTime >= 0 {
 		Fail(CheckMessage, "transaction %q receives message %q, which expired %d µs before its start", t.id, choice.MessageId, overdueTime)
 	}
 }

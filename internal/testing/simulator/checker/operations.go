@@ -26,8 +26,11 @@ type issuedOperation struct {
 	// These two are values of Checker.entryCount.
 	issueEntry, answerEntry int
 	isCancelled, isRejected bool
-	// requestEntry is the Checker.entryCount of the last entry that has issued the operation or delivered its lock request.
+	// requestEntry is the Checker.entryCount of the last entry that has issued the operation or delivered its request.
 	requestEntry int
+	// issueTime is the time of the first of those entries, and arrivals is keyed by the other groups that own its keys.
+	issueTime int64
+	arrivals  map[int]arrival
 	lockWait
 }
 
@@ -42,7 +45,7 @@ func (c *Checker) addOperations(t *transaction, step *enginepb.Step, start timer
 		}
 		issued.continuedOperation = max(issued.continuedOperation, operation.ContinuedOperation)
 		issued.timerStart, issued.requestEntry = issued.timerStart.mergeWith(start), c.entryCount
-		issued.latestStartTime, issued.mustTimeOut = max(issued.latestStartTime, start.logTime), false
+		issued.latestStartTime, issued.lockWait = max(issued.latestStartTime, start.logTime), lockWait{}
 	}
 	for _, issued := range t.operations {
 		issued.isCancelled = issued.isCancelled || slices.Contains(progress.CancelledOperations, issued.Id)
@@ -52,7 +55,7 @@ func (c *Checker) addOperations(t *transaction, step *enginepb.Step, start timer
 
 func (c *Checker) addOperation(t *transaction, operation *programpb.Operation, start timerStart) *issuedOperation {
 	issued := &issuedOperation{
-		Operation: operation, transaction: t, timerStart: start, issueEntry: c.entryCount,
+		Operation: operation, transaction: t, timerStart: start, issueEntry: c.entryCount, issueTime: c.groups[t.home].time.wall,
 	}
 	t.operations[operationKey{operation.Id, operation.Digest}] = issued
 	if operation.Kind == programpb.OperationKind_OPERATION_KIND_LOCK {
@@ -87,8 +90,7 @@ func (c *Checker) checkChoice(t *transaction, choice *programpb.Choice, now int6
 		Fail(CheckReplay, "transaction %q has a choice for operation %d, which is unknown or already answered",
 			t.id, choice.Operation)
 	}
-	rejected := t.findAnswered(operation.continuedOperation - 1)
-	if operation.continuedOperation != 0 && rejected != nil && rejected.isRejected {
+	if rejected := operation.findRejected(); rejected != nil {
 		// A rejected message must not start the timeout again.
 		operation.timerStart, operation.latestStartTime = rejected.timerStart, rejected.latestStartTime
 	}
@@ -97,7 +99,7 @@ func (c *Checker) checkChoice(t *transaction, choice *programpb.Choice, now int6
 	case choice.Kind == programpb.OperationKind_OPERATION_KIND_LOCK && choice.Detail != "":
 		c.checkDeadlockVictim(operation)
 	case choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT:
-		c.checkTimeout(operation, now)
+		c.checkTimeout(operation)
 	case choice.Kind == programpb.OperationKind_OPERATION_KIND_LOCK:
 		checkLockGrant(operation)
 	case choice.Kind == programpb.OperationKind_OPERATION_KIND_NOW && choice.Number != now:
@@ -110,11 +112,14 @@ func (c *Checker) checkChoice(t *transaction, choice *programpb.Choice, now int6
 	}
 }
 
-func (c *Checker) checkTimeout(operation *issuedOperation, now int64) {
+func (c *Checker) checkTimeout(operation *issuedOperation) {
 	c.countEvent("timeout of " + operation.Kind.String())
-	if operation.Timeout == 0 || !c.hasElapsed(operation.timerStart, operation.Timeout, now) {
-		Fail(CheckTime, "operation %d of transaction %q times out after %d µs, but its timeout is %d µs",
-			operation.Id, operation.transaction.id, now-operation.timerStart.logTime, operation.Timeout)
+	for _, group := range c.listDecidingGroups(operation) {
+		wait, hasArrived := operation.getArrival(group)
+		if now := c.groups[group].time.wall; operation.Timeout == 0 || !hasArrived || !c.hasElapsed(wait.start, wait.timeout, now) {
+			Fail(CheckTime, "operation %d of transaction %q times out after %d µs in group %d, but its timeout is %d µs",
+				operation.Id, operation.transaction.id, now-wait.start.logTime, group, operation.Timeout)
+		}
 	}
 	if operation.Kind == programpb.OperationKind_OPERATION_KIND_LOCK {
 		c.checkLockTimeout(operation)

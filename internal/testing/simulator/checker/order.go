@@ -2,25 +2,13 @@ package checker
 
 import (
 	"slices"
-	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
-// clockAllowance is by how much the clock of a key's owner may pass a timeout time of another group.
-const clockAllowance = 250 * time.Millisecond
-
 func (c *Checker) getOwner(address []byte) int { return keyspace.GetOwner(address, len(c.groups)) }
-
-// getOwnerTimeout returns the timeout of the operation by the clock of owner.
-func (o *issuedOperation) getOwnerTimeout(owner int) int64 {
-	if owner == o.transaction.home {
-		return o.Timeout
-	}
-	return o.Timeout + clockAllowance.Microseconds()
-}
 
 // findReceived returns the message that has answered an operation, or nil.
 func (c *Checker) findReceived(operation *issuedOperation) *message {
@@ -37,10 +25,8 @@ func (c *Checker) findReceived(operation *issuedOperation) *message {
 func (c *Checker) checkMessageOrder(operation *issuedOperation) {
 	t, received := operation.transaction, c.findReceived(operation)
 	owner := c.getOwner(received.content.Address)
-	delay := received.earliestTimes[owner].wall - operation.latestStartTime - operation.getOwnerTimeout(owner)
-	// An answer that is in time by the home group's clock was accepted in time, even if the owner's clock is ahead.
-	hasArrivedInTime := c.groups[t.home].time.wall < operation.latestStartTime+operation.getOwnerTimeout(owner)
-	if operation.Timeout != 0 && delay >= 0 && !hasArrivedInTime {
+	wait, _ := operation.getArrival(owner)
+	if delay := received.earliestTimes[owner].wall - wait.latestTimeoutTime; operation.Timeout != 0 && delay >= 0 {
 		Fail(CheckOrder, "transaction %q receives message %q, which was accepted %d µs after the timeout of operation %d",
 			t.id, received.content.Id, delay, operation.Id)
 	}
@@ -54,16 +40,15 @@ func (c *Checker) checkMessageOrder(operation *issuedOperation) {
 	}
 }
 
-// checkSelectTimeout requires that no available message preceded the timeout by the clocks of both groups.
+// checkSelectTimeout requires that no available message preceded the timeout by the clock of its owner.
 func (c *Checker) checkSelectTimeout(operation *issuedOperation) {
-	t, start := operation.transaction, operation.timerStart
+	t := operation.transaction
 	for _, selectCase := range operation.Cases {
 		m, owner := c.findAvailableMessage(operation, selectCase), c.getOwner(selectCase.Address)
 		if m == nil {
 			continue
 		}
-		if start.getOverdueTime(operation.Timeout, m.groupTimes[t.home]) < 0 &&
-			m.groupTimes[owner].wall < start.logTime+operation.getOwnerTimeout(owner) {
+		if wait, _ := operation.getArrival(owner); wait.start.getOverdueTime(wait.timeout, m.groupTimes[owner]) < 0 {
 			Fail(CheckOrder, "operation %d of transaction %q times out, although message %q was accepted first",
 				operation.Id, t.id, m.content.Id)
 		}

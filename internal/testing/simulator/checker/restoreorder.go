@@ -58,7 +58,12 @@ func (c *Checker) listTimedReceives(r *restoredCluster) (waits []*issuedOperatio
 		}
 		for _, pending := range stored.Pending {
 			wait := t.operations[operationKey{engine.GetOperationID(pending.Id), pending.Digest}]
-			if len(wait.Cases) > 0 && wait.Timeout != 0 && len(pending.UnconfirmedGroups) == 0 {
+			if len(wait.Cases) == 0 || wait.Timeout == 0 || wait.continuedOperation != 0 || pending.Id != wait.Id {
+				continue
+			}
+			owner := c.getOwner(wait.Cases[0].Address)
+			arrival, hasArrived := wait.getArrival(owner)
+			if !hasArrived || arrival.start.getOverdueTime(arrival.timeout, logTime{r.states[owner].GetTime(), c.groups[owner].time.monotonic}) < 0 {
 				waits = append(waits, wait)
 			}
 		}

@@ -114,15 +114,13 @@ func TestNewLeaderDoesNotRetryDeferredRequestDuringCancellation(t *testing.T) {
 	})
 }
 
-// The owner answers the barrier of the cancellation before it receives the EXPIRE.
+// The owner's answer with the timeout is in transit when the cancellation arrives.
 func TestCancellationWaitsForConfirmationOfTimeout(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		s.dropChunks(1, 0)
 		id := s.startAfterMessage(newSelect(3*settleTime, script.Source{Key: s.newName("idle", 1)}))
+		s.World.RunFor(5 * settleTime)
 		s.Cancel(id)
-		s.runUntil("the timer has fired", func() bool { return len(s.findOpen(0, id).Pending[0].UnconfirmedGroups) > 0 })
-		s.dropChunks(0, 1)
-		s.runUntil("the barrier has passed", func() bool { return s.Checker.GetState(0).GetStream(1).PendingBarrierTime == 0 })
 		s.World.RunFor(settleTime)
 		s.World.SetMessageFilter(nil)
 		s.requireOutcome(id, committed)

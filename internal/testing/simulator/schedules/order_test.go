@@ -125,8 +125,8 @@ func TestRejectionKeepsTimeoutTimeWithMargin(t *testing.T) {
 	})
 }
 
-// The lock is free when the late requests arrive, but was held at their timeouts.
-func TestLateRequestsGetNoLockThatWasReleasedAfterTheirTimeout(t *testing.T) {
+// The lock is free when the late requests arrive, but was held throughout the wait of the queued one.
+func TestLockTimeoutCountsFromTheArrivalOfEachRequest(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 1), Duration: waitTimeout}
 		holder, queued := s.startSuspended(1, update, newSelect(2*waitTimeout)), s.startSuspended(0, update)
@@ -137,14 +137,14 @@ func TestLateRequestsGetNoLockThatWasReleasedAfterTheirTimeout(t *testing.T) {
 		s.World.SetMessageFilter(nil)
 		restartNodes(s.GetGroup(0)...)
 
-		for _, id := range []string{queued, firstLate, secondLate} {
-			s.require(len(s.requireReport(id).LockedReads) == 0, "%s has got the lock", id)
+		s.require(len(s.requireReport(queued).LockedReads) == 0, "%s has got the lock", queued)
+		for _, id := range []string{firstLate, secondLate} {
+			s.require(len(s.requireReport(id).LockedReads) == 1, "%s has not got the lock", id)
 		}
 	})
 }
 
-// The later holder has not caused the timeout, so that must not count from the request's arrival.
-func TestLateRequestTimesOutBehindAnEarlierAndALaterHolder(t *testing.T) {
+func TestLateRequestGetsALockAfterAnEarlierAndALaterHolder(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 1), Duration: waitTimeout}
 		holder := s.startSuspended(1, update, newSelect(2*waitTimeout))
@@ -154,7 +154,7 @@ func TestLateRequestTimesOutBehindAnEarlierAndALaterHolder(t *testing.T) {
 		s.requireOutcome(holder, committed)
 		s.startSuspended(1, update, newSelect(waitTimeout-time.Second))
 		s.World.SetMessageFilter(nil)
-		s.require(len(s.requireReport(late).LockedReads) == 0, "%s has got the lock", late)
+		s.require(len(s.requireReport(late).LockedReads) == 1, "%s has not got the lock", late)
 	})
 }
 

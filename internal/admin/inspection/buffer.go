@@ -1,0 +1,58 @@
+package inspection
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
+)
+
+const (
+	defaultMessagePageSize = 100
+	// messagesCursorFormat has a version, the group and the next sequence. It is valid on every replica.
+	messagesCursorFormat = "1:%d:%d"
+)
+
+// ListMessages implements BufferService.
+func (c Coordinator) ListMessages(ctx context.Context, request *reprisev1.ListMessagesRequest) (*reprisev1.ListMessagesResponse, error) {
+	if err := validation.CheckMessageFilter(request.Filter, request.PageSize, c.Router.GetGroupCount()); err != nil {
+		return nil, err
+	}
+	firstGroup, lastGroup := int(request.Filter.GetGroup()), c.Router.GetGroupCount()-1
+	if request.Filter != nil && request.Filter.Group != nil {
+		lastGroup = firstGroup
+	}
+	group := firstGroup
+	scan := &reprisev1.ScanMessagesRequest{Filter: request.Filter, MaxCount: cmp.Or(request.PageSize, defaultMessagePageSize)}
+	if request.Cursor != "" {
+		_, err := fmt.Sscanf(request.Cursor, messagesCursorFormat, &group, &scan.FirstSequence)
+		if err != nil || group < firstGroup || group > lastGroup {
+			return nil, validation.NewError("cursor", "it is not from a response of ListMessages with this filter")
+		}
+	}
+	share, err := callGroupService(ctx, c, group, requiredGroupTimeout, reprisev1connect.NewGroupBufferServiceClient,
+		reprisev1connect.GroupBufferServiceClient.ScanMessages, scan)
+	if err != nil {
+		return nil, err
+	}
+	response := &reprisev1.ListMessagesResponse{Messages: share.Messages}
+	if share.NextSequence == 0 {
+		group++
+	}
+	if group <= lastGroup {
+		response.Cursor = fmt.Sprintf(messagesCursorFormat, group, share.NextSequence)
+	}
+	return response, nil
+}
+
+// DeleteMessages implements BufferService.
+func (c Coordinator) DeleteMessages(ctx context.Context, request *reprisev1.DeleteMessagesRequest) (*reprisev1.DeleteMessagesResponse, error) {
+	if err := validation.CheckMessageDeletion(request, c.Router.GetGroupCount()); err != nil {
+		return nil, err
+	}
+	return callGroupService(ctx, c, int(request.Group), requiredGroupTimeout, reprisev1connect.NewGroupBufferServiceClient,
+		reprisev1connect.GroupBufferServiceClient.DeleteMessages, request)
+}

@@ -1,0 +1,449 @@
+package engine
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/waitmodel"
+)
+
+var modelSeedCount = flag.Int("model-seeds", 200, "the number of seeds of TestRandomWaitsAgreeWithTheReferenceModel")
+
+const (
+	modelGroupCount = 3
+	// modelKeyOwnerCount groups have one channel key, one topic key and one lock each.
+	modelKeyOwnerCount = 2
+	modelTick          = 100 * time.Millisecond
+)
+
+// modelCluster passes each command of a group's log to the engine and to a waitmodel.Owner, and compares every choice.
+type modelCluster struct {
+	placementCluster
+	random       *rand.Rand
+	owners       [modelGroupCount]waitmodel.Owner
+	clockOffsets [modelGroupCount]int64
+	// holdsTimers simulates a backlog of timers.
+	holdsTimers [modelGroupCount]bool
+	ids         map[reference]string
+	operations  map[modelOperationKey]*modelOperation
+	lockWaits   [modelGroupCount][]modelLockWait
+	// commitTimes has the clocks of all groups at the commit of a transaction.
+	commitTimes map[string][modelGroupCount]int64
+	// sends has the only message of a transaction, and preparedMessages its present position.
+	sends            map[string]*programpb.Effect
+	preparedMessages map[string]*waitmodel.Message
+	// publications has those that a transaction has received.
+	publications map[modelPublicationKey]*waitmodel.Message
+}
+
+type modelPublicationKey struct {
+	owner    int
+	sequence int64
+}
+
+type modelOperationKey struct {
+	transaction string
+	id          uint32
+}
+
+type modelOperation struct {
+	*programpb.Operation
+	// waits is indexed by owner.
+	waits [modelGroupCount]*waitmodel.Wait
+}
+
+type modelLockWait struct {
+	*waitmodel.Wait
+	transaction reference
+	operationID uint32
+}
+
+func TestRandomWaitsAgreeWithTheReferenceModel(t *testing.T) {
+	for seed := range *modelSeedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newModelCluster(t, seed)
+			// Under a backlog, a waiter blocks others until its deadline's timer fires. That delays answers, but the
+			// model has no delays.
+			hasBacklogs := seed%2 == 0
+			for range 150 {
+				c.addRandomEvent(hasBacklogs)
+				c.runTick(modelTick)
+			}
+			clear(c.isCutOff)
+			clear(c.holdsTimers[:])
+			for range 60 {
+				c.runTick(10 * modelTick)
+				c.runUntilIdle()
+			}
+			if len(c.outcomes) != len(c.bodies) {
+				t.Fatalf("%d of %d transactions have ended", len(c.outcomes), len(c.bodies))
+			}
+			c.requireNoLeak()
+		})
+	}
+}
+
+func newModelCluster(t *testing.T, seed int) *modelCluster {
+	c := &modelCluster{
+		placementCluster: newPlacementCluster(t, modelGroupCount), random: rand.New(rand.NewPCG(uint64(seed), 0)),
+		ids: map[reference]string{}, operations: map[modelOperationKey]*modelOperation{},
+		commitTimes: map[string][modelGroupCount]int64{}, publications: map[modelPublicationKey]*waitmodel.Message{},
+		sends: map[string]*programpb.Effect{}, preparedMessages: map[string]*waitmodel.Message{},
+	}
+	c.runUntilIdle()
+	c.applyEntry, c.checksInvariants = c.applyCommands, false
+	for group, state := range c.states {
+		c.clockOffsets[group] = c.random.Int64N(3) * 2 * second
+		if seed%3 == 0 {
+			state.scanBudget = 1
+		}
+	}
+	return c
+}
+
+func (c *modelCluster) runTick(duration time.Duration) {
+	c.time += duration.Microseconds()
+	for range 1 + c.random.IntN(3) {
+		c.runRound()
+	}
+	if c.random.IntN(8) == 0 {
+		testkit.RequireNoError(c, chooseOne(c.random, c.states...).CheckInvariants())
+	}
+}
+
+func chooseOne[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
+
+func (c *modelCluster) chooseDuration() time.Duration {
+	return chooseOne[time.Duration](c.random, 0, 1, 3, 8, 25) * modelTick
+}
+
+func (c *modelCluster) chooseKind() keyspace.Kind {
+	return chooseOne(c.random, keyspace.Channel, keyspace.Channel, keyspace.Channel, keyspace.Topic)
+}
+
+func (c *modelCluster) addRandomEvent(hasBacklogs bool) {
+	switch group, event := c.random.IntN(modelGroupCount), c.random.IntN(20); {
+	case event < 10:
+		c.queueBody(group, c.newRandomBody(group))
+		if starts := c.next[group].Starts; !hasBacklogs && group >= modelKeyOwnerCount && c.random.IntN(2) == 0 {
+			starts[len(starts)-1].Duration = c.chooseDuration().Microseconds()
+		}
+	case event < 12:
+		owner := group % modelKeyOwnerCount
+		address := keyspace.NewAddress(c.chooseKind(), "orders", c.findKey("key", owner))
+		c.sendMessage(address, chooseOne(c.random, "a", "b"), c.chooseDuration().Microseconds())
+		message := c.next[owner].Messages[0]
+		message.Content.Id, message.Consumers = fmt.Sprint(c.time), chooseOne[uint32](c.random, 1, 1, 2)
+	case event < 17:
+		c.isCutOff[group] = c.random.IntN(4) == 0
+	case event < 19:
+		c.holdsTimers[group] = hasBacklogs && c.random.IntN(3) == 0
+	default:
+		c.clockOffsets[group] += c.chooseDuration().Microseconds()
+	}
+}
+
+// newRandomBody locks keys in ascending order, so that no deadlock occurs.
+func (c *modelCluster) newRandomBody(home int) func(*reprise.Tx) error {
+	var actions []func(*reprise.Tx)
+	for owner := range modelKeyOwnerCount {
+		key, duration := c.findKey("key", owner), c.chooseDuration()
+		switch c.random.IntN(4) {
+		case 0:
+			key = chooseOne(c.random, key, "shared:"+key)
+			actions = append(actions, func(tx *reprise.Tx) { _ = lockKey(tx, key, max(duration, time.Millisecond)) })
+		case 1:
+			actions = append(actions, func(tx *reprise.Tx) { tx.Sleep(duration) })
+		default:
+			actions = append(actions, c.newRandomReceive(home))
+		}
+	}
+	key := c.findKey("key", c.random.IntN(modelKeyOwnerCount))
+	send := chooseOne(c.random, nil, nil, nil, orderChannel.Key(key).Send, orderChannel.Key(key).Send, orderTopic.Key(key).Publish)
+	sender, ttl := reprise.WithSender(chooseOne(c.random, "a", "b")), reprise.WithTTL(modelTick+c.chooseDuration())
+	result := chooseOne(c.random, nil, nil, errBranchFailed)
+	return func(tx *reprise.Tx) error {
+		for _, action := range actions {
+			action(tx)
+		}
+		if send != nil {
+			send(tx, orderPayload{}, sender, ttl, reprise.WithMessageID(tx.ID()))
+		}
+		return result
+	}
+}
+
+// newRandomReceive returns a Select on one key, one across groups, or one that a sleeping branch cancels. The last two use
+// no channel of home, because the log does not show the confirmations of local grants.
+func (c *modelCluster) newRandomReceive(home int) func(*reprise.Tx) {
+	cases := []reprise.Case{reprise.After(c.chooseDuration())}
+	if c.random.IntN(5) == 0 {
+		cases[0] = reprise.Until(time.UnixMicro(c.time + c.clockOffsets[home]).Add(c.chooseDuration()))
+	}
+	addCase := func(kind keyspace.Kind, owner int) {
+		receiver := getOrderReceiver(kind, c.findKey("key", owner))
+		cases = append(cases, chooseOne(c.random, receiver, receiver, receiver.From("a"), receiver.From("b")))
+	}
+	kind, owner, sleepDuration := c.chooseKind(), c.random.IntN(modelKeyOwnerCount), c.chooseDuration()
+	addCase(kind, owner)
+	if home >= modelKeyOwnerCount && c.random.IntN(2) == 0 {
+		addCase(c.chooseKind(), 1-owner)
+	}
+	if owner == home || c.random.IntN(2) == 0 {
+		return func(tx *reprise.Tx) { tx.Select(cases...) }
+	}
+	return func(tx *reprise.Tx) {
+		done := reprise.NewPrivateChannel[int](tx)
+		tx.Go(func() error {
+			tx.Sleep(sleepDuration)
+			done.Send(0)
+			return nil
+		})
+		tx.Select(append(slices.Clone(cases), done)...)
+		_ = tx.Wait()
+	}
+}
+
+// applyCommands applies each command of an entry, and each message of its chunks, as an entry of its own. The result has
+// what cluster.applyNext reads.
+func (c *modelCluster) applyCommands(s *State, encoded []byte) *Result {
+	var entry enginepb.Entry
+	decodeMessage(encoded, &entry)
+	var runnable, replayed []uint64
+	combined := &Result{}
+	apply := func(command *enginepb.Entry) {
+		for ; command.SizeVT() > 0 || s.HasWakeUps(); command = (&enginepb.Entry{}) {
+			command.FormatVersion, command.Time, command.WakeBudget = entry.FormatVersion, entry.Time+c.clockOffsets[s.group], 1000
+			if !c.holdsTimers[s.group] {
+				command.TimerBudget = 1000
+			}
+			result := s.Apply(command)
+			for _, t := range result.Runnable {
+				runnable = append(runnable, t.Number)
+			}
+			for _, t := range result.Replays {
+				replayed = append(replayed, t.Number)
+			}
+			for _, outcome := range result.Block.Outcomes {
+				c.observeOutcome(s, outcome.Id, outcome.ErrorCode == "")
+			}
+			combined.EncodedBlock = append(combined.EncodedBlock, result.EncodedBlock...)
+		}
+		c.observeLockTimeouts(s)
+	}
+	now := entry.Time + c.clockOffsets[s.group]
+	c.owners[s.group].AdvanceTime(now)
+	apply(&enginepb.Entry{Time: now, Acknowledgments: entry.Acknowledgments})
+	for _, start := range entry.Starts {
+		c.ids[newReference(s.group, s.root.Sequence+1)] = start.Id
+		c.observeStep(s, s.root.Sequence+1, start.Step)
+		apply(&enginepb.Entry{Starts: []*enginepb.Start{start}})
+	}
+	for _, message := range entry.Messages {
+		content := message.Content
+		m := newModelMessage(&programpb.Effect{Address: content.Address, Id: content.Id, Sender: content.Sender, Consumers: message.Consumers})
+		m.ExpiryTime = now + cmp.Or(message.Ttl, time.Hour.Microseconds())
+		c.owners[s.group].AcceptMessage(m)
+		apply(&enginepb.Entry{Messages: []*enginepb.Message{message}})
+	}
+	for _, chunk := range entry.Chunks {
+		var content enginepb.ChunkContent
+		decodeMessage(chunk.Content, &content)
+		for _, message := range content.Messages {
+			c.observeGroupMessage(s, newReference(int(chunk.Group), message.Transaction), message)
+			s.root.Streams[chunk.Group].LastReceived = chunk.Sequence - 1
+			chunk.Content = wire.Encode(&enginepb.ChunkContent{Clock: content.Clock, Messages: []*enginepb.GroupMessage{message}})
+			apply(&enginepb.Entry{Chunks: []*enginepb.Chunk{chunk}})
+		}
+	}
+	for _, step := range entry.Steps {
+		if t := s.FindTransaction(step.Transaction); t != nil && t.IsRunnable() && t.HashRecord(t.Record) == step.RecordHash {
+			c.observeStep(s, t.Number, step)
+		}
+		apply(&enginepb.Entry{Steps: []*enginepb.Step{step}})
+	}
+	for _, decision := range entry.Decisions {
+		if t := s.FindTransaction(decision.Transaction); t != nil && t.Ending.Failure != nil {
+			c.owners[s.group].EndTransaction(t.Id, false)
+		}
+		apply(&enginepb.Entry{Decisions: []*enginepb.Decision{decision}})
+	}
+	slices.Sort(runnable)
+	for _, number := range slices.Compact(runnable) {
+		if t := s.FindTransaction(number); t != nil && t.IsRunnable() {
+			c.compareChoices(t)
+			combined.Runnable = append(combined.Runnable, t)
+		}
+	}
+	for _, number := range replayed {
+		combined.Replays = append(combined.Replays, &Transaction{recordHeader: recordHeader{Number: number}})
+	}
+	return combined
+}
+
+func newModelMessage(send *programpb.Effect) *waitmodel.Message {
+	return &waitmodel.Message{
+		Key: string(send.Address), ID: send.Id, Sender: send.Sender, IsPublication: isTopic(send.Address),
+		ConsumerCount: int(max(1, send.Consumers)), ExpiryTime: waitmodel.Never,
+	}
+}
+
+func (c *modelCluster) observeStep(s *State, number uint64, step *enginepb.Step) {
+	var progress programpb.Step
+	decodeMessage(step.Progress, &progress)
+	transaction := newReference(s.group, number)
+	for _, issued := range progress.Operations {
+		c.operations[modelOperationKey{c.ids[transaction], issued.Id}] = &modelOperation{Operation: issued}
+		c.beginWait(s, transaction, issued.Id, &enginepb.GroupMessage{})
+	}
+	var completion programpb.Completion
+	decodeMessage(progress.Completion, &completion)
+	for _, send := range completion.Effects {
+		c.sends[c.ids[transaction]] = send
+	}
+}
+
+// beginWait has no effect unless s owns a key of the operation. It takes the timeout from request only if that is repeated.
+func (c *modelCluster) beginWait(s *State, transaction reference, operationID uint32, request *enginepb.GroupMessage) {
+	issued := c.operations[modelOperationKey{c.ids[transaction], operationID}]
+	selected := issued.findCase(s, s.group)
+	if selected == nil {
+		return
+	}
+	timeout := issued.Timeout
+	if issued.waits[s.group] != nil {
+		timeout = request.Timeout
+	}
+	w := &waitmodel.Wait{
+		Transaction: c.ids[transaction], Key: string(selected.Address), Sender: selected.Sender,
+		IsLock: issued.Kind == operationLock, IsExclusive: issued.Exclusive,
+		IsTentative: len(issued.Cases) > 1, IsWithdrawable: request.Operation.GetAmount() != 0,
+		TimeoutTime:  cmp.Or(issued.TimeoutTime, s.root.Time+timeout),
+		DeadlineTime: s.root.Time + cmp.Or(request.TimeToDeadline, waitmodel.Never),
+	}
+	w.PreviousPublication, issued.waits[s.group] = c.publications[modelPublicationKey{s.group, selected.AfterSequence}], w
+	c.owners[s.group].BeginWait(w)
+	if w.IsLock {
+		c.lockWaits[s.group] = append(c.lockWaits[s.group], modelLockWait{w, transaction, operationID})
+	}
+}
+
+// findCase returns the key and the filter of o in the group owner, or nil.
+func (o *modelOperation) findCase(s *State, owner int) *programpb.SelectCase {
+	for _, selected := range append([]*programpb.SelectCase{{Address: o.Address}}, o.Cases...) {
+		if len(selected.Address) > 0 && s.getOwner(selected.Address) == owner {
+			return selected
+		}
+	}
+	return nil
+}
+
+func (c *modelCluster) observeGroupMessage(s *State, transaction reference, message *enginepb.GroupMessage) {
+	owner, id := &c.owners[s.group], c.ids[transaction]
+	w := &waitmodel.Wait{}
+	if issued := c.operations[modelOperationKey{id, message.OperationId}]; issued != nil {
+		// The owner of a topic does not store its waits.
+		if stored := issued.waits[s.group]; stored != nil && !isTopic([]byte(stored.Key)) {
+			w = stored
+		}
+	}
+	switch kind := message.Kind; {
+	case kind == kindRequest:
+		c.beginWait(s, transaction, message.Operation.Id, message)
+	case kind == kindStart:
+		c.beginWait(s, transaction, message.OperationId, message)
+	case kind == kindConfirmGrant:
+		owner.ConfirmGrant(w)
+	case kind == kindConfirmReceipt:
+		owner.ConfirmReceipt(w)
+	case kind == kindRelease && message.OperationId == positionsOperation:
+		owner.DiscardMessages(id)
+	case kind == kindExpire && message.OperationId == positionsOperation:
+		c.prepareMessage(s, id)
+	case kind == kindRelease:
+		owner.ReleaseWait(w)
+	case kind == kindPrepare:
+		owner.PrepareTransaction(id)
+		c.prepareMessage(s, id)
+	case kind == kindCommit:
+		c.commitTransaction(s, id, message.StartTime)
+	case kind == kindAbort:
+		owner.EndTransaction(id, false)
+	}
+}
+
+func (c *modelCluster) prepareMessage(s *State, id string) {
+	if send := c.sends[id]; send != nil && s.getOwner(send.Address) == s.group {
+		m := newModelMessage(send)
+		m.Preparer, c.preparedMessages[id] = id, m
+		c.owners[s.group].AcceptMessage(m)
+	}
+}
+
+func (c *modelCluster) commitTransaction(s *State, id string, commitTime int64) {
+	if send := c.sends[id]; send != nil && s.getOwner(send.Address) == s.group {
+		c.owners[s.group].CommitMessage(c.preparedMessages[id], commitTime, send.Duration)
+	}
+	c.owners[s.group].EndTransaction(id, true)
+}
+
+func (c *modelCluster) observeOutcome(s *State, id string, isCommitted bool) {
+	if isCommitted {
+		c.prepareMessage(s, id)
+		c.commitTransaction(s, id, s.root.Time)
+		c.commitTimes[id] = [...]int64{c.states[0].root.Time, c.states[1].root.Time, c.states[2].root.Time}
+	}
+}
+
+// observeLockTimeouts requires that a holder had not committed at the timeout of a wait that a barrier has ended.
+func (c *modelCluster) observeLockTimeouts(s *State) {
+	for _, w := range c.lockWaits[s.group] {
+		if w.Status != waitmodel.Waiting || s.findParticipation(w.transaction).findHold(w.operationID) != nil {
+			continue
+		}
+		wasUndecided := func(holder string) bool {
+			commitTimes, isCommitted := c.commitTimes[holder]
+			return !isCommitted || commitTimes[s.group] >= w.TimeoutTime
+		}
+		if s.root.Time < w.TimeoutTime || !slices.ContainsFunc(c.owners[s.group].ListUndecidedHolders(w.Wait), wasUndecided) {
+			c.Fatalf("group %d has ended the wait %+v at %d, although no holder was undecided at its timeout", s.group, w.Wait, s.root.Time)
+		}
+		c.owners[s.group].ConfirmLockTimeout(w.Wait)
+	}
+}
+
+// compareChoices requires that each grant in the record of t is the model's, and that all owners agree on each timeout.
+func (c *modelCluster) compareChoices(t *Transaction) {
+	var record programpb.Record
+	decodeMessage(t.Record, &record)
+	for _, choice := range record.Choices {
+		issued := c.operations[modelOperationKey{t.Id, choice.Operation}]
+		isTimeout := choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT
+		for owner, w := range issued.waits {
+			selected := issued.findCase(c.states[owner], owner)
+			switch {
+			case selected == nil || (!isTimeout && selected.Index != choice.CaseIndex):
+			case w != nil && isTimeout && w.Status == waitmodel.TimedOut:
+			case w != nil && !isTimeout && w.Status == waitmodel.Granted && (w.IsLock || w.Message.ID == choice.MessageId):
+				if choice.Number != 0 {
+					c.publications[modelPublicationKey{owner, choice.Number}] = w.Message
+				}
+			default:
+				c.Fatalf("transaction %s has the choice {%v} at %d, but the model of group %d has %+v",
+					t.Id, choice, c.states[owner].root.Time, owner, w)
+			}
+		}
+	}
+}
