@@ -330,7 +330,7 @@ type UpgradeStatus struct {
 	// The idempotent endpoints for which the node's topology has no value of read_only.
 	EndpointsWithoutReadOnly []string `protobuf:"bytes,12,rep,name=endpoints_without_read_only,json=endpointsWithoutReadOnly,proto3" json:"endpoints_without_read_only,omitempty"`
 	// The hash of the state that the node has converted and stored in this attempt, or 0.
-	ConvertedHash uint64 `protobuf:"fixed64,13,opt,name=converted_hash,json=convertedHash,proto3" json:"converted_hash,omitempty"`
+	ConvertedHash uint64 `protobuf:"varint,13,opt,name=converted_hash,json=convertedHash,proto3" json:"converted_hash,omitempty"`
 	// Why the node cannot convert its data.
 	Failure string `protobuf:"bytes,14,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Set once the node knows that an upgrade is committed.
@@ -488,7 +488,7 @@ type UpgradeCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The converted_hash of a majority of each group.
-	ConvertedHashes []uint64 `protobuf:"fixed64,2,rep,packed,name=converted_hashes,json=convertedHashes,proto3" json:"converted_hashes,omitempty"`
+	ConvertedHashes []uint64 `protobuf:"varint,2,rep,packed,name=converted_hashes,json=convertedHashes,proto3" json:"converted_hashes,omitempty"`
 	ClusterId       string   `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -620,12 +620,12 @@ func (x *Damage) GetReaderCount() uint64 {
 type SuspectRead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of a read without a lock, or 0 for the granted lock of the next three fields.
-	Digest      uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest      uint64 `protobuf:"varint,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	Home        uint32 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
 	Transaction uint64 `protobuf:"varint,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Operation   uint32 `protobuf:"varint,4,opt,name=operation,proto3" json:"operation,omitempty"`
 	// The hash of the only value that is certainly right. Absent if no value is.
-	ValueHash     *uint64 `protobuf:"fixed64,5,opt,name=value_hash,json=valueHash,proto3,oneof" json:"value_hash,omitempty"`
+	ValueHash     *uint64 `protobuf:"varint,5,opt,name=value_hash,json=valueHash,proto3,oneof" json:"value_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,7 +707,7 @@ type AdvanceUpgradeRequest struct {
 	// SEALED: the damage of each group.
 	Damage []*Damage `protobuf:"bytes,5,rep,name=damage,proto3" json:"damage,omitempty"`
 	// COMMITTED.
-	ConvertedHashes []uint64 `protobuf:"fixed64,6,rep,packed,name=converted_hashes,json=convertedHashes,proto3" json:"converted_hashes,omitempty"`
+	ConvertedHashes []uint64 `protobuf:"varint,6,rep,packed,name=converted_hashes,json=convertedHashes,proto3" json:"converted_hashes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -815,14 +815,14 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	" \x01(\x04R\x14openTransactionCount\x120\n" +
 	"\x14is_history_converted\x18\v \x01(\bR\x12isHistoryConverted\x12=\n" +
 	"\x1bendpoints_without_read_only\x18\f \x03(\tR\x18endpointsWithoutReadOnly\x12%\n" +
-	"\x0econverted_hash\x18\r \x01(\x06R\rconvertedHash\x12\x18\n" +
+	"\x0econverted_hash\x18\r \x01(\x04R\rconvertedHash\x12\x18\n" +
 	"\afailure\x18\x0e \x01(\tR\afailure\x121\n" +
 	"\x06commit\x18\x0f \x01(\v2\x19.reprise.v1.UpgradeCommitR\x06commit\x12%\n" +
 	"\x0eunsettled_work\x18\x10 \x01(\tR\runsettledWork\x12*\n" +
 	"\x06damage\x18\x11 \x01(\v2\x12.reprise.v1.DamageR\x06damage\"s\n" +
 	"\rUpgradeCommit\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +
-	"\x10converted_hashes\x18\x02 \x03(\x06R\x0fconvertedHashes\x12\x1d\n" +
+	"\x10converted_hashes\x18\x02 \x03(\x04R\x0fconvertedHashes\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\xbe\x01\n" +
 	"\x06Damage\x12-\n" +
@@ -831,12 +831,12 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	"\x15quarantined_key_count\x18\x03 \x01(\x04R\x13quarantinedKeyCount\x12!\n" +
 	"\freader_count\x18\x04 \x01(\x04R\vreaderCount\"\xac\x01\n" +
 	"\vSuspectRead\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x12\n" +
+	"\x06digest\x18\x01 \x01(\x04R\x06digest\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\x12 \n" +
 	"\vtransaction\x18\x03 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x04 \x01(\rR\toperation\x12\"\n" +
 	"\n" +
-	"value_hash\x18\x05 \x01(\x06H\x00R\tvalueHash\x88\x01\x01B\r\n" +
+	"value_hash\x18\x05 \x01(\x04H\x00R\tvalueHash\x88\x01\x01B\r\n" +
 	"\v_value_hash\"\x8f\x02\n" +
 	"\x15AdvanceUpgradeRequest\x12.\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x18.reprise.v1.UpgradePhaseR\x05phase\x12\x18\n" +
@@ -844,7 +844,7 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	"\x0etimeout_micros\x18\x03 \x01(\x03R\rtimeoutMicros\x12.\n" +
 	"\x13is_cluster_draining\x18\x04 \x01(\bR\x11isClusterDraining\x12*\n" +
 	"\x06damage\x18\x05 \x03(\v2\x12.reprise.v1.DamageR\x06damage\x12)\n" +
-	"\x10converted_hashes\x18\x06 \x03(\x06R\x0fconvertedHashes*|\n" +
+	"\x10converted_hashes\x18\x06 \x03(\x04R\x0fconvertedHashes*|\n" +
 	"\fUpgradePhase\x12\x19\n" +
 	"\x15UPGRADE_PHASE_SERVING\x10\x00\x12\x1a\n" +
 	"\x16UPGRADE_PHASE_DRAINING\x10\x01\x12\x18\n" +

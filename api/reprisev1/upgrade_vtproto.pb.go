@@ -5,7 +5,6 @@
 package reprisev1
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -286,10 +285,9 @@ func (m *UpgradeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x72
 	}
 	if m.ConvertedHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConvertedHash))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConvertedHash))
 		i--
-		dAtA[i] = 0x69
+		dAtA[i] = 0x68
 	}
 	if len(m.EndpointsWithoutReadOnly) > 0 {
 		for iNdEx := len(m.EndpointsWithoutReadOnly) - 1; iNdEx >= 0; iNdEx-- {
@@ -436,11 +434,22 @@ func (m *UpgradeCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1a
 	}
 	if len(m.ConvertedHashes) > 0 {
-		for iNdEx := len(m.ConvertedHashes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConvertedHashes[iNdEx]))
+		var pksize2 int
+		for _, num := range m.ConvertedHashes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConvertedHashes)*8))
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ConvertedHashes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -548,10 +557,9 @@ func (m *SuspectRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.ValueHash != nil {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.ValueHash))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ValueHash))
 		i--
-		dAtA[i] = 0x29
+		dAtA[i] = 0x28
 	}
 	if m.Operation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Operation))
@@ -569,10 +577,9 @@ func (m *SuspectRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Digest != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Digest))
 		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -608,11 +615,22 @@ func (m *AdvanceUpgradeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if len(m.ConvertedHashes) > 0 {
-		for iNdEx := len(m.ConvertedHashes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConvertedHashes[iNdEx]))
+		var pksize2 int
+		for _, num := range m.ConvertedHashes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConvertedHashes)*8))
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ConvertedHashes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -776,7 +794,7 @@ func (m *UpgradeStatus) SizeVT() (n int) {
 		}
 	}
 	if m.ConvertedHash != 0 {
-		n += 9
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConvertedHash))
 	}
 	l = len(m.Failure)
 	if l > 0 {
@@ -808,7 +826,11 @@ func (m *UpgradeCommit) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attempt))
 	}
 	if len(m.ConvertedHashes) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ConvertedHashes)*8)) + len(m.ConvertedHashes)*8
+		l = 0
+		for _, e := range m.ConvertedHashes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	l = len(m.ClusterId)
 	if l > 0 {
@@ -850,7 +872,7 @@ func (m *SuspectRead) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Digest != 0 {
-		n += 9
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Digest))
 	}
 	if m.Home != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Home))
@@ -862,7 +884,7 @@ func (m *SuspectRead) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Operation))
 	}
 	if m.ValueHash != nil {
-		n += 9
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ValueHash))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -893,7 +915,11 @@ func (m *AdvanceUpgradeRequest) SizeVT() (n int) {
 		}
 	}
 	if len(m.ConvertedHashes) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ConvertedHashes)*8)) + len(m.ConvertedHashes)*8
+		l = 0
+		for _, e := range m.ConvertedHashes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1650,15 +1676,24 @@ func (m *UpgradeStatus) UnmarshalVT(dAtA []byte) error {
 			m.EndpointsWithoutReadOnly = append(m.EndpointsWithoutReadOnly, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 13:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConvertedHash", wireType)
 			}
 			m.ConvertedHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConvertedHash |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.ConvertedHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Failure", wireType)
@@ -1866,13 +1901,22 @@ func (m *UpgradeCommit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType == 1 {
+			if wireType == 0 {
 				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
 				m.ConvertedHashes = append(m.ConvertedHashes, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -1901,17 +1945,32 @@ func (m *UpgradeCommit) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 8
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
 				if elementCount != 0 && len(m.ConvertedHashes) == 0 {
 					m.ConvertedHashes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
 					m.ConvertedHashes = append(m.ConvertedHashes, v)
 				}
 			} else {
@@ -2144,15 +2203,24 @@ func (m *SuspectRead) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
 			}
 			m.Digest = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Digest |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Home", wireType)
@@ -2211,15 +2279,24 @@ func (m *SuspectRead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValueHash", wireType)
 			}
 			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 			m.ValueHash = &v
 		default:
 			iNdEx = preIndex
@@ -2384,13 +2461,22 @@ func (m *AdvanceUpgradeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 6:
-			if wireType == 1 {
+			if wireType == 0 {
 				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
 				m.ConvertedHashes = append(m.ConvertedHashes, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -2419,17 +2505,32 @@ func (m *AdvanceUpgradeRequest) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 8
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
 				if elementCount != 0 && len(m.ConvertedHashes) == 0 {
 					m.ConvertedHashes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
 					m.ConvertedHashes = append(m.ConvertedHashes, v)
 				}
 			} else {
@@ -3216,15 +3317,24 @@ func (m *UpgradeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.EndpointsWithoutReadOnly = append(m.EndpointsWithoutReadOnly, stringValue)
 			iNdEx = postIndex
 		case 13:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConvertedHash", wireType)
 			}
 			m.ConvertedHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConvertedHash |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.ConvertedHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Failure", wireType)
@@ -3440,13 +3550,22 @@ func (m *UpgradeCommit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType == 1 {
+			if wireType == 0 {
 				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
 				m.ConvertedHashes = append(m.ConvertedHashes, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -3475,17 +3594,32 @@ func (m *UpgradeCommit) UnmarshalVTUnsafe(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 8
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
 				if elementCount != 0 && len(m.ConvertedHashes) == 0 {
 					m.ConvertedHashes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
 					m.ConvertedHashes = append(m.ConvertedHashes, v)
 				}
 			} else {
@@ -3722,15 +3856,24 @@ func (m *SuspectRead) UnmarshalVTUnsafe(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
 			}
 			m.Digest = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Digest |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Home", wireType)
@@ -3789,15 +3932,24 @@ func (m *SuspectRead) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ValueHash", wireType)
 			}
 			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 			m.ValueHash = &v
 		default:
 			iNdEx = preIndex
@@ -3962,13 +4114,22 @@ func (m *AdvanceUpgradeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 6:
-			if wireType == 1 {
+			if wireType == 0 {
 				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
 				m.ConvertedHashes = append(m.ConvertedHashes, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -3997,17 +4158,32 @@ func (m *AdvanceUpgradeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 8
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
 				if elementCount != 0 && len(m.ConvertedHashes) == 0 {
 					m.ConvertedHashes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
 					m.ConvertedHashes = append(m.ConvertedHashes, v)
 				}
 			} else {
