@@ -3,9 +3,12 @@ package client
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/admin/upgrade"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
@@ -52,19 +55,43 @@ func (c *Client) getNodeVersion(ctx context.Context, id platform.NodeID) NodeVer
 	}
 }
 
-// RaiseFormatVersion makes version the active format version of every group that has a lower one. That cannot be
-// undone. It fails with ErrFailedPrecondition unless every node of every group is running and supports version.
-// After an error some groups may have the new version; repeating the call is safe.
-func (c *Client) RaiseFormatVersion(ctx context.Context, version uint32) error {
-	for _, node := range c.ListNodeVersions(ctx) {
-		if node.Failure != "" {
-			return newError(reprisev1.NewError(rpc.FailedPrecondition, "node %d/%d has not reported its format versions: %s", node.Group, node.Slot, node.Failure), nil)
-		}
-		if version > node.MaxFormatVersion {
-			return newError(reprisev1.NewError(rpc.FailedPrecondition, "version is %d, but node %d/%d supports at most %d", version, node.Group, node.Slot, node.MaxFormatVersion), nil)
-		}
+// UpgradeOption configures RaiseFormatVersion.
+type UpgradeOption struct{ apply func(*upgrade.Cluster) }
+
+// WithDrainTimeout limits the time for which a paused cluster waits for its work in progress. The default is 30 s.
+func WithDrainTimeout(timeout time.Duration) UpgradeOption {
+	return UpgradeOption{func(cluster *upgrade.Cluster) { cluster.DrainTimeout = timeout }}
+}
+
+// WithUpgradeProgress passes a sentence for each step to report.
+func WithUpgradeProgress(report func(string)) UpgradeOption {
+	return UpgradeOption{func(cluster *upgrade.Cluster) { cluster.OnProgress = report }}
+}
+
+// RaiseFormatVersion converts the cluster to version, which must be that of this release, and returns once every group
+// serves it. The cluster pauses meanwhile. It needs a majority of every group, and fails with ErrFailedPrecondition if a
+// node runs an earlier release. After an error it tries to abort the upgrade; repeating the call is safe.
+func (c *Client) RaiseFormatVersion(ctx context.Context, version uint32, options ...UpgradeOption) error {
+	if version != formatversion.Latest {
+		return newError(reprisev1.NewError(rpc.InvalidArgument, "version is %d, expected %d", version, formatversion.Latest), nil)
 	}
-	_, err := callAllLeaders(ctx, c, reprisev1connect.NewUpgradeServiceClient, reprisev1connect.UpgradeServiceClient.RaiseFormatVersion,
-		&reprisev1.RaiseFormatVersionRequest{FormatVersion: version})
-	return err
+	return c.runUpgrade(ctx, (*upgrade.Cluster).Upgrade, options)
+}
+
+// AbortUpgrade ends an interrupted RaiseFormatVersion. It fails with ErrFailedPrecondition once the upgrade is committed.
+func (c *Client) AbortUpgrade(ctx context.Context, options ...UpgradeOption) error {
+	return c.runUpgrade(ctx, (*upgrade.Cluster).Abort, options)
+}
+
+func (c *Client) runUpgrade(ctx context.Context, run func(*upgrade.Cluster, context.Context) error, options []UpgradeOption) error {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	cluster := &upgrade.Cluster{Router: c.router, DrainTimeout: upgrade.DefaultDrainTimeout}
+	for _, option := range options {
+		option.apply(cluster)
+	}
+	if err := run(cluster, ctx); err != nil {
+		return convertError(ctx, err)
+	}
+	return nil
 }

@@ -12,7 +12,9 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/node"
 	"github.com/gendry-freight/reprise/internal/node/console"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
@@ -83,7 +85,10 @@ func (o *devOptions) runCluster(command *cobra.Command, arguments []string) (err
 	defer cluster.Stop()
 	addresses := cluster.GetClientAddresses()
 	program := "PROGRAM"
-	if executable != nil {
+	if node.NeedsBridge(cluster.GetPaths(platform.NodeID{}).DataDirectory) {
+		fmt.Fprintf(command.ErrOrStderr(), "The data is from an earlier release, so nothing is deployed. Run 'reprise cluster upgrade --to %d --address %s' first.\n",
+			formatversion.Latest, addresses[0])
+	} else if executable != nil {
 		flags := clusterFlags{addresses: addresses, credentials: cluster.GetCredentials(), ignoresEnvironment: true, timeout: defaultDeployTimeout}
 		deployment, err := deployExecutable(command, flags, executable)
 		if err != nil {

@@ -54,7 +54,7 @@ func (f *endpointFlags) parseEndpoints() (map[string]topology.Endpoint, error) {
 			return addHeader(endpoint.PublicHeaders, header)
 		}},
 		{"--endpoint-idempotent", "NAME", f.idempotentNames, func(endpoint *topology.Endpoint, value string) bool {
-			endpoint.Idempotent = true
+			endpoint.Idempotent, endpoint.ReadOnly = true, new(false)
 			return value == ""
 		}},
 		{"--endpoint-read-only", "NAME", f.readOnlyNames, func(endpoint *topology.Endpoint, value string) bool {

@@ -48,7 +48,11 @@ majority of the group has loaded them. SIGTERM hands over leadership and stops t
 			output.reportLoss = func(lineCount int) {
 				config.Logger.Warn("dropped log lines while the output was blocked", "line_count", lineCount)
 			}
-			return node.Run(command.Context(), config)
+			if err := node.Run(command.Context(), config); !errors.Is(err, node.ErrNeedsBridge) {
+				return err
+			}
+			output.waitUntilDrained(logFlushTimeout)
+			return executeBridge(command)
 		},
 	}
 	shared := command.PersistentFlags()

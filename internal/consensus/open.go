@@ -128,6 +128,9 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 	if err == nil {
 		err = s.reconcileLog()
 	}
+	if err == nil {
+		err = discardEarlierEntries(config, s.log)
+	}
 	if err == nil && s.diskState == diskCurrent && !s.log.HasUnsyncedRecoveredTail() {
 		// A crash may have come between a sync and the marker. Raft acknowledges what it finds on the
 		// disk without another write.

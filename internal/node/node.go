@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/consensus"
@@ -62,6 +63,8 @@ type node struct {
 	addresses     topology.Node
 	configuration atomic.Pointer[configuration]
 	writes        writeGate
+	// upgradeCommit is nil unless this data directory has seen an upgrade.
+	upgradeCommit *reprisev1.UpgradeCommit
 	// pendingLookupIDs is the argument of limitLookup.
 	pendingLookupIDs *semaphore.Weighted
 	// isShardMapStored belongs to the goroutine that runs the instances.
@@ -102,7 +105,10 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	if err := consensus.CheckOwner(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self); err != nil {
 		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
 	}
-	n := &node{config: config, pendingLookupIDs: semaphore.NewWeighted(maxPendingLookupIDs)}
+	if err := completeUpgrade(config); err != nil {
+		return err
+	}
+	n := &node{config: config, upgradeCommit: readUpgradeCommit(config.DataDirectory), pendingLookupIDs: semaphore.NewWeighted(maxPendingLookupIDs)}
 	n.isShardMapStored, err = checkStoredShardMap(config)
 	if err != nil {
 		return err
@@ -178,6 +184,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		stopServing()
 	})()
 	group.Go(func() error { return n.runInstances(groupContext) })
+	group.Go(func() error { return n.watchForBridge(groupContext) })
 	group.Go(func() error { return n.followAddresses(groupContext, api, addressesChanged) })
 	group.Go(func() error {
 		defer stop()
@@ -197,7 +204,10 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), n.transport.Close())
+	if err := errors.Join(group.Wait(), n.transport.Close()); !errors.Is(err, ErrNeedsBridge) {
+		return err
+	}
+	return prepareForBridge(config)
 }
 
 func (n *node) addRoutes(routes *server.Routes) {

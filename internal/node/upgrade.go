@@ -5,25 +5,45 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/node/server"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
 func (n *node) addUpgradeRoutes(routes *server.Routes) {
-	routes.Handle(reprisev1connect.NewUpgradeServiceHandler(upgradeService{}, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewUpgradeServiceHandler(upgradeService{n}, routes.HandlerOptions))
 }
 
 // upgradeService implements reprisev1connect.UpgradeServiceHandler.
-type upgradeService struct {
-	reprisev1connect.UnimplementedUpgradeServiceHandler
+type upgradeService struct{ *node }
+
+// getActiveFormatVersion returns zero while the node may still have to join a group that runs the bridge.
+func (n *node) getActiveFormatVersion() uint32 {
+	if n.upgradeCommit == nil && !consensus.IsMember(disk.OS{}, n.config.DataDirectory, n.config.Topology.ClusterID, n.config.Self) {
+		return 0
+	}
+	return formatversion.Latest
 }
 
-func (s upgradeService) GetNodeVersion(
-	_ context.Context, _ *reprisev1.GetNodeVersionRequest,
-) (*reprisev1.NodeVersion, error) {
+func (s upgradeService) GetNodeVersion(context.Context, *reprisev1.GetNodeVersionRequest) (*reprisev1.NodeVersion, error) {
 	return &reprisev1.NodeVersion{
 		Release: buildinfo.GetVersion(), MinFormatVersion: formatversion.Latest, MaxFormatVersion: formatversion.Latest,
-		ActiveFormatVersion: formatversion.Latest,
+		ActiveFormatVersion: s.getActiveFormatVersion(),
 	}, nil
+}
+
+func (s upgradeService) GetUpgradeStatus(context.Context, *reprisev1.GetUpgradeStatusRequest) (*reprisev1.UpgradeStatus, error) {
+	return &reprisev1.UpgradeStatus{MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: s.getActiveFormatVersion(), Commit: s.upgradeCommit}, nil
+}
+
+// AdvanceUpgrade changes nothing, because the upgrade is complete once this node serves.
+func (s upgradeService) AdvanceUpgrade(ctx context.Context, _ *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error) {
+	status, _ := s.GetUpgradeStatus(ctx, nil)
+	return server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.UpgradeStatus, *reprisev1.Error)) {
+		done(status, rpc.ToAPIError(r.CheckServing()))
+	}))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -23,6 +24,8 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 	r.appliedIndex = index
 	if attestation.IsConfirmationEntry(data) {
 		r.applyConfirmation(index, attestation.DecodeConfirmationEntry(data))
+		data = nil
+	} else if isBridgeEntry(data) && !r.machine.isNewGroup() {
 		data = nil
 	}
 	if r.config.Observer != nil {
@@ -71,6 +74,13 @@ func (r *Replica) applyConfirmation(index uint64, confirmation attestation.Confi
 	case r.IsLeading() && r.replayCheck.confirmed == indexedHash(confirmation):
 		r.leadership.leader.HandleConfirmationEntry(confirmation.Index)
 	}
+}
+
+// isBridgeEntry recognizes the entries that follow the snapshot of a converted state, and that the sealed bridge has
+// ignored too. Their first field is format_version: 4, or 44 with a command of the upgrade.
+func isBridgeEntry(data []byte) bool {
+	const formatVersionTag = 1*wire.TagStride + wire.VarintTag
+	return len(data) >= 2 && data[0] == formatVersionTag && (data[1] == 4 || data[1] == 44)
 }
 
 func decodeEntry(entry *enginepb.Entry, index uint64, data []byte) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
@@ -133,3 +134,6 @@ func (r *Replica) IsLeading() bool { return r.leadership.leader != nil }
 
 // IsServing reports whether this replica leads its group and accepts requests.
 func (r *Replica) IsServing() bool { return r.leadership.isServing() }
+
+// CheckServing returns an error unless IsServing is true.
+func (r *Replica) CheckServing() *request.Error { return r.leadership.checkServing() }

@@ -5,5 +5,5 @@ const (
 	BridgeName    = "reprise-format4"
 	BridgePackage = "github.com/gendry-freight/reprise/cmd/" + BridgeName
 	// BridgeCommit is the ancestor of this source tree that has BridgePackage.
-	BridgeCommit = "83d78dc24b3e60c1cd1c7ffa453894162ac61ecf"
+	BridgeCommit = "965f4b93542ed67f928ca45bdadf3aa9b468c61f"
 )

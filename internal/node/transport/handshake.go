@@ -10,8 +10,8 @@ import (
 // A hello is: magic "RPRS" (4) | version (2) | fields of helloFields (10) | cluster ID | generation (8)
 const (
 	protocolMagic = "RPRS"
-	// protocolVersion is 1 or 2 in the releases of format version 2, which cannot share a cluster with this one.
-	protocolVersion = 3
+	// protocolVersion is lower in the releases of earlier format versions, which cannot share a cluster with this one.
+	protocolVersion = 4
 )
 
 // hello describes a connection from the point of view of the node that sends it.
@@ -68,8 +68,7 @@ func readHello(reader io.Reader) (hello, error) {
 		return hello{}, newProtocolError("connection starts with %q, expected %q", prefix.Magic[:], protocolMagic)
 	}
 	if prefix.Version < protocolVersion {
-		return hello{}, newProtocolError("peer uses protocol version %d, expected %d: it runs a release of format "+
-			"version 2, which cannot share a cluster with this one; stop every node, then start all on one release",
+		return hello{}, newProtocolError("peer uses protocol version %d, expected %d: it has an earlier format version; see docs/upgrade.md",
 			prefix.Version, protocolVersion)
 	}
 	if prefix.Version != protocolVersion {

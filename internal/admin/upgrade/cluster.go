@@ -1,0 +1,248 @@
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+)
+
+const (
+	// DefaultDrainTimeout exceeds the default timeout of a request.
+	DefaultDrainTimeout = 30 * time.Second
+	// drainLease is the time after which a draining group serves again if it gets no further call.
+	drainLease = 10 * time.Second
+	// abortTimeout limits the abort that follows a failure.
+	abortTimeout = 30 * time.Second
+	// minorityTimeout is the least time for which a step waits for the nodes beyond a majority.
+	minorityTimeout = 3 * time.Second
+	pollInterval    = 20 * time.Millisecond
+	maxAttemptCount = 5
+
+	phaseServing   = reprisev1.UpgradePhase_UPGRADE_PHASE_SERVING
+	phaseDraining  = reprisev1.UpgradePhase_UPGRADE_PHASE_DRAINING
+	phaseSealed    = reprisev1.UpgradePhase_UPGRADE_PHASE_SEALED
+	phaseCommitted = reprisev1.UpgradePhase_UPGRADE_PHASE_COMMITTED
+)
+
+// errInterrupted ends an attempt that a further one can replace.
+var errInterrupted = reprisev1.NewError(rpc.Unavailable, "a group has changed while the others were sealed; repeat the upgrade")
+
+// Cluster upgrades the cluster of Router. Its methods return a *reprisev1.Error or an error of the router.
+type Cluster struct {
+	Router       *routing.Router
+	DrainTimeout time.Duration
+	// OnProgress gets one sentence for each step.
+	OnProgress func(string)
+
+	attempt uint64
+}
+
+func (c *Cluster) reportProgress(format string, arguments ...any) {
+	if c.OnProgress != nil {
+		c.OnProgress(fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Upgrade returns once every group serves the present format version. It continues an earlier call that was interrupted,
+// and tries to abort after a failure.
+func (c *Cluster) Upgrade(ctx context.Context) error {
+	var err error = errInterrupted
+	for count := 0; count < maxAttemptCount && errors.Is(err, errInterrupted); count++ {
+		err = c.runAttempt(ctx)
+	}
+	if err == nil {
+		return c.waitUntilServing(ctx)
+	}
+	if c.attempt != 0 {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer cancel()
+		if abortErr := c.abortAttempt(ctx); abortErr != nil {
+			c.reportProgress("The upgrade is not aborted: %s.", rpc.DecodeError(abortErr).Message)
+		}
+	}
+	return err
+}
+
+// runAttempt returns nil once the upgrade is committed.
+func (c *Cluster) runAttempt(ctx context.Context) error {
+	nodes, err := c.waitUntilPrepared(ctx)
+	if err != nil || nodes.isCommitted() {
+		return err
+	}
+	latest := nodes.findLatestAttempt()
+	c.attempt = latest.Attempt
+	if latest.Phase != phaseSealed {
+		c.attempt++
+		if err := c.drainAndSeal(ctx); err != nil {
+			return err
+		}
+	}
+	// This call changes no sealed group. It returns the final streams, which must have no chunk in flight.
+	groups, err := c.advanceGroups(ctx, &reprisev1.AdvanceUpgradeRequest{Phase: phaseDraining})
+	if err != nil || slices.ContainsFunc(groups, isCommitted) {
+		return err
+	}
+	if !c.haveReached(groups, phaseSealed) || describeUnsettledWork(groups) != "" {
+		return cmp.Or(c.abortAttempt(ctx), error(errInterrupted))
+	}
+	c.reportSealedGroups(groups)
+	hashes, err := c.waitUntilConverted(ctx)
+	if err != nil {
+		return err
+	}
+	c.reportProgress("Committing the upgrade.")
+	status, err := c.advanceGroup(ctx, 0, &reprisev1.AdvanceUpgradeRequest{Phase: phaseCommitted, Attempt: c.attempt, ConvertedHashes: hashes})
+	if err == nil && !isCommitted(status) {
+		return errAborted
+	}
+	return err
+}
+
+func (c *Cluster) advanceGroup(ctx context.Context, group int, request *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error) {
+	return routing.CallLeader(ctx, c.Router, group, 0, reprisev1connect.NewUpgradeServiceClient,
+		func(ctx context.Context, service reprisev1connect.UpgradeServiceClient) (*reprisev1.UpgradeStatus, error) {
+			return service.AdvanceUpgrade(ctx, request)
+		})
+}
+
+// advanceGroups sets the attempt of request. Group 0 is sealed after the other groups, and otherwise precedes them.
+func (c *Cluster) advanceGroups(ctx context.Context, request *reprisev1.AdvanceUpgradeRequest) (groups []*reprisev1.UpgradeStatus, err error) {
+	groups, request.Attempt = make([]*reprisev1.UpgradeStatus, c.Router.GetGroupCount()), c.attempt
+	if request.Phase != phaseSealed {
+		groups[0], err = c.advanceGroup(ctx, 0, request)
+		if err != nil || isCommitted(groups[0]) {
+			return groups[:1], err
+		}
+	}
+	err = cmp.Or(c.Router.CallAllGroups(func(group int) (err error) {
+		if group != 0 {
+			groups[group], err = c.advanceGroup(ctx, group, request)
+		}
+		return err
+	})...)
+	if err == nil && request.Phase == phaseSealed && c.haveReached(groups[1:], phaseSealed) {
+		groups[0], err = c.advanceGroup(ctx, 0, request)
+	}
+	return groups, err
+}
+
+func (c *Cluster) haveReached(groups []*reprisev1.UpgradeStatus, phase reprisev1.UpgradePhase) bool {
+	return !slices.ContainsFunc(groups, func(status *reprisev1.UpgradeStatus) bool {
+		return status.GetPhase() != phase || status.GetAttempt() != c.attempt
+	})
+}
+
+func (c *Cluster) drainAndSeal(ctx context.Context) error {
+	c.reportProgress("Pausing the cluster, and finishing the work in progress.")
+	drainContext, cancel := context.WithTimeout(ctx, c.DrainTimeout)
+	defer cancel()
+	request := &reprisev1.AdvanceUpgradeRequest{Phase: phaseDraining, TimeoutMicros: drainLease.Microseconds()}
+	for unsettledWork := "a group has no leader"; ; contexttime.Sleep(drainContext, pollInterval) {
+		groups, err := c.advanceGroups(drainContext, request)
+		switch {
+		case ctx.Err() == nil && drainContext.Err() != nil:
+			return reprisev1.NewError(rpc.Unavailable, "the cluster has not drained within %v: %s", c.DrainTimeout, unsettledWork)
+		case err != nil:
+			return err
+		case !c.haveReached(groups, phaseDraining):
+			return errInterrupted
+		}
+		unsettledWork = describeUnsettledWork(groups)
+		if unsettledWork == "" && request.IsClusterDraining {
+			seal := &reprisev1.AdvanceUpgradeRequest{Phase: phaseSealed}
+			for _, status := range groups {
+				seal.Damage = append(seal.Damage, status.Damage)
+			}
+			_, err := c.advanceGroups(ctx, seal)
+			return err
+		}
+		request.IsClusterDraining = true
+	}
+}
+
+// describeUnsettledWork returns "" if groups can be converted.
+func describeUnsettledWork(groups []*reprisev1.UpgradeStatus) string {
+	for group, status := range groups {
+		if status.UnsettledWork != "" {
+			return fmt.Sprintf("group %d has %s", group, status.UnsettledWork)
+		}
+		for receiver, sentCount := range status.SentChunks {
+			if groups[receiver].ReceivedChunks[group] != sentCount {
+				return fmt.Sprintf("group %d has undelivered messages for group %d", group, receiver)
+			}
+		}
+	}
+	return ""
+}
+
+func (c *Cluster) reportSealedGroups(groups []*reprisev1.UpgradeStatus) {
+	var transactionCount, quarantinedCount, readerCount uint64
+	for _, status := range groups {
+		transactionCount += status.OpenTransactionCount
+		quarantinedCount += status.Damage.GetQuarantinedKeyCount()
+		readerCount += status.Damage.GetReaderCount()
+	}
+	c.reportProgress("Converting the sealed states, with %d open transactions.", transactionCount)
+	if quarantinedCount+readerCount > 0 {
+		c.reportProgress("%d keys are quarantined, and %d transactions are held because they may have read a wrong value; "+
+			`see "Lost map values" in docs/upgrade.md.`, quarantinedCount, readerCount)
+	}
+}
+
+// waitUntilServing follows the commit.
+func (c *Cluster) waitUntilServing(ctx context.Context) error {
+	c.reportProgress("Waiting until every group serves.")
+	err := cmp.Or(c.Router.CallAllGroups(func(group int) error {
+		for {
+			// No group has sealed attempt 0, so a bridge ignores the request.
+			status, err := c.advanceGroup(ctx, group, &reprisev1.AdvanceUpgradeRequest{Phase: phaseCommitted})
+			if err != nil || status.ActiveFormatVersion > bridgeFormatVersion {
+				return err
+			}
+			contexttime.Sleep(ctx, pollInterval)
+		}
+	})...)
+	ctx, cancel := context.WithTimeout(ctx, minorityTimeout)
+	defer cancel()
+	for err == nil && ctx.Err() == nil {
+		if nodes, _ := c.queryNodes(ctx); !nodes.containsStatus(isBridge) {
+			break
+		}
+		contexttime.Sleep(ctx, pollInterval)
+	}
+	return err
+}
+
+// Abort returns every group to the bridge. It fails if the upgrade is committed.
+func (c *Cluster) Abort(ctx context.Context) error {
+	status, err := c.advanceGroup(ctx, 0, &reprisev1.AdvanceUpgradeRequest{Phase: phaseCommitted})
+	if err != nil || status.Attempt == 0 && !isCommitted(status) {
+		return err
+	}
+	c.attempt = status.Attempt
+	return c.abortAttempt(ctx)
+}
+
+func (c *Cluster) abortAttempt(ctx context.Context) error {
+	groups, err := c.advanceGroups(ctx, &reprisev1.AdvanceUpgradeRequest{Phase: phaseServing})
+	switch {
+	case err != nil:
+		return err
+	case isCommitted(groups[0]):
+		return reprisev1.NewError(rpc.FailedPrecondition, "the upgrade is committed, so only a backup leads back")
+	case slices.ContainsFunc(groups, (*reprisev1.UpgradeStatus).GetIsHeld):
+		c.reportProgress("Aborted the upgrade. The cluster stays paused, because its data may be damaged.")
+	default:
+		c.reportProgress("Aborted the upgrade. The cluster serves format version %d.", bridgeFormatVersion)
+	}
+	return nil
+}

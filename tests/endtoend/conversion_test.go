@@ -1,0 +1,140 @@
+package endtoend
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// conversionHarness has a cluster that has started on an earlier release. Its nodes start through a symbolic link.
+type conversionHarness struct {
+	*harness
+	programs               *programCluster
+	linkPath, previousPath string
+}
+
+var buildBridgeOnce sync.Once
+
+func startEarlierCluster(t *testing.T, release previousrelease.Release, config localcluster.Config, program string) conversionHarness {
+	buildBridgeOnce.Do(func() { testkit.RequireNoError(t, previousrelease.BuildBridge(t.Context(), binaryDirectory)) })
+	directory := t.TempDir()
+	h := conversionHarness{linkPath: filepath.Join(directory, "reprise"), previousPath: filepath.Join(directory, "previous")}
+	programPath := filepath.Join(directory, program)
+	testkit.RequireNoError(t, release.Build(t.Context(), h.previousPath, "cmd/reprise"))
+	testkit.RequireNoError(t, release.Build(t.Context(), programPath, "tests/endtoend/testdata/"+program))
+	testkit.RequireNoError(t, os.Symlink(h.previousPath, h.linkPath))
+	config.Binary, config.Directory = h.linkPath, t.TempDir()
+	h.harness, h.programs = startConfiguredCluster(t, config)
+	executable, err := os.ReadFile(programPath)
+	h.requireNoError(err)
+	_, err = h.client.Deploy(h.ctx, executable)
+	h.requireNoError(err)
+	h.requireNoError(os.Remove(h.linkPath))
+	h.requireNoError(os.Symlink(filepath.Join(binaryDirectory, "reprise"), h.linkPath))
+	return h
+}
+
+// killUpgradeAt kills the command once it has reported step.
+func (h conversionHarness) killUpgradeAt(step string) {
+	h.Helper()
+	command := exec.CommandContext(h.ctx, h.linkPath, "cluster", "upgrade", "--to=5", "--address="+h.cluster.GetClientAddresses()[0])
+	progress, err := command.StderrPipe()
+	h.requireNoError(err)
+	h.requireNoError(command.Start())
+	var line string
+	for lines := bufio.NewScanner(progress); !strings.Contains(line, step) && lines.Scan(); {
+		line = lines.Text()
+	}
+	_, _ = command.Process.Kill(), command.Wait()
+	if !strings.Contains(line, step) {
+		h.Fatalf("the upgrade ends with %q, expected the step %q", line, step)
+	}
+}
+
+// requireNodeRefusal runs executable on the data of a stopped node, and requires that it exits by itself.
+func (h conversionHarness) requireNodeRefusal(executable string, id platform.NodeID, expectedText string) {
+	h.Helper()
+	paths := h.cluster.GetPaths(id)
+	command := exec.CommandContext(h.ctx, executable, "node", "--topology", h.cluster.GetTopologyPath(), fmt.Sprint("--group=", id.Group),
+		fmt.Sprint("--slot=", id.Slot), "--data-dir", paths.DataDirectory, "--runtime-dir", paths.RuntimeDirectory)
+	command.Env = []string{"PATH="}
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), expectedText) {
+		h.Fatalf("the node ends with %v, expected a refusal with %q:\n%s", err, expectedText, output)
+	}
+}
+
+func TestConversionUnderLoadSurvivesAbortAndAbsentNodes(t *testing.T) {
+	config := startCountedFeed(t).newConfig(2)
+	feed := config.Endpoints[settlement.FuelPriceEndpoint]
+	feed.Idempotent, feed.ReadOnly = true, nil
+	config.Endpoints[settlement.FuelPriceEndpoint] = feed
+	h := startEarlierCluster(t, previousrelease.Version4, config, "program")
+	load := startContractLoad(h.harness)
+	h.requireCommand(false, "runs an earlier release", "cluster", "upgrade", "--to=5")
+
+	absent, erased := platform.NodeID{Group: 1, Slot: 4}, platform.NodeID{Group: 0, Slot: 3}
+	h.requireNoError(h.cluster.Kill(absent))
+	withoutBridge := filepath.Join(t.TempDir(), "reprise")
+	h.requireNoError(os.Link(filepath.Join(binaryDirectory, "reprise"), withoutBridge))
+	h.requireNodeRefusal(withoutBridge, absent, "go install "+buildinfo.BridgePackage)
+	for slot := platform.GroupSize - 1; slot >= 0; slot-- {
+		for group := range config.GroupCount {
+			h.requireNoError(h.cluster.Restart(platform.NodeID{Group: group, Slot: slot}))
+		}
+		h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
+	}
+	h.requireNoError(h.cluster.Erase(erased))
+	h.requireNoError(h.cluster.Restart(erased))
+	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
+
+	h.requireCommand(false, "no value of read_only", "cluster", "upgrade", "--to=5")
+	feed.ReadOnly = new(true)
+	h.cluster.GetTopology().Endpoints[settlement.FuelPriceEndpoint] = feed
+	h.requireNoError(h.cluster.GetTopology().Save(h.cluster.GetTopologyPath()))
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		h.requireNoError(h.cluster.Reload(id))
+	}
+	h.waitUntil("every node has reloaded", func() bool { return h.countLogText("reloaded the endpoints") == 2*platform.GroupSize })
+	h.requireNoError(h.cluster.Kill(absent))
+	load.waitForCommits(100)
+
+	h.killUpgradeAt("Converting")
+	h.requireCommand(true, "serves format version 4", "cluster", "upgrade", "--abort")
+	load.waitForCommits(100)
+	h.killUpgradeAt("Converting")
+	h.requireNoError(h.cluster.Restart(erased))
+	h.requireCommand(true, "Format version 5 is active", "cluster", "upgrade", "--to=5")
+	h.requireCommand(false, "is committed", "cluster", "upgrade", "--abort")
+	load.waitForCommits(100)
+
+	h.requireNoError(h.cluster.Restart(absent))
+	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
+	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, absent, true))
+	h.programs.settleContracts(load.stopLoad())
+	h.requireNoError(h.cluster.Kill(platform.NodeID{}))
+	clear(h.cluster.GetTopology().Endpoints)
+	h.requireNoError(h.cluster.GetTopology().Save(h.cluster.GetTopologyPath()))
+	h.requireNodeRefusal(h.previousPath, platform.NodeID{}, platform.ErrUnsupportedFormat.Error())
+}
+
+// countLogText sums the occurrences in the logs of all nodes.
+func (h conversionHarness) countLogText(text string) (count int) {
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		content, err := os.ReadFile(h.cluster.GetPaths(id).LogFile)
+		h.requireNoError(err)
+		count += strings.Count(string(content), text)
+	}
+	return count
+}
