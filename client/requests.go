@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -63,7 +65,8 @@ type Resolution struct {
 func (c *Client) ListUnresolvedRequests(ctx context.Context) iter.Seq2[UnresolvedRequest, error] {
 	return func(yield func(UnresolvedRequest, error) bool) {
 		for group, cursor := 0, uint64(0); group < c.router.GetGroupCount(); {
-			page, err := callRequestService(ctx, c, group, reprisev1connect.RequestServiceClient.ListUnresolvedRequests,
+			page, err := callLeaderService(ctx, c, group, reprisev1connect.NewRequestServiceClient,
+				reprisev1connect.RequestServiceClient.ListUnresolvedRequests,
 				&reprisev1.ListUnresolvedRequestsRequest{Cursor: cursor})
 			if err != nil {
 				yield(UnresolvedRequest{}, err)
@@ -113,7 +116,8 @@ func (c *Client) ResolveAll(ctx context.Context, resolutions []Resolution) []err
 		for indexes := indexesByGroup[group]; len(indexes) > 0; {
 			request := newResolutionBatch(messages, indexes)
 			var response *reprisev1.ResolveRequestsResponse
-			response, err = callRequestService(ctx, c, group, reprisev1connect.RequestServiceClient.ResolveRequests, request)
+			response, err = callLeaderService(ctx, c, group, reprisev1connect.NewRequestServiceClient,
+				reprisev1connect.RequestServiceClient.ResolveRequests, request)
 			for position, index := range indexes[:len(request.Resolutions)] {
 				failures[index] = err
 				if err == nil && response.Results[position].Error != nil {
@@ -154,11 +158,12 @@ func newResolutionBatch(messages []*reprisev1.Resolution, indexes []int) *repris
 	return request
 }
 
-func callRequestService[Request, Response any](ctx context.Context, c *Client, group int,
-	method func(reprisev1connect.RequestServiceClient, context.Context, Request) (*Response, error), request Request) (*Response, error) {
+func callLeaderService[Service, Request, Response any](ctx context.Context, c *Client, group int,
+	newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
+	method func(Service, context.Context, Request) (*Response, error), request Request) (*Response, error) {
 	return runCall(ctx, c, func(ctx context.Context, request Request) (*Response, error) {
-		return routing.CallLeader(ctx, c.router, group, 0, reprisev1connect.NewRequestServiceClient,
-			func(ctx context.Context, service reprisev1connect.RequestServiceClient) (*Response, error) {
+		return routing.CallLeader(ctx, c.router, group, 0, newService,
+			func(ctx context.Context, service Service) (*Response, error) {
 				return method(service, ctx, request)
 			})
 	}, request)

@@ -13,6 +13,7 @@ import (
 
 func (n *node) addInspectionRoutes(routes *server.Routes) {
 	routes.Handle(reprisev1connect.NewRequestServiceHandler(requestService{n}, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewQuarantineServiceHandler(quarantineService{n}, routes.HandlerOptions))
 	service := inspectionService{inspection.Coordinator{Router: routes.Router}}
 	groupService := groupInspectionService{n, routes.Router.GetGroupCount()}
 	routes.Handle(reprisev1connect.NewInspectionServiceHandler(service, routes.HandlerOptions))

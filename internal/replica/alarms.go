@@ -28,6 +28,7 @@ const (
 	alarmMemory
 	alarmHeld
 	alarmOverdue
+	alarmQuarantine
 	alarmKindCount
 )
 
@@ -36,7 +37,7 @@ var AlarmKinds = [alarmKindCount]string{
 	"diverged", "dissent", "executor", "lost_state", "shard_map", "exclusion", "storage", "restore",
 	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature", "unresolved_request",
 	"stalled", "memory",
-	"held", "overdue",
+	"held", "overdue", "quarantine",
 }
 
 const (

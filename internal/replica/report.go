@@ -166,6 +166,9 @@ func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) 
 		l.addAlarm(alarmRestore, fmt.Sprintf("%d requests with uncertain idempotency keys wait for a decision; "+
 			"see 'reprise restore status'", count))
 	}
+	if keyCount, transactionCount := state.GetQuarantineCounts(); keyCount+transactionCount > 0 {
+		l.addAlarm(alarmQuarantine, fmt.Sprintf("%d keys and %d transactions are quarantined; see 'reprise quarantine list'", keyCount, transactionCount))
+	}
 	if count := state.GetOverdueTransactionCount(); count > 0 {
 		l.addAlarm(alarmOverdue, fmt.Sprintf("%d transactions are open after their deadlines, because a request with effects "+
 			"may have been processed; see 'reprise tx list --overdue'", count))

@@ -39,18 +39,18 @@ func (t *Transaction) mustHoldOnFailure() bool { return t.IsProtected() || t.Has
 
 // isBoundByDeadline reports whether t has missed a deadline that aborts it where it would wait.
 func (t *Transaction) isBoundByDeadline() bool {
-	return t.MissedDeadline != 0 && (!t.HasDefaultDeadline || t.AllowsAbort() || !t.mustHoldOnFailure())
+	return t.MissedDeadline != 0 && !t.isQuarantined() && (!t.HasDefaultDeadline || t.AllowsAbort() || !t.mustHoldOnFailure())
 }
 
 // permitsClaim is false for a request that would begin to take effect after the deadline.
 func (t *Transaction) permitsClaim(pending *enginepb.PendingOperation) bool {
-	return IsUnresolved(pending) || !t.isBoundByDeadline()
+	return !t.isQuarantined() && (IsUnresolved(pending) || !t.isBoundByDeadline())
 }
 
 // passDeadline is called when the deadline of t has passed. If t stays open, it gets a new deadline, because scans and
 // the owners of its waits rely on one.
 func (s *State) passDeadline(t *Transaction) {
-	if len(t.SentRequests) == 0 && !t.HasUnresolvedRequest() {
+	if len(t.SentRequests) == 0 && !t.HasUnresolvedRequest() && !t.isQuarantined() {
 		s.abortAtDeadline(t)
 		return
 	}

@@ -117,6 +117,10 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.ReplayRequests, s.requestReplay)
 	applyEach(s, entry.BarrierGroups, s.requestBarrier)
 	applyEach(s, entry.MessageDeletions, s.deleteBufferedMessage)
+	if entry.QuarantineRelease != nil {
+		s.applyRelease(entry.QuarantineRelease)
+		s.finishCommand()
+	}
 
 	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have budgets and
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,

@@ -235,7 +235,7 @@ func (t *Transaction) delaysAbort(pending *enginepb.PendingOperation) bool {
 	case IsFetch(pending):
 		return t.mayAdvance() && !IsFetchBlocked(pending)
 	}
-	return t.mayAdvance() && (pending.Kind == operationRead || pending.Kind == operationReserve)
+	return t.mayAdvance() && (pending.Kind == operationRead || pending.Kind == operationReserve) && !t.awaitsQuarantinedKey(pending)
 }
 
 // CancellationWaits is what a pending cancellation waits for.

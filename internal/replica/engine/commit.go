@@ -171,6 +171,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	s.deleteAllDeadlines(t)
 	if t.IsHeld() {
 		s.GetDeployment(t.Deployment).HeldTransactionCount--
+		s.removeFromQuarantine(t.Number)
 		if !strings.HasSuffix(t.Ending.Diagnostic, message) {
 			message += "; the transaction was held after " + t.Ending.Diagnostic
 		}

@@ -50,6 +50,14 @@ func (s *State) holdTransaction(t *Transaction, cause *enginepb.Failure, diagnos
 	s.scheduleReview(t)
 }
 
+func (s *State) resumeHeldTransaction(t *Transaction) {
+	s.GetDeployment(t.Deployment).HeldTransactionCount--
+	t.Phase, t.Ending, t.Runnable = phaseRunning, nil, true
+	if t.Cancellation != nil {
+		t.Cancellation.HasWork = true
+	}
+}
+
 // failCommit is called when a participant cannot apply the effects of t. A hold waits for the decision, which could
 // otherwise certify the completion that follows a migration.
 func (s *State) failCommit(t *Transaction, failure *enginepb.Failure) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -99,13 +100,13 @@ func (s *State) importDeployment(row *exportpb.Deployment) error {
 
 // importRows treats batch as one entry, so that the memory of its records is reused.
 func (s *State) importRows(batch *exportpb.Batch) error {
-	if len(batch.QuarantinedKeys) > 0 || slices.ContainsFunc(batch.Transactions, (*exportpb.Transaction).GetMayHaveReadDamagedKey) {
-		return fmt.Errorf("%w: the state has damaged keys", formatversion.ErrUnsupportedFormat)
-	}
 	s.beginEntry()
 	for _, row := range batch.Values {
 		value := accountValue{amount: row.Amount, value: row.Content}
 		s.data.Put(row.Address, value.encodeValue(s.accounts.currentBuffer[:0]))
+	}
+	for _, row := range batch.QuarantinedKeys {
+		s.quarantineKey(row.Address, *cmp.Or(row.InitialAmount, &s.accounts.getAccount(row.Address).amount))
 	}
 	for _, row := range batch.Messages {
 		s.importMessage(row)

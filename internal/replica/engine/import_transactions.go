@@ -4,6 +4,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // timerImportedCancellation repeats the undecided cancellation of the transaction with the subject's number.
@@ -30,9 +31,13 @@ func (s *State) importTransaction(row *exportpb.Transaction) {
 	t.CancellationCount, t.CancellationHash = row.CancellationCount, row.CancellationHash
 	t.CancellationDisabled = row.CancellationDisabled
 	deployment.OpenTransactionCount++
-	if row.IsHeldAfterPanic {
+	if row.IsHeldAfterPanic || row.MayHaveReadDamagedKey {
 		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: row.PanicDiagnostic}
 		deployment.HeldTransactionCount++
+	}
+	if row.MayHaveReadDamagedKey {
+		t.Ending.IsQuarantined, t.Ending.Diagnostic = true, quarantineDiagnostic
+		s.quarantineIndex.Insert(memory.Item{Rank: t.Number})
 	}
 	for _, pending := range row.Pending {
 		s.importPending(t, pending)

@@ -66,6 +66,10 @@ func importRequest(row *exportpb.Hold) request {
 
 func (s *State) importHolds(p *participation, rows []*exportpb.Hold) {
 	for _, row := range rows {
+		if row.Position != 0 && s.IsKeyQuarantined(row.Address) {
+			s.returnQuarantinedRequest(p, importRequest(row), dueTime{time: row.TimeoutTime})
+			continue
+		}
 		h := p.allocateHold()
 		h.request, h.position, h.message, h.isRejected = importRequest(row), row.Position, row.Message, row.IsRejected
 		if h.kind == operationLock && h.position != 0 && !row.IsUpgrade {

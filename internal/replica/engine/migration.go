@@ -175,12 +175,11 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 		return
 	}
 	source := s.GetDeployment(t.Deployment)
-	if t.IsHeld() {
+	if t.isQuarantined() {
 		source.HeldTransactionCount--
-		t.Phase, t.Ending, t.Runnable = phaseRunning, nil, true
-		if t.Cancellation != nil {
-			t.Cancellation.HasWork = true
-		}
+		target.HeldTransactionCount++
+	} else if t.IsHeld() {
+		s.resumeHeldTransaction(t)
 	}
 	s.releaseRejections(t)
 	source.OpenTransactionCount--

@@ -143,6 +143,8 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.reportLongWait(source, message)
 	case kindUpdateWait:
 		s.updateWait(transaction, message)
+	case kindQuarantined:
+		s.handleQuarantined(message)
 	case kindReturnRequest:
 		s.repeatRequest(source, message)
 	case kindStart:

@@ -81,6 +81,10 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 // handleRequest creates a hold. It becomes part of p when it starts to wait or is granted. Here and in the
 // functions for messages, cases are the decoded ones of the request.
 func (s *State) handleRequest(p *participation, requested *request, cases []selectCase, timeout dueTime, deadlineTime int64) {
+	if s.IsKeyQuarantined(requested.address) {
+		s.returnQuarantinedRequest(p, *requested, timeout)
+		return
+	}
 	h := p.allocateHold()
 	h.request = *requested
 	if !h.isWait() {

@@ -94,6 +94,9 @@ type State struct {
 	undecidedAmounts memory.Set
 	// prepare_barrier.go describes prepares.
 	prepares memory.Set
+	// quarantine.go describes these three.
+	quarantinedKeys, quarantinedAddresses memory.Table
+	quarantineIndex                       memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
 	routes map[route]uint32
@@ -153,7 +156,7 @@ func (s *State) listCellTables() [3]*memory.CellTable {
 func (s *State) listTables() []*memory.Table {
 	return []*memory.Table{
 		&s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox, &s.scheduledStarts,
-		&s.startReservations, &s.continuations,
+		&s.startReservations, &s.continuations, &s.quarantinedKeys, &s.quarantinedAddresses,
 		&s.answers.messages, &s.answers.values, &s.preparedMessages,
 	}
 }
@@ -161,7 +164,7 @@ func (s *State) listTables() []*memory.Table {
 // listSets omits leaderWork, which is exact only after flushRecords.
 func (s *State) listSets() []*memory.Set {
 	return []*memory.Set{
-		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
+		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders, &s.quarantineIndex,
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
 		&s.barrierWaiters, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.keyFlags,
 		&s.undecidedWaiters, &s.undecidedAmounts, &s.prepares,

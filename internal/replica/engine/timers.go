@@ -158,6 +158,8 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.updatePositions(subject, uint32(timer.Rank))
 	case timerRetention:
 		s.checkRetention(subject)
+	case timerQuarantinedRequest:
+		s.repeatQuarantinedRequest(subject, uint32(timer.Rank))
 	case timerImportedCancellation:
 		s.repeatCancellation(subject)
 	case timerCopies:

@@ -55,6 +55,13 @@ func (l *Leader) DeleteMessages(sequences []uint64, done func(isApplied bool)) {
 	}, done)
 }
 
+// EndQuarantine proposes release. done is as for ProposeEntry, and must precede the next call.
+func (l *Leader) EndQuarantine(release *enginepb.QuarantineRelease, done func(isApplied bool)) {
+	callScheduler(l, func(s *scheduler, answer func(bool)) {
+		s.proposals.reserveEntryWithCallback(release.SizeVT(), answer).QuarantineRelease = release
+	}, done)
+}
+
 // GetReadServer returns the server of this term's reads and exports.
 func (l *Leader) GetReadServer() *read.Server { return l.reads }
 

@@ -37,6 +37,7 @@ type fakeGroup struct {
 	clock, prepareTimestamp int64
 	hasLeader               bool
 	probeCount              int
+	isQuarantined           bool
 }
 
 func (g *fakeGroup) GetClock() int64                { return g.clock }
@@ -48,6 +49,15 @@ func (g *fakeGroup) FindPrepared(_ []byte, timestamp int64) (int, bool) {
 
 func (g *fakeGroup) FindAnyPrepared(timestamp int64) (int, bool) {
 	return g.FindPrepared(nil, timestamp)
+}
+
+func (g *fakeGroup) IsKeyQuarantined([]byte) bool { return g.isQuarantined }
+
+func (g *fakeGroup) FindQuarantinedKey([]byte) []byte {
+	if g.isQuarantined {
+		return accounts[g.server.config.Self.Group]
+	}
+	return nil
 }
 
 func (g *fakeGroup) prepareTransaction() {
@@ -160,6 +170,19 @@ func (f *fixture) expectUnavailable(text string) {
 	if f.err.GetCode() != request.Unavailable || !strings.Contains(f.err.Message, text) {
 		f.Fatalf("the error is %v, expected Unavailable with %q", f.err, text)
 	}
+}
+
+func TestReadAndExportOfAQuarantinedKeyFailWithDataLoss(t *testing.T) {
+	f := newFixture(t)
+	f.groups[1].isQuarantined = true
+	var exportErr *request.Error
+	f.groups[1].server.OpenExport(1, nil, func(_ int64, err *request.Error) { exportErr = err })
+	f.startRead(accounts, time.Second)
+	if f.err.GetCode() != request.DataLoss || exportErr.GetCode() != request.DataLoss {
+		t.Fatalf("the read fails with %v and the export with %v, expected DataLoss", f.err, exportErr)
+	}
+	f.startRead(accounts[:1], 0)
+	f.expectSnapshot(10, 100)
 }
 
 func TestReadIncludesACommitThatWasPreparedBeforeIt(t *testing.T) {

@@ -3,8 +3,10 @@ package read
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -35,6 +37,8 @@ type State interface {
 	GetValue(address []byte) []byte
 	FindPrepared(address []byte, timestamp int64) (home int, exists bool)
 	FindAnyPrepared(timestamp int64) (home int, exists bool)
+	IsKeyQuarantined(address []byte) bool
+	FindQuarantinedKey(prefix []byte) []byte
 }
 
 // ServerConfig holds the dependencies of a Server.
@@ -204,6 +208,12 @@ func (s *Server) continueWait(session *readSession) {
 
 // loadValues samples once the values are cached. A later sample is as valid, since it comes with a later clock.
 func (s *Server) loadValues(session *readSession) {
+	if address := s.findQuarantinedKey(session); address != nil {
+		name, keyParts := keyspace.SplitAddress(address)
+		failure := fmt.Sprintf("an earlier release may have destroyed the value of %s%q; see 'reprise quarantine list'", name, keyParts)
+		s.closeSession(session, &peerpb.ReadReply{Failure: failure, IsFinal: true, IsDataLoss: true})
+		return
+	}
 	session.phase = readLoading
 	s.config.Data.RunWhenCached(session.addresses, limits.MaxRequestBytes, func(err error) {
 		if session.phase == readClosed {
@@ -223,6 +233,16 @@ func (s *Server) loadValues(session *readSession) {
 			s.answerSession(session, &peerpb.ReadReply{Clock: session.sampledClock})
 		}
 	})
+}
+
+func (s *Server) findQuarantinedKey(session *readSession) []byte {
+	if session.export != nil {
+		return s.config.State.FindQuarantinedKey(session.export.prefix)
+	}
+	if index := slices.IndexFunc(session.addresses, s.config.State.IsKeyQuarantined); index >= 0 {
+		return session.addresses[index]
+	}
+	return nil
 }
 
 func (s *Server) sampleValues(session *readSession) error {

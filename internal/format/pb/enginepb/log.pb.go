@@ -198,47 +198,50 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT GroupMessageKind = 70
 	// To every other group, when a restored group starts its timers. timestamp is a hash of the operator's decisions.
 	GroupMessageKind_GROUP_MESSAGE_KIND_RESUMED GroupMessageKind = 71
+	// The owner returns a REQUEST with its remaining timeout, because the key is quarantined.
+	GroupMessageKind_GROUP_MESSAGE_KIND_QUARANTINED GroupMessageKind = 120
 )
 
 // Enum value maps for GroupMessageKind.
 var (
 	GroupMessageKind_name = map[int32]string{
-		0:  "GROUP_MESSAGE_KIND_UNSPECIFIED",
-		1:  "GROUP_MESSAGE_KIND_REQUEST",
-		2:  "GROUP_MESSAGE_KIND_RELEASE",
-		3:  "GROUP_MESSAGE_KIND_PREPARE",
-		4:  "GROUP_MESSAGE_KIND_COMMIT",
-		5:  "GROUP_MESSAGE_KIND_ABORT",
-		6:  "GROUP_MESSAGE_KIND_ANSWER",
-		7:  "GROUP_MESSAGE_KIND_PREPARED",
-		8:  "GROUP_MESSAGE_KIND_ABORTED",
-		9:  "GROUP_MESSAGE_KIND_SUBSCRIBE",
-		10: "GROUP_MESSAGE_KIND_UNSUBSCRIBE",
-		11: "GROUP_MESSAGE_KIND_PUBLICATION",
-		12: "GROUP_MESSAGE_KIND_EXPIRE",
-		13: "GROUP_MESSAGE_KIND_EXPIRED",
-		90: "GROUP_MESSAGE_KIND_START",
-		91: "GROUP_MESSAGE_KIND_STARTED",
-		92: "GROUP_MESSAGE_KIND_UPDATE_WAIT",
-		93: "GROUP_MESSAGE_KIND_RETURN_REQUEST",
-		14: "GROUP_MESSAGE_KIND_PROBE_LOCK",
-		15: "GROUP_MESSAGE_KIND_PROBE_HOLDER",
-		16: "GROUP_MESSAGE_KIND_DEADLOCK",
-		17: "GROUP_MESSAGE_KIND_QUERY_RECIPIENT",
-		18: "GROUP_MESSAGE_KIND_REPORT_RECIPIENT",
-		19: "GROUP_MESSAGE_KIND_REJECT",
-		80: "GROUP_MESSAGE_KIND_CHECK",
-		81: "GROUP_MESSAGE_KIND_CHECKED",
-		82: "GROUP_MESSAGE_KIND_UNPREPARE",
-		83: "GROUP_MESSAGE_KIND_UNPREPARED",
-		30: "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
-		31: "GROUP_MESSAGE_KIND_CHECK_CYCLE",
-		60: "GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH",
-		61: "GROUP_MESSAGE_KIND_WAIT_DEPTH",
-		62: "GROUP_MESSAGE_KIND_HOLDER_DEPTH",
-		63: "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
-		70: "GROUP_MESSAGE_KIND_LOCK_TIMEOUT",
-		71: "GROUP_MESSAGE_KIND_RESUMED",
+		0:   "GROUP_MESSAGE_KIND_UNSPECIFIED",
+		1:   "GROUP_MESSAGE_KIND_REQUEST",
+		2:   "GROUP_MESSAGE_KIND_RELEASE",
+		3:   "GROUP_MESSAGE_KIND_PREPARE",
+		4:   "GROUP_MESSAGE_KIND_COMMIT",
+		5:   "GROUP_MESSAGE_KIND_ABORT",
+		6:   "GROUP_MESSAGE_KIND_ANSWER",
+		7:   "GROUP_MESSAGE_KIND_PREPARED",
+		8:   "GROUP_MESSAGE_KIND_ABORTED",
+		9:   "GROUP_MESSAGE_KIND_SUBSCRIBE",
+		10:  "GROUP_MESSAGE_KIND_UNSUBSCRIBE",
+		11:  "GROUP_MESSAGE_KIND_PUBLICATION",
+		12:  "GROUP_MESSAGE_KIND_EXPIRE",
+		13:  "GROUP_MESSAGE_KIND_EXPIRED",
+		90:  "GROUP_MESSAGE_KIND_START",
+		91:  "GROUP_MESSAGE_KIND_STARTED",
+		92:  "GROUP_MESSAGE_KIND_UPDATE_WAIT",
+		93:  "GROUP_MESSAGE_KIND_RETURN_REQUEST",
+		14:  "GROUP_MESSAGE_KIND_PROBE_LOCK",
+		15:  "GROUP_MESSAGE_KIND_PROBE_HOLDER",
+		16:  "GROUP_MESSAGE_KIND_DEADLOCK",
+		17:  "GROUP_MESSAGE_KIND_QUERY_RECIPIENT",
+		18:  "GROUP_MESSAGE_KIND_REPORT_RECIPIENT",
+		19:  "GROUP_MESSAGE_KIND_REJECT",
+		80:  "GROUP_MESSAGE_KIND_CHECK",
+		81:  "GROUP_MESSAGE_KIND_CHECKED",
+		82:  "GROUP_MESSAGE_KIND_UNPREPARE",
+		83:  "GROUP_MESSAGE_KIND_UNPREPARED",
+		30:  "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
+		31:  "GROUP_MESSAGE_KIND_CHECK_CYCLE",
+		60:  "GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH",
+		61:  "GROUP_MESSAGE_KIND_WAIT_DEPTH",
+		62:  "GROUP_MESSAGE_KIND_HOLDER_DEPTH",
+		63:  "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
+		70:  "GROUP_MESSAGE_KIND_LOCK_TIMEOUT",
+		71:  "GROUP_MESSAGE_KIND_RESUMED",
+		120: "GROUP_MESSAGE_KIND_QUARANTINED",
 	}
 	GroupMessageKind_value = map[string]int32{
 		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
@@ -277,6 +280,7 @@ var (
 		"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT":  63,
 		"GROUP_MESSAGE_KIND_LOCK_TIMEOUT":     70,
 		"GROUP_MESSAGE_KIND_RESUMED":          71,
+		"GROUP_MESSAGE_KIND_QUARANTINED":      120,
 	}
 )
 
@@ -311,9 +315,10 @@ func (GroupMessageKind) EnumDescriptor() ([]byte, []int) {
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A replica refuses an entry unless both are those of its executable.
-	FormatVersion     uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	SchemaFingerprint uint32 `protobuf:"fixed32,200,opt,name=schema_fingerprint,json=schemaFingerprint,proto3" json:"schema_fingerprint,omitempty"`
-	Time              int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	FormatVersion     uint32             `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	SchemaFingerprint uint32             `protobuf:"fixed32,200,opt,name=schema_fingerprint,json=schemaFingerprint,proto3" json:"schema_fingerprint,omitempty"`
+	QuarantineRelease *QuarantineRelease `protobuf:"bytes,201,opt,name=quarantine_release,json=quarantineRelease,proto3" json:"quarantine_release,omitempty"`
+	Time              int64              `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// Set if time may lag: the latest that the true time can be. The deadlines, timeouts and TTLs that the entry
 	// sets count from it.
 	LatestTime int64 `protobuf:"varint,40,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
@@ -412,6 +417,13 @@ func (x *Entry) GetSchemaFingerprint() uint32 {
 		return x.SchemaFingerprint
 	}
 	return 0
+}
+
+func (x *Entry) GetQuarantineRelease() *QuarantineRelease {
+	if x != nil {
+		return x.QuarantineRelease
+	}
+	return nil
 }
 
 func (x *Entry) GetTime() int64 {
@@ -2638,10 +2650,11 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xaf\x0f\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a reprise/program/v1/program.proto\"\x85\x10\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
-	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12\x12\n" +
+	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
+	"\x12quarantine_release\x18\xc9\x01 \x01(\v2$.reprise.engine.v1.QuarantineReleaseR\x11quarantineRelease\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vlatest_time\x18( \x01(\x03R\n" +
 	"latestTime\x12!\n" +
@@ -2878,7 +2891,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe9\t\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x8d\n" +
+	"\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2916,7 +2930,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1fGROUP_MESSAGE_KIND_HOLDER_DEPTH\x10>\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_LOCK_TIMEOUT\x10F\x12\x1e\n" +
-	"\x1aGROUP_MESSAGE_KIND_RESUMED\x10GB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x1aGROUP_MESSAGE_KIND_RESUMED\x10G\x12\"\n" +
+	"\x1eGROUP_MESSAGE_KIND_QUARANTINED\x10xB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once
@@ -2961,67 +2976,69 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*FetchClaim)(nil),          // 25: reprise.engine.v1.FetchClaim
 	(*Step)(nil),                // 26: reprise.engine.v1.Step
 	(*Decision)(nil),            // 27: reprise.engine.v1.Decision
-	(*FetchResolution)(nil),     // 28: reprise.engine.v1.FetchResolution
-	(*ShardMap)(nil),            // 29: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 30: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 31: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 32: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 33: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 34: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 35: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 36: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 37: reprise.program.v1.Choice
-	(*WaitCheck)(nil),           // 38: reprise.engine.v1.WaitCheck
+	(*QuarantineRelease)(nil),   // 28: reprise.engine.v1.QuarantineRelease
+	(*FetchResolution)(nil),     // 29: reprise.engine.v1.FetchResolution
+	(*ShardMap)(nil),            // 30: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 31: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 32: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 33: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 34: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 35: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 36: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 37: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 38: reprise.program.v1.Choice
+	(*WaitCheck)(nil),           // 39: reprise.engine.v1.WaitCheck
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	8,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
-	10, // 1: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
-	11, // 2: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
-	12, // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
-	13, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
-	15, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	28, // 6: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
-	24, // 7: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	26, // 8: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
-	9,  // 9: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	25, // 10: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	27, // 11: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
-	5,  // 12: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	6,  // 13: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
-	29, // 14: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	30, // 15: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	31, // 16: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	32, // 17: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	4,  // 18: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
-	0,  // 19: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	7,  // 20: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	0,  // 21: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	33, // 22: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	1,  // 23: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	26, // 24: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	14, // 25: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	34, // 26: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	17, // 27: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	2,  // 28: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	35, // 29: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	36, // 30: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	37, // 31: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	38, // 32: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	23, // 33: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	22, // 34: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	18, // 35: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	21, // 36: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	20, // 37: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	19, // 38: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
-	20, // 39: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
-	14, // 40: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	37, // 41: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	23, // 42: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	28, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
+	8,  // 1: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
+	10, // 2: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
+	11, // 3: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
+	12, // 4: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
+	13, // 5: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
+	15, // 6: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
+	29, // 7: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
+	24, // 8: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	26, // 9: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	9,  // 10: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
+	25, // 11: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	27, // 12: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	5,  // 13: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	6,  // 14: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
+	30, // 15: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	31, // 16: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	32, // 17: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	33, // 18: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	4,  // 19: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
+	0,  // 20: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	7,  // 21: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
+	0,  // 22: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
+	34, // 23: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	1,  // 24: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	26, // 25: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	14, // 26: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	35, // 27: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	17, // 28: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	2,  // 29: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	36, // 30: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	37, // 31: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	38, // 32: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	39, // 33: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	23, // 34: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	22, // 35: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	18, // 36: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	21, // 37: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	20, // 38: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	19, // 39: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
+	20, // 40: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
+	14, // 41: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	38, // 42: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	23, // 43: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -3033,6 +3050,7 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_start_proto_init()
+	file_reprise_engine_v1_quarantine_proto_init()
 	file_reprise_engine_v1_log_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1043,6 +1043,8 @@ type Transaction struct {
 	DeadlineExtensions []*DeadlineExtension `protobuf:"bytes,71,rep,name=deadline_extensions,json=deadlineExtensions,proto3" json:"deadline_extensions,omitempty"`
 	// The grants of messages that the next step may still cancel. From format version 4.
 	UnconfirmedReceipts []*UnconfirmedReceipt `protobuf:"bytes,90,rep,name=unconfirmed_receipts,json=unconfirmedReceipts,proto3" json:"unconfirmed_receipts,omitempty"`
+	// In ascending order of operation. Each has a timer, even if its operation is no longer pending.
+	QuarantinedRequests []*QuarantinedRequest `protobuf:"bytes,200,rep,name=quarantined_requests,json=quarantinedRequests,proto3" json:"quarantined_requests,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1325,6 +1327,13 @@ func (x *Transaction) GetDeadlineExtensions() []*DeadlineExtension {
 func (x *Transaction) GetUnconfirmedReceipts() []*UnconfirmedReceipt {
 	if x != nil {
 		return x.UnconfirmedReceipts
+	}
+	return nil
+}
+
+func (x *Transaction) GetQuarantinedRequests() []*QuarantinedRequest {
+	if x != nil {
+		return x.QuarantinedRequests
 	}
 	return nil
 }
@@ -1624,8 +1633,10 @@ type Ending struct {
 	// When the positions of those messages are withdrawn, or zero if they have been.
 	WithdrawalTime int64  `protobuf:"varint,31,opt,name=withdrawal_time,json=withdrawalTime,proto3" json:"withdrawal_time,omitempty"`
 	RenewalCount   uint32 `protobuf:"varint,32,opt,name=renewal_count,json=renewalCount,proto3" json:"renewal_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The transaction is held until an operator releases it.
+	IsQuarantined bool `protobuf:"varint,200,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -1761,6 +1772,13 @@ func (x *Ending) GetRenewalCount() uint32 {
 		return x.RenewalCount
 	}
 	return 0
+}
+
+func (x *Ending) GetIsQuarantined() bool {
+	if x != nil {
+		return x.IsQuarantined
+	}
+	return false
 }
 
 // PendingOperation is an operation without a choice.
@@ -2625,7 +2643,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xec\v\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a reprise/program/v1/program.proto\"\xec\v\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2717,7 +2735,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xf6\r\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xd1\x0e\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2758,7 +2776,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\x12!\n" +
 	"\fstart_digest\x18F \x01(\x06R\vstartDigest\x12U\n" +
 	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\x12X\n" +
-	"\x14unconfirmed_receipts\x18Z \x03(\v2%.reprise.engine.v1.UnconfirmedReceiptR\x13unconfirmedReceipts\"H\n" +
+	"\x14unconfirmed_receipts\x18Z \x03(\v2%.reprise.engine.v1.UnconfirmedReceiptR\x13unconfirmedReceipts\x12Y\n" +
+	"\x14quarantined_requests\x18\xc8\x01 \x03(\v2%.reprise.engine.v1.QuarantinedRequestR\x13quarantinedRequests\"H\n" +
 	"\x12UnconfirmedReceipt\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\"\\\n" +
@@ -2777,7 +2796,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x05depth\x18\x04 \x01(\x03R\x05depth\x12!\n" +
 	"\fdeepest_wait\x18\x05 \x01(\rR\vdeepestWait\x12 \n" +
 	"\fhas_new_lock\x18\x06 \x01(\bR\n" +
-	"hasNewLock\"\xc0\x04\n" +
+	"hasNewLock\"\xe8\x04\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2799,7 +2818,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
-	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xf5\x04\n" +
+	"\rrenewal_count\x18  \x01(\rR\frenewalCount\x12&\n" +
+	"\x0eis_quarantined\x18\xc8\x01 \x01(\bR\risQuarantined\"\xf5\x04\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2949,12 +2969,13 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*Start)(nil),                 // 32: reprise.engine.v1.Start
 	(*programpb.SelectCase)(nil),  // 33: reprise.program.v1.SelectCase
 	(*programpb.Choice)(nil),      // 34: reprise.program.v1.Choice
-	(*Failure)(nil),               // 35: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),  // 36: reprise.program.v1.OperationKind
-	(*FetchState)(nil),            // 37: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),      // 38: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),   // 39: reprise.program.v1.Operation
-	(*MessageContent)(nil),        // 40: reprise.engine.v1.MessageContent
+	(*QuarantinedRequest)(nil),    // 35: reprise.engine.v1.QuarantinedRequest
+	(*Failure)(nil),               // 36: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),  // 37: reprise.program.v1.OperationKind
+	(*FetchState)(nil),            // 38: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),      // 39: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),   // 40: reprise.program.v1.Operation
+	(*MessageContent)(nil),        // 41: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	4,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2983,22 +3004,23 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	13, // 23: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
 	9,  // 24: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
 	8,  // 25: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	35, // 26: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	35, // 27: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
-	36, // 28: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	37, // 29: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	15, // 30: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	38, // 31: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	39, // 32: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	40, // 33: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	18, // 34: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
-	1,  // 35: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
-	21, // 36: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	35, // 26: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
+	36, // 27: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	36, // 28: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	37, // 29: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	38, // 30: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	15, // 31: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	39, // 32: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	40, // 33: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	41, // 34: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	18, // 35: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
+	1,  // 36: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
+	21, // 37: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -3010,6 +3032,7 @@ func file_reprise_engine_v1_state_proto_init() {
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_log_proto_init()
+	file_reprise_engine_v1_quarantine_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

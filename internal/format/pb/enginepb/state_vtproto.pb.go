@@ -815,6 +815,20 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.QuarantinedRequests) > 0 {
+		for iNdEx := len(m.QuarantinedRequests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.QuarantinedRequests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.RecentRejections) > 0 {
 		for iNdEx := len(m.RecentRejections) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.RecentRejections[iNdEx]).(interface {
@@ -1470,6 +1484,18 @@ func (m *Ending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsQuarantined {
+		i--
+		if m.IsQuarantined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RenewalCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalCount))
@@ -2435,6 +2461,10 @@ func (m *Transaction) ResetVT() {
 			mm.Reset()
 		}
 		f12 := m.RecentRejections[:0]
+		for _, mm := range m.QuarantinedRequests {
+			mm.Reset()
+		}
+		f13 := m.QuarantinedRequests[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -2449,6 +2479,7 @@ func (m *Transaction) ResetVT() {
 		m.SentRequests = f10
 		m.TopicCursors = f11
 		m.RecentRejections = f12
+		m.QuarantinedRequests = f13
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2975,6 +3006,12 @@ func (m *Transaction) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.QuarantinedRequests) > 0 {
+		for _, e := range m.QuarantinedRequests {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3128,6 +3165,9 @@ func (m *Ending) SizeVT() (n int) {
 	}
 	if m.RenewalCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewalCount))
+	}
+	if m.IsQuarantined {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6532,6 +6572,47 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedRequests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.QuarantinedRequests) == cap(m.QuarantinedRequests) {
+				m.QuarantinedRequests = append(m.QuarantinedRequests, &QuarantinedRequest{})
+			} else {
+				m.QuarantinedRequests = m.QuarantinedRequests[:len(m.QuarantinedRequests)+1]
+				if m.QuarantinedRequests[len(m.QuarantinedRequests)-1] == nil {
+					m.QuarantinedRequests[len(m.QuarantinedRequests)-1] = &QuarantinedRequest{}
+				}
+			}
+			if err := m.QuarantinedRequests[len(m.QuarantinedRequests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7589,6 +7670,26 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuarantined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuarantined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12556,6 +12657,47 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedRequests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.QuarantinedRequests) == cap(m.QuarantinedRequests) {
+				m.QuarantinedRequests = append(m.QuarantinedRequests, &QuarantinedRequest{})
+			} else {
+				m.QuarantinedRequests = m.QuarantinedRequests[:len(m.QuarantinedRequests)+1]
+				if m.QuarantinedRequests[len(m.QuarantinedRequests)-1] == nil {
+					m.QuarantinedRequests[len(m.QuarantinedRequests)-1] = &QuarantinedRequest{}
+				}
+			}
+			if err := m.QuarantinedRequests[len(m.QuarantinedRequests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13611,6 +13753,26 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuarantined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuarantined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -988,8 +988,10 @@ func (x *Value) GetContent() []byte {
 // QuarantinedKey is a counter or map entry whose value the release of format version 3 may have destroyed. Its
 // Value, if there is one, is unproven.
 type QuarantinedKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The amount of a counter at the beginning of its quarantine. Absent if that begins with this import.
+	InitialAmount *int64 `protobuf:"varint,2,opt,name=initial_amount,json=initialAmount,proto3,oneof" json:"initial_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,6 +1031,13 @@ func (x *QuarantinedKey) GetAddress() []byte {
 		return x.Address
 	}
 	return nil
+}
+
+func (x *QuarantinedKey) GetInitialAmount() int64 {
+	if x != nil && x.InitialAmount != nil {
+		return *x.InitialAmount
+	}
+	return 0
 }
 
 // Message is a channel message, a publication at its owner, or a subscribing group's copy of one.
@@ -2500,9 +2509,11 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x05Value\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent\"*\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"i\n" +
 	"\x0eQuarantinedKey\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\fR\aaddress\"\xb5\x04\n" +
+	"\aaddress\x18\x01 \x01(\fR\aaddress\x12*\n" +
+	"\x0einitial_amount\x18\x02 \x01(\x03H\x00R\rinitialAmount\x88\x01\x01B\x11\n" +
+	"\x0f_initial_amount\"\xb5\x04\n" +
 	"\aMessage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x0e\n" +
@@ -2730,6 +2741,7 @@ func file_reprise_export_v1_export_proto_init() {
 	if File_reprise_export_v1_export_proto != nil {
 		return
 	}
+	file_reprise_export_v1_export_proto_msgTypes[10].OneofWrappers = []any{}
 	file_reprise_export_v1_export_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
