@@ -81,7 +81,7 @@ type Transaction struct {
 	ErrorMessage string
 	// ReleasePending means that an abort was reported before all its reservations were released.
 	ReleasePending bool
-	// SentRequests lists, for an abort, each request with effects that a service may have processed.
+	// SentRequests lists each request with effects that a service may have processed. A commit omits those with a reply.
 	SentRequests []SentRequest
 	// FollowUpID is the transaction that the abort has started, if the program has called StartOnAbort.
 	FollowUpID string
@@ -131,7 +131,7 @@ func convertTransaction(source *reprisev1.Transaction) Transaction {
 		ErrorCode: source.ErrorCode, ErrorMessage: source.ErrorMessage,
 		ReleasePending: source.ReleasePending, Audit: source.Audit, Expired: source.Expired,
 		Held: source.GetHeld(), Diagnostic: source.Diagnostic, Deployment: source.Deployment,
-		SentRequests: convertSentRequests(source.Abort.GetSentRequests()), FollowUpID: source.Abort.GetFollowUpId(),
+		SentRequests: convertSentRequests(source.SideEffects.GetSentRequests()), FollowUpID: source.SideEffects.GetFollowUpId(),
 		CancellationPending: source.GetCancellationPending(), Overdue: source.GetOverdue(),
 	}
 }

@@ -38,3 +38,4 @@ cancellation's sequence. `TestOrderOfCallsAloneDecidesCancellation` is the model
 - A follow-up's ID ends with a counter that places it in the parent's shard, so existing clients route it correctly. The search takes 4,096 hashes on average.
 - A hold after a failed commit undoes the prepares, which would otherwise block reservations for as long as the operator takes.
 - The leader logs no "blocked" report. Every attempt with effects is claimed and ended in the log, so `Apply` derives it.
+- A commit lists the requests whose replies its program has not used. A check with a bank found 216 commits that had cancelled a paying branch, and none showed the payment.

@@ -65,8 +65,8 @@ func (c *Cluster) ensureTransaction(t *engine.Transaction) *Transaction {
 	return c.transactions[t.Id]
 }
 
-// addAbortDetails completes the outcome from an encoded programpb.Abort.
-func (x *Transaction) addAbortDetails(encoded []byte) {
+// addSideEffects completes the outcome from an encoded programpb.Abort.
+func (x *Transaction) addSideEffects(encoded []byte) {
 	var details programpb.Abort
 	x.cluster.requireNoError(details.UnmarshalVT(encoded))
 	for _, sent := range details.SentRequests {

@@ -40,7 +40,7 @@ type Transaction struct {
 type Outcome struct {
 	// ErrorCode and ErrorMessage are empty after a commit.
 	ErrorCode, ErrorMessage string
-	// SentRequests lists, after an abort, each request with effects that a service may have processed.
+	// SentRequests lists each request with effects that a service may have processed. A commit omits those with a reply.
 	SentRequests []reprise.SentRequest
 	// FollowUp is the transaction that the abort has started, or nil.
 	FollowUp *Transaction
@@ -75,7 +75,7 @@ func (x *Transaction) recordOutcome(outcome *historypb.Outcome) {
 		ErrorCode: strings.Clone(outcome.ErrorCode), ErrorMessage: strings.Clone(outcome.ErrorMessage),
 		Time: x.cluster.Now(), result: bytes.Clone(outcome.Result),
 	}
-	x.addAbortDetails(outcome.AbortDetails)
+	x.addSideEffects(outcome.SideEffects)
 	x.replayLastStep(x.cluster.replayCount)
 }
 

@@ -906,8 +906,8 @@ type Transaction struct {
 	CancellationPending *bool `protobuf:"varint,14,opt,name=cancellation_pending,json=cancellationPending,proto3,oneof" json:"cancellation_pending,omitempty"`
 	// The transaction is open after its deadline, because a request with effects may have been processed.
 	Overdue *bool `protobuf:"varint,15,opt,name=overdue,proto3,oneof" json:"overdue,omitempty"`
-	// Set for an abort that has sent requests or a follow-up, until the retention period has passed.
-	Abort         *AbortDetails `protobuf:"bytes,16,opt,name=abort,proto3" json:"abort,omitempty"`
+	// Absent if it would be empty, and after the retention period.
+	SideEffects   *SideEffects `protobuf:"bytes,16,opt,name=side_effects,json=sideEffects,proto3" json:"side_effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,36 +1047,37 @@ func (x *Transaction) GetOverdue() bool {
 	return false
 }
 
-func (x *Transaction) GetAbort() *AbortDetails {
+func (x *Transaction) GetSideEffects() *SideEffects {
 	if x != nil {
-		return x.Abort
+		return x.SideEffects
 	}
 	return nil
 }
 
-type AbortDetails struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	SentRequests []*SentRequest         `protobuf:"bytes,1,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
+type SideEffects struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An abort lists all of them. A commit lists those without a reply.
+	SentRequests []*SentRequest `protobuf:"bytes,1,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
 	// The transaction that StartOnAbort has started.
 	FollowUpId    string `protobuf:"bytes,2,opt,name=follow_up_id,json=followUpId,proto3" json:"follow_up_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AbortDetails) Reset() {
-	*x = AbortDetails{}
+func (x *SideEffects) Reset() {
+	*x = SideEffects{}
 	mi := &file_reprise_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AbortDetails) String() string {
+func (x *SideEffects) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AbortDetails) ProtoMessage() {}
+func (*SideEffects) ProtoMessage() {}
 
-func (x *AbortDetails) ProtoReflect() protoreflect.Message {
+func (x *SideEffects) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1088,19 +1089,19 @@ func (x *AbortDetails) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AbortDetails.ProtoReflect.Descriptor instead.
-func (*AbortDetails) Descriptor() ([]byte, []int) {
+// Deprecated: Use SideEffects.ProtoReflect.Descriptor instead.
+func (*SideEffects) Descriptor() ([]byte, []int) {
 	return file_reprise_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *AbortDetails) GetSentRequests() []*SentRequest {
+func (x *SideEffects) GetSentRequests() []*SentRequest {
 	if x != nil {
 		return x.SentRequests
 	}
 	return nil
 }
 
-func (x *AbortDetails) GetFollowUpId() string {
+func (x *SideEffects) GetFollowUpId() string {
 	if x != nil {
 		return x.FollowUpId
 	}
@@ -1109,11 +1110,12 @@ func (x *AbortDetails) GetFollowUpId() string {
 
 // SentRequest is a request to an endpoint that is not read-only, which the service may have processed.
 type SentRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Operation      uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
-	Endpoint       string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	IdempotencyKey string                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// The record has a successful reply.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Empty for a request that ended before format version 5.
+	Endpoint       string `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The record has a successful reply, and the program has not cancelled the operation.
 	HasReply      bool `protobuf:"varint,4,opt,name=has_reply,json=hasReply,proto3" json:"has_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3232,7 +3234,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05sends\x18\x02 \x03(\v2\x17.reprise.v1.WriteResultR\x05sends\x12;\n" +
 	"\fpublications\x18\x03 \x03(\v2\x17.reprise.v1.WriteResultR\fpublications\x12=\n" +
 	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\x12;\n" +
-	"\fterminations\x18\x05 \x03(\v2\x17.reprise.v1.WriteResultR\fterminations\"\xf3\x04\n" +
+	"\fterminations\x18\x05 \x03(\v2\x17.reprise.v1.WriteResultR\fterminations\"\xff\x04\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1d.reprise.v1.TransactionStatusR\x06status\x12\x14\n" +
@@ -3254,13 +3256,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"deployment\x12\x18\n" +
 	"\aexpired\x18\r \x01(\bR\aexpired\x126\n" +
 	"\x14cancellation_pending\x18\x0e \x01(\bH\x01R\x13cancellationPending\x88\x01\x01\x12\x1d\n" +
-	"\aoverdue\x18\x0f \x01(\bH\x02R\aoverdue\x88\x01\x01\x12.\n" +
-	"\x05abort\x18\x10 \x01(\v2\x18.reprise.v1.AbortDetailsR\x05abortB\a\n" +
+	"\aoverdue\x18\x0f \x01(\bH\x02R\aoverdue\x88\x01\x01\x12:\n" +
+	"\fside_effects\x18\x10 \x01(\v2\x17.reprise.v1.SideEffectsR\vsideEffectsB\a\n" +
 	"\x05_heldB\x17\n" +
 	"\x15_cancellation_pendingB\n" +
 	"\n" +
-	"\b_overdue\"n\n" +
-	"\fAbortDetails\x12<\n" +
+	"\b_overdue\"m\n" +
+	"\vSideEffects\x12<\n" +
 	"\rsent_requests\x18\x01 \x03(\v2\x17.reprise.v1.SentRequestR\fsentRequests\x12 \n" +
 	"\ffollow_up_id\x18\x02 \x01(\tR\n" +
 	"followUpId\"\x8d\x01\n" +
@@ -3507,7 +3509,7 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),               // 10: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),              // 11: reprise.v1.SubmitResponse
 	(*Transaction)(nil),                 // 12: reprise.v1.Transaction
-	(*AbortDetails)(nil),                // 13: reprise.v1.AbortDetails
+	(*SideEffects)(nil),                 // 13: reprise.v1.SideEffects
 	(*SentRequest)(nil),                 // 14: reprise.v1.SentRequest
 	(*Audit)(nil),                       // 15: reprise.v1.Audit
 	(*CounterChange)(nil),               // 16: reprise.v1.CounterChange
@@ -3562,8 +3564,8 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	2,  // 16: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
 	4,  // 17: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
 	15, // 18: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
-	13, // 19: reprise.v1.Transaction.abort:type_name -> reprise.v1.AbortDetails
-	14, // 20: reprise.v1.AbortDetails.sent_requests:type_name -> reprise.v1.SentRequest
+	13, // 19: reprise.v1.Transaction.side_effects:type_name -> reprise.v1.SideEffects
+	14, // 20: reprise.v1.SideEffects.sent_requests:type_name -> reprise.v1.SentRequest
 	4,  // 21: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
 	16, // 22: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
 	12, // 23: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction

@@ -644,8 +644,8 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Abort != nil {
-		size, err := m.Abort.MarshalToSizedBufferVT(dAtA[:i])
+	if m.SideEffects != nil {
+		size, err := m.SideEffects.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -779,7 +779,7 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *AbortDetails) MarshalVT() (dAtA []byte, err error) {
+func (m *SideEffects) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -792,12 +792,12 @@ func (m *AbortDetails) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *AbortDetails) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SideEffects) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *AbortDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SideEffects) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2996,15 +2996,15 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.Overdue != nil {
 		n += 2
 	}
-	if m.Abort != nil {
-		l = m.Abort.SizeVT()
+	if m.SideEffects != nil {
+		l = m.SideEffects.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *AbortDetails) SizeVT() (n int) {
+func (m *SideEffects) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -5738,7 +5738,7 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			m.Overdue = &b
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Abort", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SideEffects", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5765,10 +5765,10 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Abort == nil {
-				m.Abort = &AbortDetails{}
+			if m.SideEffects == nil {
+				m.SideEffects = &SideEffects{}
 			}
-			if err := m.Abort.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SideEffects.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5794,7 +5794,7 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *AbortDetails) UnmarshalVT(dAtA []byte) error {
+func (m *SideEffects) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5817,10 +5817,10 @@ func (m *AbortDetails) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: AbortDetails: wiretype end group for non-group")
+			return fmt.Errorf("proto: SideEffects: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AbortDetails: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SideEffects: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12488,7 +12488,7 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Overdue = &b
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Abort", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SideEffects", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12515,10 +12515,10 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Abort == nil {
-				m.Abort = &AbortDetails{}
+			if m.SideEffects == nil {
+				m.SideEffects = &SideEffects{}
 			}
-			if err := m.Abort.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SideEffects.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12544,7 +12544,7 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *AbortDetails) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *SideEffects) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -12567,10 +12567,10 @@ func (m *AbortDetails) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: AbortDetails: wiretype end group for non-group")
+			return fmt.Errorf("proto: SideEffects: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AbortDetails: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SideEffects: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

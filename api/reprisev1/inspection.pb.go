@@ -416,7 +416,7 @@ type TransactionDescription struct {
 	AbortWaits []string `protobuf:"bytes,30,rep,name=abort_waits,json=abortWaits,proto3" json:"abort_waits,omitempty"`
 	// The transaction is open, and Cancel is refused because of sent_requests.
 	Protected bool `protobuf:"varint,32,opt,name=protected,proto3" json:"protected,omitempty"`
-	// The requests with effects that may have been processed. Empty after a commit.
+	// The requests with effects that may have been processed. After a commit, only those without a reply.
 	SentRequests []*SentRequest `protobuf:"bytes,33,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
 	// The program that an abort of this open transaction would start, and the transaction that its abort has started.
 	FollowUpProgram string `protobuf:"bytes,34,opt,name=follow_up_program,json=followUpProgram,proto3" json:"follow_up_program,omitempty"`

@@ -82,6 +82,7 @@ func printTransactions(command *cobra.Command, flags *clusterFlags, hasHeader bo
 }
 
 func formatSentRequest(endpoint, idempotencyKey string, hasReply bool) string {
+	endpoint = cmp.Or(endpoint, "(unknown)")
 	if hasReply {
 		return fmt.Sprintf("endpoint %s has processed the request with key %s", endpoint, idempotencyKey)
 	}

@@ -17,12 +17,12 @@ func ToAPISentRequests(requests []*programpb.SentRequest) (converted []*reprisev
 	return converted
 }
 
-// DecodeAbortDetails returns the API's form of outcome.AbortDetails, or nil if that is empty.
-func DecodeAbortDetails(outcome *historypb.Outcome) *reprisev1.AbortDetails {
+// DecodeSideEffects returns the API's form of outcome.SideEffects, or nil if that is empty.
+func DecodeSideEffects(outcome *historypb.Outcome) *reprisev1.SideEffects {
 	var details programpb.Abort
 	// Apply has encoded them, and the history verifies its checksums.
-	if len(outcome.AbortDetails) == 0 || details.UnmarshalVT(outcome.AbortDetails) != nil {
+	if len(outcome.SideEffects) == 0 || details.UnmarshalVT(outcome.SideEffects) != nil {
 		return nil
 	}
-	return &reprisev1.AbortDetails{SentRequests: ToAPISentRequests(details.SentRequests), FollowUpId: details.FollowUpId}
+	return &reprisev1.SideEffects{SentRequests: ToAPISentRequests(details.SentRequests), FollowUpId: details.FollowUpId}
 }

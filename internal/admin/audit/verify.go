@@ -257,8 +257,8 @@ func (v *verification) checkSentRequests() {
 		hasKey := slices.ContainsFunc([]uint64{request.GetFetchId(), 0}, func(fetchID uint64) bool {
 			return sent.IdempotencyKey == signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, sent.Operation, fetchID)
 		})
-		if hasKey && request.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH && request.Endpoint == sent.Endpoint {
-			v.addCheck("request", true, "endpoint %s may have processed %s under the key %s", sent.Endpoint, request.Body, sent.IdempotencyKey)
+		if hasKey && request.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH && request.Endpoint == cmp.Or(sent.Endpoint, request.Endpoint) {
+			v.addCheck("request", true, "endpoint %s may have processed %s under the key %s", request.Endpoint, request.Body, sent.IdempotencyKey)
 		} else {
 			v.addCheck("request", false, "the replay sends no request to endpoint %s under the key %s", sent.Endpoint, sent.IdempotencyKey)
 		}

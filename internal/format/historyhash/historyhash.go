@@ -35,8 +35,8 @@ func HashOutcomeDetails(hash uint64, outcome *historypb.Outcome, audit []byte) u
 	if outcome.ReleasePending {
 		hash++
 	}
-	if len(outcome.AbortDetails) > 0 {
-		hash = xxh3.HashSeed(outcome.AbortDetails, hash)
+	if len(outcome.SideEffects) > 0 {
+		hash = xxh3.HashSeed(outcome.SideEffects, hash)
 	}
 	return hash
 }

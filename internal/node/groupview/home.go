@@ -40,7 +40,7 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		description.Summary = summarizeFinished(group, outcome, audit, home.Finished.Time)
 		description.Result, description.ErrorMessage = apipayload.New(outcome.Result), toValidText(outcome.ErrorMessage)
 		description.Timestamp, description.ReleasePending, description.DetailsExpired = outcome.Timestamp, outcome.ReleasePending, audit == nil
-		details := rpc.DecodeAbortDetails(outcome)
+		details := rpc.DecodeSideEffects(outcome)
 		description.SentRequests, description.FollowUpId = details.GetSentRequests(), details.GetFollowUpId()
 		input, record, completion = audit.GetInput(), audit.GetRecord(), audit.GetCompletion()
 	default:

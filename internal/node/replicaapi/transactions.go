@@ -78,7 +78,7 @@ func fillTransaction(transaction *reprisev1.Transaction, outcome *historypb.Outc
 	}
 	transaction.Result, transaction.Timestamp = apipayload.New(outcome.Result), outcome.Timestamp
 	transaction.ErrorCode, transaction.ErrorMessage = outcome.ErrorCode, outcome.ErrorMessage
-	transaction.ReleasePending, transaction.Abort = outcome.ReleasePending, rpc.DecodeAbortDetails(outcome)
+	transaction.ReleasePending, transaction.SideEffects = outcome.ReleasePending, rpc.DecodeSideEffects(outcome)
 	if audit != nil {
 		transaction.Audit = convertAudit(outcome, audit)
 	} else if replica.MayBeExpired(outcome) {

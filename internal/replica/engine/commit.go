@@ -154,6 +154,7 @@ func (s *State) commitIfReady(t *Transaction) {
 	s.deleteAllDeadlines(t)
 	outcome := s.scratch.outcomes.allocateElement()
 	outcome.Timestamp, outcome.Result = commit.timestamp, findResult(t.Ending.Completion)
+	outcome.SideEffects = s.encodeSideEffects(t)
 	s.recordOutcome(t, outcome)
 	if t.Ending.Attesters == 1<<platform.GroupSize-1 {
 		s.result.FullyAttestedCommitCount++
@@ -228,7 +229,7 @@ func (s *State) reportAbort(t *Transaction) {
 	s.timers.Delete(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
 	outcome := s.scratch.outcomes.allocateElement()
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
-	outcome.ReleasePending, outcome.AbortDetails = len(t.Ending.Awaited) > 0, s.encodeAbortDetails(t)
+	outcome.ReleasePending, outcome.SideEffects = len(t.Ending.Awaited) > 0, s.encodeSideEffects(t)
 	s.recordOutcome(t, outcome)
 }
 

@@ -27,7 +27,7 @@ func (s *State) Import(readBatches func(add func(*exportpb.Batch) error) error) 
 			header = batch.Header
 			return s.importHeader(header)
 		}
-		return s.importRows(batch)
+		return s.importRows(batch, header.FormatVersion)
 	})
 	if err != nil {
 		return err
@@ -99,7 +99,7 @@ func (s *State) importDeployment(row *exportpb.Deployment) error {
 }
 
 // importRows treats batch as one entry, so that the memory of its records is reused.
-func (s *State) importRows(batch *exportpb.Batch) error {
+func (s *State) importRows(batch *exportpb.Batch, formatVersion uint32) error {
 	s.beginEntry()
 	for _, row := range batch.Values {
 		value := accountValue{amount: row.Amount, value: row.Content}
@@ -113,7 +113,7 @@ func (s *State) importRows(batch *exportpb.Batch) error {
 	}
 	for rows := range slices.Chunk(batch.Transactions, PrefetchBatchSize) {
 		s.prefetchImport(rows)
-		applyEach(s, rows, s.importTransaction)
+		applyEach(s, rows, func(row *exportpb.Transaction) { s.importTransaction(row, formatVersion) })
 	}
 	applyEach(s, batch.Participations, s.importParticipation)
 	applyEach(s, batch.Subscriptions, s.importSubscription)

@@ -22,7 +22,7 @@ func (s *State) prefetchImport(rows []*exportpb.Transaction) {
 	s.prefetchRecords()
 }
 
-func (s *State) importTransaction(row *exportpb.Transaction) {
+func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint32) {
 	t, deployment := s.createTransaction(row.Number), s.GetDeployment(row.Deployment)
 	t.Id, t.Program, t.Deployment, t.Input, t.Record = row.Id, row.Program, row.Deployment, row.Input, row.Record
 	t.StartTime, t.Duration, t.HasDefaultDeadline = row.StartTime, row.Deadline-row.StartTime, row.HasDefaultDeadline
@@ -44,6 +44,9 @@ func (s *State) importTransaction(row *exportpb.Transaction) {
 	}
 	for _, cancelled := range row.CancelledFetches {
 		t.CancelledFetches = append(t.CancelledFetches, &enginepb.PendingOperation{Id: cancelled.Id, FetchId: cancelled.FetchId})
+	}
+	if formatVersion < firstVersionWithSentRequests {
+		s.deriveSentRequests(t)
 	}
 	for timer := range t.visitTimers {
 		s.timers.Insert(timer)

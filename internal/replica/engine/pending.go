@@ -165,6 +165,8 @@ func (s *State) cancelOperation(t *Transaction, id uint32) {
 		}
 		t.abandonRequest(pending)
 		s.removePending(t, pending)
+	} else {
+		t.abandonReply(id)
 	}
 	s.sendReleases(t, id, groups, noGroup)
 }

@@ -94,7 +94,7 @@ func (g *group) addBlock(contractCount int) *historypb.Block {
 		outcome := &historypb.Outcome{Id: id, Timestamp: g.time, Result: []byte("result of " + id)}
 		if index%3 == 2 {
 			outcome = &historypb.Outcome{Id: id, ErrorCode: "deadline", ErrorMessage: "message of " + id, ReleasePending: true,
-				AbortDetails: []byte("details of " + id)}
+				SideEffects: []byte("details of " + id)}
 		}
 		digest := newDigest(id)
 		block.Outcomes = append(block.Outcomes, outcome)

@@ -68,7 +68,7 @@ func cloneOutcome(outcome *historypb.Outcome) *historypb.Outcome {
 	return &historypb.Outcome{
 		Id: strings.Clone(outcome.Id), ErrorCode: strings.Clone(outcome.ErrorCode), Timestamp: outcome.Timestamp,
 		ErrorMessage: strings.Clone(outcome.ErrorMessage), Result: slices.Clone(outcome.Result),
-		ReleasePending: outcome.ReleasePending, StartDigest: outcome.StartDigest, AbortDetails: slices.Clone(outcome.AbortDetails),
+		ReleasePending: outcome.ReleasePending, StartDigest: outcome.StartDigest, SideEffects: slices.Clone(outcome.SideEffects),
 	}
 }
 

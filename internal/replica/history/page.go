@@ -21,7 +21,7 @@ const (
 	// expiry_time and content_digest.
 	partReceipts
 	// partResults is kept for the retention period. An item has result, error_message, release_pending, and
-	// abort_details unless that is empty.
+	// side_effects unless that is empty.
 	partResults
 	// partAudits is kept for the retention period. An item is an encoded Audit, with id and result as its references.
 	partAudits

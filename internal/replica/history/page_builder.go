@@ -83,8 +83,8 @@ func (b *pageBuilder) addOutcome(_ int, outcome *historypb.Outcome) bool {
 	} else {
 		row.AddNumber(0)
 	}
-	if len(outcome.AbortDetails) > 0 {
-		row.AddField(outcome.AbortDetails, columnar.Random)
+	if len(outcome.SideEffects) > 0 {
+		row.AddField(outcome.SideEffects, columnar.Random)
 	}
 	row.EndRow()
 	return true

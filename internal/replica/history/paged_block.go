@@ -118,7 +118,7 @@ func (b pagedBlock) readOutcome(ranges *outcomeRanges, index int, outcome *histo
 		outcome.ErrorMessage = string(b.readField(&row))
 		outcome.ReleasePending = row.ReadNumber() != 0
 		if row.HasField() {
-			outcome.AbortDetails = slices.Clone(b.readField(&row))
+			outcome.SideEffects = slices.Clone(b.readField(&row))
 		}
 	}
 }

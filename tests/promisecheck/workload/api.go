@@ -131,7 +131,7 @@ func newMessageRequest(message client.Message) *reprisev1.MessageRequest {
 
 func convertTransaction(transaction *reprisev1.Transaction) client.Transaction {
 	var sentRequests []client.SentRequest
-	for _, request := range transaction.Abort.GetSentRequests() {
+	for _, request := range transaction.SideEffects.GetSentRequests() {
 		sentRequests = append(sentRequests, client.SentRequest{IdempotencyKey: request.IdempotencyKey})
 	}
 	return client.Transaction{

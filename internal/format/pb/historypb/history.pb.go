@@ -134,8 +134,8 @@ type Outcome struct {
 	ReleasePending bool `protobuf:"varint,6,opt,name=release_pending,json=releasePending,proto3" json:"release_pending,omitempty"`
 	// deduplication.HashStart of the program and the input. Zero before format version 4.
 	StartDigest uint64 `protobuf:"fixed64,7,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
-	// An encoded reprise.program.v1.Abort with sent_requests and follow_up_id. Empty if the abort has neither.
-	AbortDetails  []byte `protobuf:"bytes,8,opt,name=abort_details,json=abortDetails,proto3" json:"abort_details,omitempty"`
+	// An encoded reprise.program.v1.Abort with sent_requests and follow_up_id. Empty if the outcome has neither.
+	SideEffects   []byte `protobuf:"bytes,8,opt,name=side_effects,json=sideEffects,proto3" json:"side_effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,9 +219,9 @@ func (x *Outcome) GetStartDigest() uint64 {
 	return 0
 }
 
-func (x *Outcome) GetAbortDetails() []byte {
+func (x *Outcome) GetSideEffects() []byte {
 	if x != nil {
-		return x.AbortDetails
+		return x.SideEffects
 	}
 	return nil
 }
@@ -398,7 +398,7 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\boutcomes\x18\x04 \x03(\v2\x1b.reprise.history.v1.OutcomeR\boutcomes\x12>\n" +
 	"\bmessages\x18\x05 \x03(\v2\".reprise.history.v1.MessageReceiptR\bmessages\x12!\n" +
 	"\fdetails_hash\x18\x06 \x01(\x06R\vdetailsHash\x12\x16\n" +
-	"\x06audits\x18\a \x03(\fR\x06audits\"\x84\x02\n" +
+	"\x06audits\x18\a \x03(\fR\x06audits\"\x82\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -407,8 +407,8 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12'\n" +
 	"\x0frelease_pending\x18\x06 \x01(\bR\x0ereleasePending\x12!\n" +
-	"\fstart_digest\x18\a \x01(\x06R\vstartDigest\x12#\n" +
-	"\rabort_details\x18\b \x01(\fR\fabortDetails\"\xcc\x01\n" +
+	"\fstart_digest\x18\a \x01(\x06R\vstartDigest\x12!\n" +
+	"\fside_effects\x18\b \x01(\fR\vsideEffects\"\xcc\x01\n" +
 	"\x05Audit\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x1e\n" +
 	"\n" +

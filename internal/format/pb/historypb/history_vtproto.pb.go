@@ -138,10 +138,10 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.AbortDetails) > 0 {
-		i -= len(m.AbortDetails)
-		copy(dAtA[i:], m.AbortDetails)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbortDetails)))
+	if len(m.SideEffects) > 0 {
+		i -= len(m.SideEffects)
+		copy(dAtA[i:], m.SideEffects)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SideEffects)))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -397,7 +397,7 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.StartDigest != 0 {
 		n += 9
 	}
-	l = len(m.AbortDetails)
+	l = len(m.SideEffects)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -880,7 +880,7 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AbortDetails", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SideEffects", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -907,9 +907,9 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AbortDetails = append(m.AbortDetails[:0], dAtA[iNdEx:postIndex]...)
-			if m.AbortDetails == nil {
-				m.AbortDetails = []byte{}
+			m.SideEffects = append(m.SideEffects[:0], dAtA[iNdEx:postIndex]...)
+			if m.SideEffects == nil {
+				m.SideEffects = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -1732,7 +1732,7 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AbortDetails", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SideEffects", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1759,7 +1759,7 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AbortDetails = dAtA[iNdEx:postIndex]
+			m.SideEffects = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -893,7 +893,7 @@ type SentRequest struct {
 	FetchId uint64 `protobuf:"fixed64,3,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// Empty in the state of an open transaction.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// The record has a successful reply.
+	// The record has a successful reply, and the program has not cancelled the operation.
 	HasReply      bool `protobuf:"varint,5,opt,name=has_reply,json=hasReply,proto3" json:"has_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -178,7 +178,7 @@ function renderDescription(description) {
           renderCard(
             "Requests with effects",
             renderTable(description.sent_requests, [
-              ["Endpoint", ({ endpoint }) => renderName(endpoint)],
+              ["Endpoint", ({ endpoint }) => (endpoint ? renderName(endpoint) : "unknown")],
               ["Idempotency key", ({ idempotency_key }) => createElement("code", {}, idempotency_key)],
               ["State", ({ has_reply }) => (has_reply ? "processed" : "may have been processed")],
             ]),

@@ -50,27 +50,37 @@ func (t *transaction) checkRequestPrecedesCancellation(request *enginepb.Pending
 
 func (t *transaction) mayBeProtected() bool { return t.hasClaim && t.decodeScript().ForbidsAbort }
 
-func (t *transaction) decodeAbortDetails() *programpb.Abort {
+func (t *transaction) decodeSideEffects() *programpb.Abort {
 	details := &programpb.Abort{}
-	decodeMessage(t.outcome.AbortDetails, details)
+	decodeMessage(t.outcome.SideEffects, details)
 	return details
 }
 
-// addProcessedKey is called when an endpoint with effects processes a request of t, which may have aborted since it left.
+// addProcessedKey is called when an endpoint with effects processes a request of t, which may have ended since it left.
 func (t *transaction) addProcessedKey(key string) {
 	t.processedKeys = append(t.processedKeys, key)
-	if t.outcome.GetErrorCode() != "" {
+	if t.outcome != nil {
 		t.checkProcessedRequests()
 	}
 }
 
-// checkProcessedRequests requires that the abort of t lists every processed request, and that the program permits it.
+// checkProcessedRequests requires that the outcome of t lists every processed request, except those whose replies have led
+// to a commit, and that the program permits an abort.
 func (t *transaction) checkProcessedRequests() {
-	code, listed := t.outcome.ErrorCode, t.decodeAbortDetails().SentRequests
-	for _, key := range t.processedKeys {
-		if !slices.ContainsFunc(listed, func(sent *programpb.SentRequest) bool { return sent.IdempotencyKey == key }) {
-			Fail(CheckAbort, "transaction %q aborts with %s, and does not list its processed request %s", t.id, code, key)
+	code, listed := t.outcome.ErrorCode, t.decodeSideEffects().SentRequests
+	unlisted := slices.DeleteFunc(slices.Clone(t.processedKeys), func(key string) bool {
+		return slices.ContainsFunc(listed, func(sent *programpb.SentRequest) bool { return sent.IdempotencyKey == key })
+	})
+	replyCount := 0
+	for _, choice := range t.choices {
+		if code == "" && choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK {
+			if issued := t.findAnswered(choice.Operation); !issued.isCancelled && script.HasEffects(issued.Endpoint) {
+				replyCount++
+			}
 		}
+	}
+	if len(unlisted) > replyCount {
+		Fail(CheckAbort, "transaction %q ends with %q after %d used replies, and does not list the processed requests %v", t.id, code, replyCount, unlisted)
 	}
 	forbiddenCodes := []string{
 		abortcode.Cancelled, abortcode.Panic, abortcode.CPULimit, abortcode.WorkerCrash, abortcode.LimitExceeded,
@@ -84,7 +94,7 @@ func (t *transaction) checkProcessedRequests() {
 
 // checkUnresolvedRequests requires that a deadline has waited for each listed request that the program still awaits.
 func (c *Checker) checkUnresolvedRequests(t *transaction) {
-	for _, sent := range t.decodeAbortDetails().SentRequests {
+	for _, sent := range t.decodeSideEffects().SentRequests {
 		c.countEvent("abort after a request with effects")
 		isWithdrawn := false
 		for _, issued := range t.operations {
@@ -117,7 +127,7 @@ func (t *transaction) checkFollowUp() {
 	isExpected := t.outcome.ErrorCode != "" && slices.ContainsFunc(t.choices, func(choice *programpb.Choice) bool {
 		return choice.Kind == programpb.OperationKind_OPERATION_KIND_START_ON_ABORT
 	})
-	if isExpected != (t.followUp != nil) || isExpected && t.decodeAbortDetails().FollowUpId != t.followUp.id {
+	if isExpected != (t.followUp != nil) || isExpected && t.decodeSideEffects().FollowUpId != t.followUp.id {
 		Fail(CheckAbort, "transaction %q ends with %q, and has a follow-up: %t, expected %t",
 			t.id, t.outcome.ErrorCode, t.followUp != nil, isExpected)
 	}

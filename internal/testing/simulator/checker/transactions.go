@@ -164,7 +164,7 @@ func (c *Checker) addMigrationTargets(g *groupLog, migrations []*enginepb.Migrat
 		}
 		t := c.transactions[stored.Id]
 		migrating = append(migrating, t)
-		if !t.isFinished && slices.Contains(t.deployments, string(g.state.GetDeployment(migration.Source).GetDigest())) {
+		if (!t.isFinished || stored.IsHeld()) && slices.Contains(t.deployments, string(g.state.GetDeployment(migration.Source).GetDigest())) {
 			t.deployments = append(t.deployments, string(g.state.GetDeployment(migration.Target).GetDigest()))
 			c.countEvent("migration")
 		}
@@ -252,6 +252,7 @@ func (c *Checker) checkOutcome(t *transaction, now logTime) {
 		Fail(CheckOutcome, "transaction %q ends with another input, or on another deployment than that of its start or last migration", t.id)
 	}
 	t.checkFollowUp()
+	t.checkProcessedRequests()
 	if t.outcome.ErrorCode == "" {
 		c.checkCommit(t, now)
 	} else {
@@ -314,7 +315,6 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 	if t.outcome.ReleasePending {
 		c.countEvent("abort before release")
 	}
-	t.checkProcessedRequests()
 	c.checkUnresolvedRequests(t)
 	isJustified := true
 	switch code {

@@ -43,9 +43,9 @@ func newProtectedScript(instructions ...script.Instruction) script.Script {
 	return script.Script{ForbidsAbort: true, Instructions: instructions}
 }
 
-func (s *scenario) requireAbortAfterRequests(id, expectedCode string, expectedCount int) *reprisev1.AbortDetails {
+func (s *scenario) requireAbortAfterRequests(id, expectedCode string, expectedCount int) *reprisev1.SideEffects {
 	s.t.Helper()
-	details := s.requireOutcome(id, expectedCode).Abort
+	details := s.requireOutcome(id, expectedCode).SideEffects
 	s.require(len(details.GetSentRequests()) == expectedCount, "the abort has {%v}, expected %d requests", details, expectedCount)
 	return details
 }
@@ -138,6 +138,21 @@ func TestPanicWaitsForPaymentOfOtherBranch(t *testing.T) {
 				expectedCode = abortcode.Terminated
 			}
 			s.require(s.requireAbortAfterRequests(id, expectedCode, 1).SentRequests[0].HasReply, "the request has no reply")
+		})
+	}
+}
+
+func TestCommitListsPaymentOfCancelledBranch(t *testing.T) {
+	for _, isReplyRecorded := range []bool{false, true} {
+		runSchedule(t, fmt.Sprint("isReplyRecorded ", isReplyRecorded), simulator.Options{}, func(s *scenario) {
+			id, _ := s.startDelayedPayment(newProtectedScript(script.Instruction{Kind: script.KindRace, Branches: [][]script.Instruction{
+				{newPayment(script.OneShotEndpoint, 0)}, {newSelect(time.Second)},
+			}}), 0)
+			s.WorkerFaults.IsQueuedForever = func(*simulator.Node, *programpb.Task) bool { return isReplyRecorded }
+			s.World.RunFor(3 * time.Second)
+			s.WorkerFaults.IsQueuedForever = nil
+			listed := s.requireOutcome(id, committed).SideEffects.GetSentRequests()
+			s.require(len(listed) == 1 && !listed[0].HasReply, "the commit lists %v, expected one request without a reply", listed)
 		})
 	}
 }
