@@ -143,19 +143,6 @@ func TestRequestIDMakesFetchIDsIndependentOfTheOrderOfMessages(t *testing.T) {
 	testkit.RequireNoError(t, compareMessageOrders(t, func(received order) string { return fmt.Sprint(received) }))
 }
 
-func TestKnownIssueFirstRequestTakesTheKeyOfAnotherAfterARestore(t *testing.T) {
-	issueRequest := func(quantity int) *programpb.Operation {
-		return runInOrder(t, func(tx *reprise.Tx) (any, error) {
-			return notifications.Fetch(tx, orders.Key("a").Receive(tx).Value.Quantity)
-		}, newValue(t, order{quantity})).Operations[1]
-	}
-	var violation error
-	if source, restored := issueRequest(1), issueRequest(2); source.FetchId == restored.FetchId && restored.FetchIdChoiceCount == 0 {
-		violation = errors.New("another body is sent under the key of the source cluster's request, and may get its reply")
-	}
-	testkit.ExpectFailure(t, violation)
-}
-
 func TestRecordedFetchIDMustEqualTheIssuedOne(t *testing.T) {
 	x := startProgram(t, func(tx *reprise.Tx) (any, error) { return notifications.Fetch(tx, 1) })
 	x.SetRuntime(newRuntime(func(tx *reprise.Tx) (any, error) { return notifications.WithRequestID("a").Fetch(tx, 1) }))

@@ -2,7 +2,6 @@ package reprise_test
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -92,22 +91,6 @@ func TestFetchIDsDoNotDependOnUnprocessedAttempts(t *testing.T) {
 			}
 		}
 	}
-}
-
-func expectDifferentIDs(t *testing.T, source, restored map[string]uint64) {
-	t.Helper()
-	var violation error
-	if !maps.Equal(source, restored) {
-		violation = fmt.Errorf("the fetch IDs are %v after a restore, expected %v", restored, source)
-	}
-	testkit.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueUnrepeatedProgramChangeChangesIdempotencyKeys(t *testing.T) {
-	listIDs := func(requestID string) map[string]uint64 {
-		return listPaymentIDs(t, func(tx *reprise.Tx) { _, _ = datedPayments.WithRequestID(requestID).Fetch(tx, datedPayment{}) }, 0, 0)
-	}
-	expectDifferentIDs(t, listIDs("added after the backup"), listIDs(""))
 }
 
 func TestRetryWithTwoTimesKeepsItsFetchID(t *testing.T) {

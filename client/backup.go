@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/admin/backup"
 )
 
@@ -38,18 +37,4 @@ func (c *Client) CreateBackup(ctx context.Context, directory string, options Bac
 		return "", err
 	}
 	return manifest.ID, nil
-}
-
-// GetRestoreStatus returns, for each group, whether it is paused after a restore and which deadlines have passed.
-func (c *Client) GetRestoreStatus(ctx context.Context) ([]*reprisev1.RestoreStatus, error) {
-	return callAllLeaders(ctx, c, reprisev1connect.NewBackupServiceClient, reprisev1connect.BackupServiceClient.GetRestoreStatus, &reprisev1.GetRestoreStatusRequest{})
-}
-
-// ResumeRestore ends the pause of a restored cluster, whose source cluster must have stopped. Unless the request
-// holds the timers, every transaction whose deadline has passed is aborted. After an error some groups may still
-// be paused; repeating the call is safe. The first call fails with [ErrFailedPrecondition] unless it sets
-// SendIdempotentRequests, or each idempotent endpoint has a policy.
-func (c *Client) ResumeRestore(ctx context.Context, request *reprisev1.ResumeRestoreRequest) error {
-	_, err := callAllLeaders(ctx, c, reprisev1connect.NewBackupServiceClient, reprisev1connect.BackupServiceClient.ResumeRestore, request)
-	return err
 }

@@ -31,6 +31,9 @@ type UnresolvedRequest struct {
 	IsInFlight bool
 	// IsFromRestore means that the source cluster of a restore may have sent it.
 	IsFromRestore bool
+	// The release of an endpoint sends no request that the source sent before the backup to a service that is not
+	// idempotent, and none whose transaction has a dismissed orphan.
+	IsInDoubt, HasHeldID bool
 	// FirstSendTime is that of the first attempt that may have been processed, or zero if it is unknown.
 	FirstSendTime time.Time
 }
@@ -64,31 +67,39 @@ type Resolution struct {
 // It ends after an error. It needs the scope admin, and a connection to each leader.
 func (c *Client) ListUnresolvedRequests(ctx context.Context) iter.Seq2[UnresolvedRequest, error] {
 	return func(yield func(UnresolvedRequest, error) bool) {
-		for group, cursor := 0, uint64(0); group < c.router.GetGroupCount(); {
-			page, err := callLeaderService(ctx, c, group, reprisev1connect.NewRequestServiceClient,
-				reprisev1connect.RequestServiceClient.ListUnresolvedRequests,
-				&reprisev1.ListUnresolvedRequestsRequest{Cursor: cursor})
-			if err != nil {
-				yield(UnresolvedRequest{}, err)
-				return
-			}
-			for _, request := range page.Requests {
-				if !yield(convertUnresolvedRequest(request), nil) {
-					return
-				}
-			}
-			cursor = page.Cursor
-			if cursor == 0 {
-				group++
-			}
+		if err := c.visitUnresolvedRequests(ctx, func(request *reprisev1.UnresolvedRequest) bool {
+			return yield(convertUnresolvedRequest(request), nil)
+		}); err != nil {
+			yield(UnresolvedRequest{}, err)
 		}
 	}
+}
+
+func (c *Client) visitUnresolvedRequests(ctx context.Context, visit func(*reprisev1.UnresolvedRequest) (continues bool)) error {
+	for group, cursor := 0, uint64(0); group < c.router.GetGroupCount(); {
+		page, err := callLeaderService(ctx, c, group, reprisev1connect.NewRequestServiceClient, reprisev1connect.RequestServiceClient.ListUnresolvedRequests,
+			&reprisev1.ListUnresolvedRequestsRequest{Cursor: cursor})
+		if err != nil {
+			return err
+		}
+		for _, request := range page.Requests {
+			if !visit(request) {
+				return nil
+			}
+		}
+		cursor = page.Cursor
+		if cursor == 0 {
+			group++
+		}
+	}
+	return nil
 }
 
 func convertUnresolvedRequest(request *reprisev1.UnresolvedRequest) UnresolvedRequest {
 	converted := UnresolvedRequest{
 		TransactionID: request.TransactionId, Operation: request.Operation, Key: request.Key, Endpoint: request.Endpoint,
 		Body: request.Body, IsHeld: request.IsHeld, Cause: request.Cause, IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore,
+		IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldId,
 	}
 	if request.FirstSendTimeMicros != 0 {
 		converted.FirstSendTime = time.UnixMicro(request.FirstSendTimeMicros)

@@ -139,8 +139,12 @@ type UnresolvedRequest struct {
 	IsFromRestore bool `protobuf:"varint,9,opt,name=is_from_restore,json=isFromRestore,proto3" json:"is_from_restore,omitempty"`
 	// The time of the first attempt that may have been processed, or zero if it is unknown.
 	FirstSendTimeMicros int64 `protobuf:"varint,10,opt,name=first_send_time_micros,json=firstSendTimeMicros,proto3" json:"first_send_time_micros,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The source cluster sent it before the backup, and the service would not recognize a repetition.
+	IsInDoubt bool `protobuf:"varint,11,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
+	// The operator of a restore has dismissed an orphan of its transaction.
+	HasHeldId     bool `protobuf:"varint,12,opt,name=has_held_id,json=hasHeldId,proto3" json:"has_held_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnresolvedRequest) Reset() {
@@ -241,6 +245,20 @@ func (x *UnresolvedRequest) GetFirstSendTimeMicros() int64 {
 		return x.FirstSendTimeMicros
 	}
 	return 0
+}
+
+func (x *UnresolvedRequest) GetIsInDoubt() bool {
+	if x != nil {
+		return x.IsInDoubt
+	}
+	return false
+}
+
+func (x *UnresolvedRequest) GetHasHeldId() bool {
+	if x != nil {
+		return x.HasHeldId
+	}
+	return false
 }
 
 type ResolveRequestsRequest struct {
@@ -475,7 +493,7 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"s\n" +
 	"\x1eListUnresolvedRequestsResponse\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.reprise.v1.UnresolvedRequestR\brequests\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xc8\x02\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\x88\x03\n" +
 	"\x11UnresolvedRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x10\n" +
@@ -488,7 +506,9 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"isInFlight\x12&\n" +
 	"\x0fis_from_restore\x18\t \x01(\bR\risFromRestore\x123\n" +
 	"\x16first_send_time_micros\x18\n" +
-	" \x01(\x03R\x13firstSendTimeMicros\"k\n" +
+	" \x01(\x03R\x13firstSendTimeMicros\x12\x1e\n" +
+	"\vis_in_doubt\x18\v \x01(\bR\tisInDoubt\x12\x1e\n" +
+	"\vhas_held_id\x18\f \x01(\bR\thasHeldId\"k\n" +
 	"\x16ResolveRequestsRequest\x128\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x16.reprise.v1.ResolutionR\vresolutions\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\"\x94\x01\n" +

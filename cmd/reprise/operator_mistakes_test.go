@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -71,9 +70,6 @@ func TestRestoredClusterIsNotInitialized(t *testing.T) {
 		t.Errorf("expected the endpoints and `restore node` for each node, and no `node init`, in:\n%s", instructions)
 	}
 	requireError(t, "run 'reprise restore node BACKUP'", "node", "init", "--topology", filepath.Join(directory, "topology.toml"), "--group=0", "--slot=0", "--data-dir", t.TempDir())
-	if err := checkRestored([]*reprisev1.RestoreStatus{{Group: 0, BackupId: "a"}, {Group: 1}}); !strings.Contains(fmt.Sprint(err), "groups [1] were not restored") {
-		t.Errorf("error = %v, expected one that names group 1", err)
-	}
 }
 
 func TestMachinesAndTopologyMayBeUTF16(t *testing.T) {

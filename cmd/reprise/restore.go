@@ -15,7 +15,8 @@ import (
 
 func newRestoreCommand() *cobra.Command {
 	command := newParentCommand("restore", "Create a new cluster from a backup, and resume it")
-	command.AddCommand(newRestoreNodeCommand(), newRestoreDevCommand(), newRestoreStatusCommand(), newRestoreResumeCommand())
+	command.AddCommand(newRestorePlanCommand(), newRestoreNodeCommand(), newRestoreDevCommand(), newRestoreStatusCommand(),
+		newRestoreRequestsCommand(), newRestoreResolveCommand(), newRestoreReleaseCommand(), newRestoreResumeCommand())
 	return command
 }
 
@@ -26,9 +27,9 @@ func newRestoreNodeCommand() *cobra.Command {
 		Short: "Fill the empty data directory of a new cluster's node from a backup",
 		Long: `Fill the empty data directory of a new cluster's node from a backup, instead of 'reprise node init'.
 
-Run it once for each node, before the cluster's first start. The topology needs the backup's number of groups, and
-the cluster ID that 'reprise backup verify' prints. Of the backup, a node needs only manifest.json, executables/
-and its own group's directory. The cluster starts paused; see 'reprise restore status'.`,
+Run it once for each node, before the cluster's first start. 'reprise restore plan' writes the topology.
+Of the backup, a node needs only manifest.json, executables/
+and its own group's directory. The cluster starts with held requests and stopped timers; see 'reprise restore status'.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config, err := options.loadConfig(command)
@@ -43,7 +44,7 @@ and its own group's directory. The cluster starts paused; see 'reprise restore s
 				return err
 			}
 			progress := newByteProgress(command, "Restoring", source.GetNodeBytes(config.Self.Group))
-			source.OnProgress = progress.addBytes
+			source.OnProgress, source.Diagnostics = progress.addBytes, command.ErrOrStderr()
 			err = node.Restore(command.Context(), config, source)
 			progress.clearBar()
 			if err != nil {
@@ -81,7 +82,7 @@ func newRestoreDevCommand() *cobra.Command {
 				totalBytes += platform.GroupSize * source.GetNodeBytes(group)
 			}
 			progress := newByteProgress(command, "Restoring", totalBytes)
-			source.OnProgress = progress.addBytes
+			source.OnProgress, source.Diagnostics = progress.addBytes, command.ErrOrStderr()
 			config := localcluster.Config{
 				Directory: directory, GroupCount: len(source.Groups), Settings: topology.Settings{Retention: topology.Duration(source.GetRetention())},
 			}
@@ -93,7 +94,7 @@ func newRestoreDevCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Restored %d nodes. 'reprise dev --data-dir %s' starts them, paused.\n", platform.GroupSize*len(source.Groups), directory)
+			fmt.Fprintf(command.OutOrStdout(), "Restored %d nodes. 'reprise dev --data-dir %s' starts them; see 'reprise restore status'.\n", platform.GroupSize*len(source.Groups), directory)
 			return nil
 		},
 	}

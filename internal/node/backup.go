@@ -19,6 +19,7 @@ const backupDataBytes = 512 << 10
 
 func (n *node) addBackupRoutes(routes *server.Routes) {
 	routes.Handle(reprisev1connect.NewBackupServiceHandler(backupService{n}, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewRestoreServiceHandler(restoreService{n}, routes.HandlerOptions))
 }
 
 // backupService implements reprisev1connect.BackupServiceHandler.
@@ -108,16 +109,4 @@ func (s backupService) DownloadHistory(
 		}
 		sequence = part.NextSequence
 	}
-}
-
-func (s backupService) GetRestoreStatus(
-	ctx context.Context, _ *reprisev1.GetRestoreStatusRequest,
-) (*reprisev1.RestoreStatus, error) {
-	return server.EncodeResult(callReplica(ctx, s.node, notLeader, replicaapi.GetRestoreStatus))
-}
-
-func (s backupService) ResumeRestore(
-	ctx context.Context, request *reprisev1.ResumeRestoreRequest,
-) (*reprisev1.ResumeRestoreResponse, error) {
-	return server.EncodeResult(callHandler(ctx, s.node, outcomeUnknown, replicaapi.ResumeRestore, request))
 }

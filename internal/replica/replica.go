@@ -242,7 +242,7 @@ func (r *Replica) createServices(env environment) {
 	r.Reads = newReadService(r.leadership, r.machine, r.shardMap, r.readCoordinator)
 	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Stages, r.config.Fetcher)
 	r.Backups = newBackupService(env, r.leadership, r.machine, r.history, r.checkpoints)
-	r.Restores = newRestoreService(env, r.leadership, r.machine, r.clock, r.configuration)
+	r.Restores = &RestoreService{environment: env, leadership: r.leadership, machine: r.machine, clock: r.clock}
 	r.Inspection = newInspectionService(env, r.leadership, r.machine, r.history, r.shardMap, r.replayTasks)
 }
 

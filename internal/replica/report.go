@@ -159,12 +159,8 @@ func (r *Replica) listAlarms() (list alarmList) {
 
 // addGroupAlarms reports what keeps the group's transactions from committing although its replicas are healthy.
 func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) {
-	if state.GetRestoration().GetHoldsTimers() {
-		l.addAlarm(alarmRestore,
-			"the group was restored from a backup and is not yet running; see 'reprise restore status'")
-	} else if count := serving.GetReport().HeldRequestCount; count > 0 {
-		l.addAlarm(alarmRestore, fmt.Sprintf("%d requests with uncertain idempotency keys wait for a decision; "+
-			"see 'reprise restore status'", count))
+	if text := describeRestoreAlarm(state, serving.GetReport().HeldRequestCount); text != "" {
+		l.addAlarm(alarmRestore, text)
 	}
 	if keyCount, transactionCount := state.GetQuarantineCounts(); keyCount+transactionCount > 0 {
 		l.addAlarm(alarmQuarantine, fmt.Sprintf("%d keys and %d transactions are quarantined; see 'reprise quarantine list'", keyCount, transactionCount))

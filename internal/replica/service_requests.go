@@ -8,12 +8,17 @@ import (
 
 // ListUnresolvedRequests passes the page that begins at the transaction number first to done.
 func (s *TransactionService) ListUnresolvedRequests(first uint64, done func(engine.UnresolvedPage, *request.Error)) {
-	runAfterReadIndex(s.leadership, done, func() {
-		if err := s.leadership.checkServing(); err != nil {
-			done(engine.UnresolvedPage{}, err)
+	queryConfirmedState(s.leadership, done, func() engine.UnresolvedPage { return s.machine.state.ListUnresolvedRequests(first) })
+}
+
+// queryConfirmedState runs query on the current state, and passes its result to done once a follower has confirmed that state.
+func queryConfirmedState[Result any](l *leadership, done func(Result, *request.Error), query func() Result) {
+	runAfterReadIndex(l, done, func() {
+		if err := l.checkServing(); err != nil {
+			done(*new(Result), err)
 			return
 		}
-		holdAnswer(s.leadership, request.NotLeader, done)(s.machine.state.ListUnresolvedRequests(first), nil)
+		holdAnswer(l, request.NotLeader, done)(query(), nil)
 	})
 }
 

@@ -139,9 +139,9 @@ func (c *LoadedCheckpoint) DescribeCheckpoint() *Checkpoint {
 }
 
 // MarkRestored rewrites the state files as the first snapshot of a restored group.
-func (c *LoadedCheckpoint) MarkRestored(backupID string) error {
+func (c *LoadedCheckpoint) MarkRestored(options engine.RestoreOptions) error {
 	state := c.machine.state
-	state.MarkRestored(backupID)
+	state.MarkRestored(options)
 	frozen := state.Freeze()
 	defer frozen.Release()
 	return c.loader.dumpMemory(frozen, c.directory)

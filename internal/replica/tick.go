@@ -35,7 +35,6 @@ func (r *Replica) handleTick() {
 	r.updateLeadership()
 	if r.IsLeading() {
 		r.leadership.leader.HandleTick()
-		r.Restores.handleTick()
 	}
 	r.handover.handleTick()
 	r.lostState.handleTick()

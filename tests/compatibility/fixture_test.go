@@ -171,9 +171,10 @@ func verifyBackup(w *workspace, stored *manifest) {
 	w.runReprise("backup", "verify", backupName)
 	w.runReprise("restore", "dev", backupName, "--data-dir", restoredName)
 	cluster := w.startCluster(restoredName, priceAtOpening, 365*24*time.Hour) // That exceeds the backup's age.
-	w.runReprise("restore", "resume", "--source-stopped", "--non-idempotent-requests=unknown",
-		"--idempotent-requests=send", "--uncertain-keys=send",
-		"--address", cluster.nodes.GetClientAddresses()[0])
+	for endpoint := range cluster.nodes.GetTopology().Endpoints {
+		w.runReprise("restore", "release", endpoint, "--processed", os.DevNull, "--address", cluster.nodes.GetClientAddresses()[0])
+	}
+	w.runReprise("restore", "resume", "--address", cluster.nodes.GetClientAddresses()[0])
 	cluster.runSteps(stored.BackupChecks)
 	cluster.verifyNodesKeptTheirData()
 }

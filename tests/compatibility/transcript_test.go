@@ -236,7 +236,7 @@ func removeNewerFields(w *workspace, results []*programpb.TaskResult) {
 		step := decodeStep(w, result)
 		step.HasFetchIds = false
 		for _, operation := range step.Operations {
-			operation.FetchId, operation.FetchIdChoiceCount = 0, 0
+			operation.FetchId = 0
 			operation.DecodesReply = nil
 		}
 		result.Step = wire.Encode(step)

@@ -117,6 +117,6 @@ func measureRestore(t *testing.T, directory string, target topology.Topology, co
 	}
 	measure("restore and start all nodes", func() { h, _ = startRestoredCluster(t, directory, config) })
 	measure("resume", func() {
-		h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--idempotent-requests=send")
+		h.requireCommand(true, "running", "restore", "resume")
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/admin/backup"
@@ -119,16 +118,16 @@ func TestBackupUnderLoadRestoresEveryContract(t *testing.T) {
 			requireCommand(t, true, "Verified backup", "backup", "verify", directory)
 			requestCount := feed.requestCount.Load()
 			h, c := startRestoredCluster(t, directory, config)
-			h.checkPausedCluster(c, acknowledged[index], contracts)
+			h.checkRestoredCluster(c, acknowledged[index])
 			if count := feed.requestCount.Load() - requestCount; count != 0 {
-				t.Fatalf("the paused cluster has sent %d requests", count)
+				t.Fatalf("the cluster has sent %d requests before the release", count)
 			}
-			// The pause is replicated state, and an erased node gets the restored snapshot from its peers.
+			// The hold is replicated state, and an erased node gets the restored snapshot from its peers.
 			leader, err := h.cluster.FindLeader(h.ctx, 0)
 			h.requireNoError(errors.Join(err, h.cluster.Erase(leader), h.cluster.Restart(leader)))
-			h.requireCommand(true, "paused", "restore", "status")
-			h.requireCommand(false, "--source-stopped", "restore", "resume")
-			h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--idempotent-requests=send")
+			h.requireCommand(true, "Held endpoint:", "restore", "status")
+			h.releaseEndpoint(settlement.FuelPriceEndpoint)
+			h.requireCommand(true, "running", "restore", "resume")
 
 			// The clients repeat every write. Each contract runs once, and gets the quote that it got in the source.
 			c.startAll(contracts...)
@@ -144,8 +143,8 @@ func TestBackupUnderLoadRestoresEveryContract(t *testing.T) {
 	}
 }
 
-// checkPausedCluster requires everything that was acknowledged before the backup, and nothing of the last contracts.
-func (h *harness) checkPausedCluster(c *programCluster, acknowledged acknowledgedWrites, contracts []client.StartRequest) {
+// checkRestoredCluster requires everything that was acknowledged before the backup, and nothing of the last contracts.
+func (h *harness) checkRestoredCluster(c *programCluster, acknowledged acknowledgedWrites) {
 	balances, err := c.readAccounts(listLoadAccounts()...)
 	h.requireNoError(err)
 	var total int64
@@ -171,10 +170,6 @@ func (h *harness) checkPausedCluster(c *programCluster, acknowledged acknowledge
 				h.Fatalf("repeating the writes of %s gives %+v, %+v and the error %v, expected duplicates", contract.ID, start, proof, err)
 			}
 		}
-	}
-	_, err = h.client.Start(h.ctx, contracts[len(contracts)-1])
-	if !errors.Is(err, client.ErrFailedPrecondition) || !strings.Contains(err.Error(), "paused after the restore") {
-		h.Fatalf("a start during the pause has the error %v", err)
 	}
 	// The proof is accepted, but the contract does not ask for its quote.
 	c.sendAll(newProof(suspended))
@@ -217,7 +212,7 @@ func TestBackupOutlastsItsLeaderAndNeedsAnAdministrator(t *testing.T) {
 
 	h, _ = startRestoredCluster(t, directory, config)
 	h.requireBalances([]string{"account"}, 7)
-	h.requireNoError(h.client.ResumeRestore(h.ctx, &reprisev1.ResumeRestoreRequest{}))
+	h.requireNoError(h.client.ResumeRestore(h.ctx))
 	h.depositFunds("other", 1)
 }
 
@@ -250,31 +245,26 @@ func TestOperatorDecidesAboutDeadlinesAndRequests(t *testing.T) {
 	sourceTopology := source.cluster.GetTopologyPath()
 	source.cluster.Stop()
 
-	t.Run("abort and send nothing", func(t *testing.T) {
+	t.Run("unknown outcome", func(t *testing.T) {
 		h, c := startRestoredCluster(t, directory, config)
-		h.requireCommand(true, fmt.Sprintf("deadline: 2, among them [%q %q]", overdue[0].ID, overdue[1].ID), "restore", "status")
-		h.requireCommand(false, "--abort-overdue", "restore", "resume", "--source-stopped", "--non-idempotent-requests=unknown")
-		h.requireCommand(false, `requests to ["fuel-price"]`, "restore", "resume", "--source-stopped", "--abort-overdue")
-		h.requireCommand(true, `"state": "running"`, "restore", "resume", "--source-stopped", "--abort-overdue", "--non-idempotent-requests=Unknown", "--json")
+		h.requireCommand(true, `"timers": "stopped"`, "restore", "status", "--json")
+		h.requireCommand(true, `"timers": "catching_up"`, "restore", "resume", "--json")
 		h.requireOutcome(overdue[0].ID, "deadline")
-		fresh := newLoadContract(100)
-		c.startAll(fresh)
-		c.sendAll(newProof(suspended), newProof(fresh))
-		h.requireOutcome(fresh.ID, "")
-		if outcome := h.requireOutcome(suspended.ID, settlement.CodeQuoteFailed); !strings.Contains(outcome.ErrorMessage, "restored from a backup") || feed.requestCount.Load() != 1 {
-			t.Fatalf("%s ends with %q after %d requests, expected an unknown outcome and only the new contract's request", suspended.ID, outcome.ErrorMessage, feed.requestCount.Load())
+		c.sendAll(newProof(suspended))
+		held := h.waitForHeldRequests(1)[0]
+		h.requireNoError(h.client.Resolve(h.ctx, client.Resolution{TransactionID: suspended.ID, Key: held.Key, Action: client.ResolveUnknown}))
+		h.requireOutcome(suspended.ID, settlement.CodeQuoteFailed)
+		if requestCount := feed.requestCount.Load(); requestCount != 0 {
+			t.Fatalf("the endpoint has received %d requests without a release", requestCount)
 		}
 	})
-	t.Run("hold timers and send", func(t *testing.T) {
+	t.Run("release before the resumption", func(t *testing.T) {
 		h, c := startRestoredCluster(t, directory, config)
 		c.sendAll(newProof(overdue[0]))
-		h.requireCommand(true, "timers_held", "restore", "resume", "--source-stopped", "--hold-timers", "--non-idempotent-requests=send")
+		h.releaseEndpoint(settlement.FuelPriceEndpoint)
 		h.requireOutcome(overdue[0].ID, "")
-		h.requireCommand(true, `"overdue_transaction_count": 1`, "restore", "status", "--json")
-		h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--abort-overdue")
-		h.requireCommand(true, `"non_idempotent_requests": "send"`, "restore", "status", "--json")
-		h.requireCommand(false, "cannot become unknown", "restore", "resume", "--source-stopped", "--non-idempotent-requests=unknown")
-		h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--abort-overdue", "--non-idempotent-requests=send")
+		h.requireCommand(true, "running", "restore", "resume")
+		h.requireCommand(true, "running", "restore", "resume")
 		h.requireOutcome(overdue[1].ID, "deadline")
 		c.sendAll(newProof(suspended))
 		h.requireOutcome(suspended.ID, "")

@@ -164,17 +164,17 @@ func TestRestoreWithoutEndpointsAbortsNothing(t *testing.T) {
 
 	h, c := startRestoredCluster(t, directory, localcluster.Config{})
 	h.requireCommand(true, missingEndpointWarning, "restore", "status")
-	h.requireCommand(true, missingEndpointWarning, "restore", "resume", "--source-stopped")
+	h.requireCommand(true, missingEndpointWarning, "restore", "resume")
 	c.sendAll(newProof(contract))
-	h.waitForProblem("has the alarm endpoint_missing")
-	h.requireCommand(true, "--endpoint-requests=fuel-price=POLICY", "restore", "status")
+	h.waitForHeldRequests(1)
+	h.requireCommand(true, "it is not in the topology", "restore", "status")
 	feed := startCountedFeed(t)
 	h.reloadEndpoints(newFeedEndpoints(feed.endpoint))
 	h.waitForProblem("has the alarm restore")
-	h.requireCommand(true, "Held requests: 1.", "restore", "status")
+	h.waitForHeldRequests(1)
 	if requestCount := feed.requestCount.Load(); requestCount != 0 {
 		t.Fatalf("the service has received %d requests without a decision, expected 0", requestCount)
 	}
-	h.requireCommand(true, "fuel-price=send", "restore", "resume", "--endpoint-requests=fuel-price=send")
+	h.releaseEndpoint("fuel-price")
 	h.requireOutcome(contract.ID, "")
 }

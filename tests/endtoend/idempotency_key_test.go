@@ -130,7 +130,7 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	h.cluster.Stop()
 
 	h, _ = startRestoredCluster(t, backupDirectory, config)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--idempotent-requests=send", "--uncertain-keys=send")
+	h.releaseEndpoint("bank")
 	triggerPayments("later", "b", "a")
 	finishTransactions()
 	expected := []string{
@@ -141,55 +141,5 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	defer bank.mutex.Unlock()
 	if actual := slices.Sorted(maps.Values(bank.firstBodies)); !slices.Equal(actual, expected) {
 		t.Errorf("the bank has processed %q, expected %q", actual, expected)
-	}
-}
-
-func TestRequestWithAnUncertainKeyWaitsForTheOperator(t *testing.T) {
-	t.Parallel()
-	bank := &bankService{
-		privateKey:  ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
-		firstBodies: map[string]string{}, requestCounts: map[string]int{},
-	}
-	server := httptest.NewServer(bank)
-	t.Cleanup(server.Close)
-	config := localcluster.Config{
-		GroupCount: 1, Binary: filepath.Join(binaryDirectory, "reprise"), Directory: t.TempDir(),
-		Endpoints: map[string]topology.Endpoint{"bank": {URL: server.URL, Idempotent: true}},
-	}
-	executable, backupDirectory := filepath.Join(t.TempDir(), "payments"), t.TempDir()
-	requireCommand(t, true, "", "build", "./testdata/payments", "--output", executable)
-	h, _ := startConfiguredCluster(t, config)
-	h.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
-	h.cluster.Stop()
-
-	// The source cluster may have run these starts on another deployment.
-	h, _ = startRestoredCluster(t, backupDirectory, config)
-	h.requireCommand(true, "timers_held", "restore", "resume", "--source-stopped", "--hold-timers", "--idempotent-requests=send")
-	h.requireCommand(true, "", "deploy", executable)
-	sendProof := func(key string) {
-		_, err := h.client.Send(h.ctx, client.Message{ID: "proof", Name: "proofs", Key: []string{key}})
-		h.requireNoError(err)
-	}
-	h.startTransaction("refused", "pay", []string{"a"})
-	h.startTransaction("sent", "pay", []string{"b"})
-	h.requireCommand(false, "pass --uncertain-keys=hold", "restore", "resume", "--source-stopped")
-	h.requireCommand(true, "Further requests", "restore", "resume", "--source-stopped", "--uncertain-keys=hold")
-	for _, key := range []string{"a", "refused", "sent"} {
-		sendProof(key)
-	}
-	h.waitUntil("one request is held", func() bool {
-		statuses, err := h.client.GetRestoreStatus(h.ctx)
-		return err == nil && statuses[0].HeldRequestCount == 1
-	})
-	h.requireCommand(true, "Held requests: 1.", "restore", "status")
-	h.requireCommand(false, "expected hold, unknown or send", "restore", "resume", "--uncertain-keys=drop")
-	h.requireCommand(true, "running", "restore", "resume", "--uncertain-keys=unknown")
-	h.requireOutcome("refused", "outcome_unknown")
-	h.requireCommand(false, "not among the idempotent endpoints", "restore", "resume", "--endpoint-requests=bnak=hold")
-	h.requireCommand(true, "unknown bank=send", "restore", "resume", "--endpoint-requests=bank=send")
-	sendProof("b")
-	h.requireOutcome("sent", "")
-	if count := bank.getRequestCount("a"); count != 0 {
-		t.Errorf("the held request was sent %d times", count)
 	}
 }

@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/admin/backup"
-	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// The source cluster is backdated, so its backup is older than the key retention that applies by default.
+// The source cluster is backdated, so its backup is much older than that of the first restored cluster.
 func TestRepeatedRestoresKeepCursorsAndSendNoForgottenRequest(t *testing.T) {
 	t.Parallel()
 	feed := startCountedFeed(t)
@@ -30,23 +29,27 @@ func TestRepeatedRestoresKeepCursorsAndSendNoForgottenRequest(t *testing.T) {
 	h.requireNoError(err)
 
 	h, _ = startRestoredCluster(t, firstBackup, config)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--idempotent-requests=send")
+	h.requireCommand(true, "running", "restore", "resume")
 	h.depositFunds("later", 1)
 	h.requireCommand(true, "Created backup", "backup", "create", secondBackup)
 	h.cluster.Stop()
 
 	h, c = startRestoredCluster(t, secondBackup, config)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--idempotent-requests=send")
+	h.requireCommand(true, "running", "restore", "resume")
 	advisedCursor := manifest.Groups[0].HistorySequence
 	h.requireCursorRefusal(undoneCursor, fmt.Sprint("continue with cursor ", advisedCursor))
 	h.requireStreamedDeposits(advisedCursor, "later")
 
 	c.sendAll(newProof(contract))
-	h.waitForProblem("has no key_retention")
+	h.waitForHeldRequests(1)
+	statuses, err := h.client.GetRestoreStatus(h.ctx)
+	h.requireNoError(err)
+	if actual, expected := statuses[0].HeldEndpoints[0].BackupTimeMicros, manifest.Groups[0].TimeMicros; actual != expected {
+		t.Errorf("the endpoint is held since %d, expected the time %d of the first backup", actual, expected)
+	}
 	if requestCount := feed.requestCount.Load(); requestCount != 0 {
 		t.Fatalf("the endpoint has received %d requests, expected none", requestCount)
 	}
-	feed.endpoint.KeyRetention = topology.Duration(30 * 24 * time.Hour)
-	h.reloadEndpoints(newFeedEndpoints(feed.endpoint))
+	h.releaseEndpoint("fuel-price")
 	h.requireOutcome(contract.ID, "")
 }

@@ -1,7 +1,6 @@
 package endtoend
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/gendry-freight/reprise/client"
@@ -16,7 +15,7 @@ func TestChildOfARestoredParentDoesNotRepeatARequest(t *testing.T) {
 	startParent := func(h *harness, child client.StartRequest) {
 		h.startTransaction("parent-"+child.ID, "defer", map[string]any{"ID": child.ID, "Input": child.Input})
 	}
-	finishChild := func(h *harness, child client.StartRequest, expectedCode string) client.Transaction {
+	startChild := func(h *harness, child client.StartRequest) {
 		offer := client.Message{
 			ID: "offer", Name: "offers", Key: []string{"parent-" + child.ID},
 			Payload: settlement.Deposit{Account: "a", Amount: 1},
@@ -26,7 +25,10 @@ func TestChildOfARestoredParentDoesNotRepeatARequest(t *testing.T) {
 			h.requireNoError(err)
 		}
 		h.waitForStart(child.ID)
-		return h.requireOutcome(child.ID, expectedCode)
+	}
+	finishChild := func(h *harness, child client.StartRequest) {
+		startChild(h, child)
+		h.requireOutcome(child.ID, "")
 	}
 	// Several pairs cover a child in its parent's group and one in the other.
 	const childCount = 8
@@ -39,20 +41,22 @@ func TestChildOfARestoredParentDoesNotRepeatARequest(t *testing.T) {
 	}
 	source.requireCommand(true, "Created backup", "backup", "create", directory)
 	for index := range childCount {
-		finishChild(source, newLoadContract(index), "")
+		finishChild(source, newLoadContract(index))
 	}
 	source.cluster.Stop()
 
 	h, _ := startRestoredCluster(t, directory, config)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--abort-overdue", "--non-idempotent-requests=unknown")
+	h.requireCommand(true, "running", "restore", "resume")
 	for index := range childCount {
-		outcome := finishChild(h, newLoadContract(index), settlement.CodeQuoteFailed)
-		if !strings.Contains(outcome.ErrorMessage, "restored from a backup") {
-			t.Errorf("%s ends with %q, expected an unknown outcome", outcome.ID, outcome.ErrorMessage)
-		}
+		child := newLoadContract(index)
+		startChild(h, child)
+		held := h.waitForHeldRequests(1)[0]
+		h.requireNoError(h.client.Resolve(h.ctx, client.Resolution{TransactionID: child.ID, Key: held.Key, Action: client.ResolveUnknown}))
+		h.requireOutcome(child.ID, settlement.CodeQuoteFailed)
 	}
+	h.releaseEndpoint(settlement.FuelPriceEndpoint)
 	startParent(h, newLoadContract(childCount))
-	finishChild(h, newLoadContract(childCount), "")
+	finishChild(h, newLoadContract(childCount))
 	if requestCount := feed.requestCount.Load(); requestCount != childCount+1 {
 		t.Errorf("the endpoint has received %d requests, expected %d", requestCount, childCount+1)
 	}

@@ -1,7 +1,6 @@
 package endtoend
 
 import (
-	"os/exec"
 	"testing"
 	"time"
 
@@ -12,24 +11,18 @@ func TestRepeatedProofPrecedesOverdueTimeouts(t *testing.T) {
 	t.Parallel()
 	t.Run("this release", func(t *testing.T) {
 		t.Parallel()
-		startOrderingCluster(t, buildBackdatedNode(t), buildOrderingProgram(t)).checkOverdueTimeouts(getNodeExecutable())
+		startOrderingCluster(t, buildBackdatedNode(t), buildOrderingProgram(t)).checkOverdueTimeouts()
 	})
 	t.Run("previous release", func(t *testing.T) {
 		t.Parallel()
 		node := buildPreviousPackage(t, "cmd/reprise", "-ldflags=-s "+previousBackdatingFlag)
 		program := buildPreviousPackage(t, "tests/endtoend/testdata/ordering")
-		for release, restoreExecutable := range map[string]string{"this": getNodeExecutable(), "that": node} {
-			t.Run("restored by "+release+" release", func(t *testing.T) {
-				t.Parallel()
-				startOrderingCluster(t, node, program).checkOverdueTimeouts(restoreExecutable)
-			})
-		}
+		startOrderingCluster(t, node, program).checkOverdueTimeouts()
 	})
 }
 
-// checkOverdueTimeouts takes a backup of a backdated cluster, restores it with restoreExecutable, and runs it on this
-// release at the present date.
-func (h orderingHarness) checkOverdueTimeouts(restoreExecutable string) {
+// checkOverdueTimeouts takes a backup of a backdated cluster, and restores it at the present date.
+func (h orderingHarness) checkOverdueTimeouts() {
 	t := h.T
 	var delivered []client.StartRequest
 	var proofs []client.Message
@@ -53,17 +46,10 @@ func (h orderingHarness) checkOverdueTimeouts(restoreExecutable string) {
 	h.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
 	h.cluster.Stop()
 
-	command := exec.CommandContext(h.ctx, restoreExecutable, "restore", "dev", backupDirectory, "--data-dir", directory)
-	output, err := command.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v: %v\n%s", command, err, output)
-	}
+	requireCommand(t, true, "Restored", "restore", "dev", backupDirectory, "--data-dir", directory)
 	h = openOrderingCluster(t, getNodeExecutable(), directory)
-	h.requireOutput(0, []string{"restore", "status"},
-		"past their deadline: 1,", "past a timeout or sleep: 6,", `"blocked"`, `"undelivered"`, "past their TTL: 1.")
-	h.requireCommand(false, "6 transactions are past a timeout", "restore", "resume", "--source-stopped")
+	h.requireCommand(true, "stopped until", "restore", "status")
 	h.programs.sendAll(proofs[:2]...)
-	h.requireCommand(true, "timers_held", "restore", "resume", "--source-stopped", "--hold-timers")
 	repetition, err := h.client.Send(h.ctx, buffered)
 	if err != nil || !repetition.Duplicate {
 		t.Errorf("repeating a message that is held beyond its TTL gives %+v, %v, expected a duplicate", repetition, err)
@@ -75,8 +61,11 @@ func (h orderingHarness) checkOverdueTimeouts(restoreExecutable string) {
 	h.requireResults("locked", holder, blocked)
 	h.programs.sendAll(proofs[2:]...)
 
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--abort-overdue")
+	h.requireCommand(true, "running", "restore", "resume")
 	h.requireResults("carrier", delivered...)
-	h.requireResults("timeout", undelivered)
-	h.requireResults("deadline", pastDeadline)
+	for _, transaction := range h.lookUpContracts([]client.StartRequest{undelivered, pastDeadline}) {
+		if transaction.Status != client.StatusOpen {
+			t.Errorf("the transaction is %+v, expected that it keeps half of its remaining time", transaction)
+		}
+	}
 }

@@ -61,7 +61,7 @@ func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
 	backupSequence := manifest.Groups[0].HistorySequence
 	advice := fmt.Sprint("continue with cursor ", backupSequence)
 	h.requireCursorRefusal(lostCursor, advice)
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped")
+	h.requireCommand(true, "running", "restore", "resume")
 	// The restored history grows past lostCursor, and even has the same IDs at the same sequences.
 	h.depositAndStream(backupCursor, "c", "d", "e")
 	h.requireCursorRefusal(lostCursor, advice)
@@ -87,7 +87,7 @@ func TestStaleCursorIsRefusedAfterTheRestoreOfAVersion2Backup(t *testing.T) {
 	h, _ := startRestoredCluster(t, directory, localcluster.Config{})
 	// A majority suffices to resume, although 'cluster upgrade' needs every node.
 	h.requireNoError(h.cluster.Kill(platform.NodeID{}))
-	h.requireCommand(true, "running", "restore", "resume", "--source-stopped")
+	h.requireCommand(true, "running", "restore", "resume")
 	h.depositAndStream(backupCursor, "c", "d", "e")
 	h.requireCursorRefusal(lostCursor, fmt.Sprint("continue with cursor ", backupCursor))
 }

@@ -222,7 +222,7 @@ func (v *verification) checkSignatures() {
 			continue
 		}
 		subject := fmt.Sprintf("choice %d, %s", index, programtext.FormatOperation(request))
-		key := signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, choice.Operation, choice.FetchId)
+		key := engine.GetChoiceKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, choice)
 		signedBody := choice.Value
 		if len(choice.SignedBody) > 0 {
 			signedBody = choice.SignedBody

@@ -2,14 +2,11 @@
 package resolutionfile
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
 	"time"
-
-	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/platform/textfile"
@@ -32,6 +29,8 @@ type Line struct {
 	Cause         string          `json:"cause,omitempty"`
 	IsInFlight    bool            `json:"in_flight,omitempty"`
 	IsFromRestore bool            `json:"from_restore,omitempty"`
+	IsInDoubt     bool            `json:"in_doubt,omitempty"`
+	HasHeldID     bool            `json:"held_id,omitempty"`
 
 	// Number counts the lines of the file from 1.
 	Number int `json:"-"`
@@ -42,7 +41,7 @@ func NewLine(request client.UnresolvedRequest) Line {
 	return Line{
 		Transaction: request.TransactionID, Key: request.Key, Endpoint: request.Endpoint, Body: request.Body,
 		Operation: request.Operation, FirstSendTime: request.FirstSendTime.UTC(), IsHeld: request.IsHeld, Cause: request.Cause,
-		IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore,
+		IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore, IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldID,
 	}
 }
 
@@ -55,31 +54,13 @@ func (l Line) ToResolution() client.Resolution {
 }
 
 // Read returns the lines of source that are not blank. It fails unless each is a valid answer to a distinct request.
-func Read(source io.Reader) (lines []Line, err error) {
-	content, err := io.ReadAll(source)
-	if err == nil {
-		content, err = textfile.Decode(content)
-	}
-	if err != nil {
-		return nil, err
-	}
+func Read(source io.Reader) ([]Line, error) {
 	numbersByKey := map[string]int{}
-	for index, text := range bytes.Split(content, []byte("\n")) {
-		if len(bytes.TrimSpace(text)) == 0 {
-			continue
+	return textfile.ReadJSONLines(source, func(line *Line, number int) error {
+		if earlier := numbersByKey[line.Key]; earlier != 0 {
+			return fmt.Errorf("line %d has already answered the key %q", earlier, line.Key)
 		}
-		line := Line{Number: index + 1}
-		err := jsonv2.Unmarshal(text, &line, jsonv2.RejectUnknownMembers(true), jsonv2.MatchCaseInsensitiveNames(true))
-		if err == nil {
-			err = line.ToResolution().Validate()
-		}
-		if earlier := numbersByKey[line.Key]; err == nil && earlier != 0 {
-			err = fmt.Errorf("line %d has already answered the key %q", earlier, line.Key)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", index+1, err)
-		}
-		lines, numbersByKey[line.Key] = append(lines, line), line.Number
-	}
-	return lines, nil
+		line.Number, numbersByKey[line.Key] = number, number
+		return line.ToResolution().Validate()
+	})
 }

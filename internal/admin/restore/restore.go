@@ -116,6 +116,7 @@ func (s *Source) RestoreNode(
 		return err
 	}
 	defer func() { err = errors.Join(err, removeIncompleteReplica(dataDirectory)) }()
+	options, historyDone := s.newRestoreOptions(self.Group), make(chan struct{})
 	s, err = s.exportEarlierFormat(ctx, stagingDirectory)
 	if err != nil {
 		return err
@@ -124,13 +125,19 @@ func (s *Source) RestoreNode(
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { return s.restoreExecutables(ctx, self.Group, stagingDirectory) })
 	parts.Go(func() error {
+		defer close(historyDone)
 		config := history.Config{FileSystem: disk.OS{}, Directory: filepath.Join(stagingDirectory, history.Subdirectory)}
 		config.Retention = time.Duration(target.Settings.ApplyDefaults().Retention)
-		return history.Import(config, func(add func([]byte) error) error { return s.readHistory(ctx, self.Group, add) })
+		return history.Import(config, func(add func([]byte) error) error {
+			return s.readHistory(ctx, self.Group, func(block []byte) error { return cmp.Or(addAnsweredKeys(options, block), add(block)) })
+		})
 	})
 	parts.Go(func() error {
 		return consensus.InitializeFromSnapshot(disk.OS{}, stagingDirectory, target.ClusterID, self, func(stateDirectory string) error {
-			return s.loadState(ctx, self.Group, stateDirectory, stagingDirectory, func(loaded *replica.LoadedCheckpoint) error { return loaded.MarkRestored(s.ID) })
+			return s.loadState(ctx, self.Group, stateDirectory, stagingDirectory, func(loaded *replica.LoadedCheckpoint) error {
+				<-historyDone
+				return loaded.MarkRestored(*options)
+			})
 		})
 	})
 	if err := parts.Wait(); err != nil {

@@ -2,8 +2,6 @@ package replicaapi
 
 import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -58,57 +56,4 @@ func convertFiles(files []replica.CheckpointFile) (converted []*reprisev1.Checkp
 		converted = append(converted, &reprisev1.CheckpointFile{Path: file.Path, Size: file.Size})
 	}
 	return converted
-}
-
-// GetRestoreStatus returns the pause of a restored group.
-func GetRestoreStatus(r *replica.Replica, done Callback[*reprisev1.RestoreStatus]) {
-	r.Restores.GetRestoreStatus(convertAnswer(done, func(status *replica.RestoreStatus) *reprisev1.RestoreStatus {
-		overdue := &status.Overdue
-		var endpointPolicies []*reprisev1.EndpointPolicy
-		for _, decision := range status.EndpointPolicies {
-			endpointPolicies = append(endpointPolicies,
-				&reprisev1.EndpointPolicy{Endpoint: decision.Endpoint, Policy: reprisev1.UncertainKeyPolicy(decision.Policy)})
-		}
-		return &reprisev1.RestoreStatus{
-			Group: uint32(status.Group), BackupId: status.BackupID, BackupTimeMicros: status.BackupTime,
-			IsPaused: status.IsPaused, HoldsTimers: status.HoldsTimers, FormatVersion: status.FormatVersion,
-			OpenTransactionCount: uint64(status.OpenTransactionCount), OverdueMessageCount: overdue.MessageCount,
-			OverdueTransactionCount: overdue.PastDeadline.Count, OverdueTransactionIds: overdue.PastDeadline.IDs,
-			OverdueTimeoutCount: overdue.PastTimeout.Count, OverdueTimeoutIds: overdue.PastTimeout.IDs,
-			OverdueActiveCount:      overdue.ActiveCount,
-			DelayedTransactionCount: overdue.DelayedCount,
-			IdempotentEndpoints:     status.IdempotentEndpoints,
-			NonIdempotentEndpoints:  status.NonIdempotentEndpoints,
-			KeyRetentionEndpoints:   status.KeyRetentionEndpoints, RepeatsRequests: status.RepeatsRequests,
-			UncertainKeyPolicy: reprisev1.UncertainKeyPolicy(status.UncertainKeyPolicy),
-			HeldRequestCount:   uint64(status.HeldRequestCount),
-			EndpointPolicies:   endpointPolicies, HasUncertainKeys: status.HasUncertainKeys,
-		}
-	}))
-}
-
-// ResumeRestore is the Handler of ResumeRestore.
-func ResumeRestore(
-	r *replica.Replica, options *reprisev1.ResumeRestoreRequest, done Callback[*reprisev1.ResumeRestoreResponse],
-) {
-	resumption := &enginepb.Resumption{
-		HoldsTimers: options.HoldTimers, RepeatsRequests: options.RepeatRequests,
-		UncertainKeyPolicy: enginepb.UncertainKeyPolicy(options.UncertainKeyPolicy), RepeatsUpgrade: options.RepeatUpgrade,
-	}
-	if _, isDefined := reprisev1.UncertainKeyPolicy_name[int32(options.UncertainKeyPolicy)]; !isDefined {
-		done(nil, rpc.ToAPIError(request.NewError(request.InvalidArgument, "uncertain_key_policy %d is not defined", options.UncertainKeyPolicy)))
-		return
-	}
-	for _, decision := range options.EndpointPolicies {
-		if _, isDefined := reprisev1.UncertainKeyPolicy_name[int32(decision.Policy)]; !isDefined || decision.Policy == 0 {
-			done(nil, rpc.ToAPIError(request.NewError(request.InvalidArgument,
-				"the policy of endpoint %q is %d, expected SEND, UNKNOWN or HOLD", decision.Endpoint, decision.Policy)))
-			return
-		}
-		resumption.EndpointPolicies = append(resumption.EndpointPolicies,
-			&enginepb.EndpointPolicy{Endpoint: decision.Endpoint, Policy: enginepb.UncertainKeyPolicy(decision.Policy)})
-	}
-	r.Restores.ResumeRestore(resumption, options.SendIdempotentRequests, func(err *request.Error) {
-		done(&reprisev1.ResumeRestoreResponse{}, rpc.ToAPIError(err))
-	})
 }

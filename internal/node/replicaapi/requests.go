@@ -11,10 +11,11 @@ import (
 
 // ListUnresolvedRequests is the Handler of ListUnresolvedRequests.
 func ListUnresolvedRequests(r *replica.Replica, cursor uint64, done Callback[*reprisev1.ListUnresolvedRequestsResponse]) {
-	r.Transactions.ListUnresolvedRequests(cursor, convertAnswer(done, convertUnresolvedPage))
+	r.Transactions.ListUnresolvedRequests(cursor, convertAnswer(done, ConvertUnresolvedPage))
 }
 
-func convertUnresolvedPage(page engine.UnresolvedPage) *reprisev1.ListUnresolvedRequestsResponse {
+// ConvertUnresolvedPage returns the API's form of page.
+func ConvertUnresolvedPage(page engine.UnresolvedPage) *reprisev1.ListUnresolvedRequestsResponse {
 	response := &reprisev1.ListUnresolvedRequestsResponse{Cursor: page.NextNumber}
 	for _, unresolved := range page.Requests {
 		pending, hold := unresolved.Pending, unresolved.Pending.Fetch.Hold
@@ -22,6 +23,7 @@ func convertUnresolvedPage(page engine.UnresolvedPage) *reprisev1.ListUnresolved
 			TransactionId: unresolved.TransactionID, Operation: pending.Id, Key: unresolved.IdempotencyKey,
 			Endpoint: pending.Endpoint, Body: pending.Body, IsHeld: hold != nil, Cause: hold.GetDetail(),
 			IsInFlight: pending.Claimed, IsFromRestore: hold.GetIsFromRestore(), FirstSendTimeMicros: pending.Fetch.FirstSendTime,
+			IsInDoubt: unresolved.IsInDoubt, HasHeldId: unresolved.HasHeldID,
 		})
 	}
 	return response

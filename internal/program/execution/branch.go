@@ -25,8 +25,6 @@ type branch struct {
 	batchIndex, waitCount, batchSize uint64
 	// parentWaitCount is parent.waitCount when the branch was started.
 	parentWaitCount uint64
-	// positionChoiceCount is fetchSet.variableChoiceCount when the branch was started.
-	positionChoiceCount uint32
 	// fetchScopes has an element for each endpoint that the branch or a descendant has called.
 	fetchScopes []fetchScope
 
@@ -59,7 +57,7 @@ func (e *Execution) Go(body func() error) {
 		parent.children = list.New()
 	}
 	child := &branch{parent: parent, body: body, batchIndex: parent.batchSize}
-	child.parentWaitCount, child.positionChoiceCount = parent.waitCount, e.fetches.variableChoiceCount
+	child.parentWaitCount = parent.waitCount
 	parent.batchSize++
 	child.element = parent.children.PushBack(child)
 	e.branchCount++

@@ -16,8 +16,7 @@ import (
 // with another order of choices. So it depends only on the endpoint, the position of the branch or the request ID, and
 // the earlier fetches from that endpoint. Records store fetch IDs, so their derivation must never change.
 //
-// Choices can still change a position or a count. Each fetch states on which choices its ID depends, and a restored
-// cluster holds it unless the backup has those.
+// Choices can still change a position or a count, so a restore does not rely on equal keys.
 
 // The domains of deriveID.
 const (
@@ -37,8 +36,6 @@ type fetchSet struct {
 	// timeTexts has the formats of the results of NOW, except for newTimes.
 	timeTexts map[string]bool
 	newTimes  []int64
-	// variableChoiceCount counts the choices up to the last one that another execution may not have got.
-	variableChoiceCount uint32
 	// legacyDigests maps an operation ID to the digest of its request with the legacy body.
 	legacyDigests map[uint32]uint64
 	// logged and issuedCount are Task.LoggedFetches and Task.IssuedOperationCount of the present step.
@@ -104,38 +101,14 @@ func (e *Execution) ensureFetchSequence(endpoint, requestID string) *fetchSequen
 	return e.fetches.namedSequences[id]
 }
 
-func hasOneAnswer(request *programpb.Operation) bool {
-	return request.Kind == programpb.OperationKind_OPERATION_KIND_SELECT && len(request.Cases) == 0 ||
-		request.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && request.Timeout == 0
-}
-
-// countVariableChoice is called for each delivered choice. Another pending operation could have been answered first.
-func (e *Execution) countVariableChoice(answered *operation) {
-	isFailedFetch := answered.kind == programpb.OperationKind_OPERATION_KIND_FETCH &&
-		e.workspace.choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK
-	if !answered.hasOneAnswer || isFailedFetch || e.pendingCount > 0 {
-		e.fetches.variableChoiceCount = uint32(e.deliveredCount)
-	}
-}
-
 // assignFetchID takes the first request of a sequence for the same request in every execution.
 func (e *Execution) assignFetchID(request *programpb.Operation, requestID string) {
-	isNamed := requestID != ""
-	request.FetchIdChoiceCount = e.fetches.variableChoiceCount
-	if retried := e.takeUnprocessedFetch(request, requestID); retried.id != 0 {
-		request.FetchId = retried.id
-		if isNamed {
-			request.FetchIdChoiceCount = retried.choiceCount
-		}
+	request.FetchId = e.takeUnprocessedFetch(request, requestID).id
+	if request.FetchId != 0 {
 		return
 	}
 	sequence := e.ensureFetchSequence(request.Endpoint, requestID)
 	request.FetchId = deriveID(sequence.id, domainFetch, sequence.fetchCount)
-	if sequence.fetchCount == 0 && isNamed {
-		request.FetchIdChoiceCount = 0
-	} else if sequence.fetchCount == 0 {
-		request.FetchIdChoiceCount = e.current.positionChoiceCount
-	}
 	sequence.fetchCount++
 }
 
@@ -162,8 +135,7 @@ func (e *Execution) AwaitFetch(request *programpb.Operation, requestID string, l
 func replaceBody(request *programpb.Operation, body []byte) *programpb.Operation {
 	return &programpb.Operation{
 		Kind: request.Kind, Endpoint: request.Endpoint, Timeout: request.Timeout, FetchId: request.FetchId, Body: body,
-		DecodesReply:       request.DecodesReply,
-		FetchIdChoiceCount: request.FetchIdChoiceCount,
+		DecodesReply: request.DecodesReply,
 	}
 }
 

@@ -26,8 +26,6 @@ type unprocessedFetch struct {
 	// id is zero once a retry has taken it.
 	id     uint64
 	sender *branch
-	// choiceCount is its FetchIdChoiceCount.
-	choiceCount uint32
 }
 
 // listRepetitionKeys returns the keys of a request of the current branch, the most exact one first.
@@ -76,7 +74,7 @@ func (e *Execution) addUnprocessedFetch(request *programpb.Operation, requestID 
 	if e.fetches.unprocessed == nil {
 		e.fetches.unprocessed = map[repetitionKey][]*unprocessedFetch{}
 	}
-	fetch := &unprocessedFetch{request.FetchId, e.current, request.FetchIdChoiceCount}
+	fetch := &unprocessedFetch{request.FetchId, e.current}
 	for _, key := range e.listRepetitionKeys(request, requestID) {
 		e.fetches.unprocessed[key] = append(e.fetches.unprocessed[key], fetch)
 	}

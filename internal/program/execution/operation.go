@@ -25,8 +25,6 @@ type operation struct {
 	kind      programpb.OperationKind
 	answered  bool
 	cancelled bool
-	// hasOneAnswer is set for a sleep, and for a fetch without a timeout.
-	hasOneAnswer bool
 }
 
 // AwaitChoice issues request and returns its answer, which is valid until the next call of the execution.
@@ -61,7 +59,6 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	w.scratch = appendRequest(w.scratch[:0], request)
 	digest := xxh3.Hash(w.scratch)
 	e.operations = append(e.operations, operation{digest: digest, fetchID: request.FetchId, waiter: waiter, kind: request.Kind})
-	e.operations[id].hasOneAnswer = hasOneAnswer(request)
 	e.pendingCount++
 	e.hasFetched = e.hasFetched || request.Kind == programpb.OperationKind_OPERATION_KIND_FETCH
 	if e.requestLog != nil {
@@ -111,7 +108,6 @@ func (e *Execution) deliverChoice() *branch {
 		return nil
 	}
 	e.pendingCount--
-	e.countVariableChoice(answered)
 	if answered.kind == programpb.OperationKind_OPERATION_KIND_RANDOM {
 		e.random = rand.New(rand.NewChaCha8([randomSeedBytes]byte(e.workspace.choice.Value)))
 		e.ready = append(e.ready, e.randomWaiters...)

@@ -35,7 +35,6 @@ func FuzzRequestEncodingEqualsGeneratedCode(f *testing.F) {
 		}
 		expected := wire.Encode(request)
 		request.Id, request.Digest, request.ContinuedOperation, request.FetchId = 1, 2, 3, 4
-		request.FetchIdChoiceCount = 5
 		if actual := appendRequest(nil, request); !bytes.Equal(actual, expected) {
 			t.Errorf("the encoding is %x, expected %x", actual, expected)
 		}

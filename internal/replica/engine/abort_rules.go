@@ -30,10 +30,6 @@ func (t *Transaction) IsProtected() bool {
 	}))
 }
 
-func isHeldByRestore(pending *enginepb.PendingOperation) bool {
-	return pending.Fetch.GetHold().GetIsFromRestore()
-}
-
 // mustHoldOnFailure reports whether rule 1 or 2 forbids an automatic abort of t.
 func (t *Transaction) mustHoldOnFailure() bool { return t.IsProtected() || t.HasUnresolvedRequest() }
 
@@ -50,6 +46,9 @@ func (t *Transaction) permitsClaim(pending *enginepb.PendingOperation) bool {
 // passDeadline is called when the deadline of t has passed. If t stays open, it gets a new deadline, because scans and
 // the owners of its waits rely on one.
 func (s *State) passDeadline(t *Transaction) {
+	if s.suspendDeadline(t) {
+		return
+	}
 	if len(t.SentRequests) == 0 && !t.HasUnresolvedRequest() && !t.isQuarantined() {
 		s.abortAtDeadline(t)
 		return
@@ -70,8 +69,11 @@ func (s *State) enforceMissedDeadline(t *Transaction) {
 }
 
 func (s *State) abortAtDeadline(t *Transaction) {
-	duration := cmp.Or(t.MissedDeadline, t.getDeadline()) - t.StartTime
-	s.abortTransaction(t, abortcode.Deadline, fmt.Sprintf("the deadline of %d ms has passed", duration/1000))
+	message := "the deadline has passed"
+	if s.root.Restoration == nil { // Otherwise the start time and the deadline may be on different clocks.
+		message = fmt.Sprintf("the deadline of %d ms has passed", (cmp.Or(t.MissedDeadline, t.getDeadline())-t.StartTime)/1000)
+	}
+	s.abortTransaction(t, abortcode.Deadline, message)
 }
 
 // scheduleReview has reviewTransaction called at the end of the command, after the answers within this group.

@@ -72,12 +72,13 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 		return &s.result
 	}
 
-	s.applyBackupCommands(entry)
-	s.applyConfiguration(entry)
+	s.applyBackupCut(entry)
 	s.randomSeed = entry.RandomSeed
 	s.root.Time = max(s.root.Time, entry.Time)
 	s.advanceMonotonicTime(entry)
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
+	s.applyConfiguration(entry)
+	applyEach(s, entry.RestoreUpdates, s.applyRestoreUpdate)
 
 	// Deployment changes precede starts and steps, so that a pause applies to those of its own entry.
 	applyEach(s, entry.DeploymentChanges, s.changeDeployment)

@@ -9,7 +9,6 @@ import (
 const (
 	transactionIsRunnable = 1 << iota
 	transactionHasCancellationDisabled
-	transactionMayHaveRunInSource
 	transactionHasEnding
 	// transactionHasExtension announces an enginepb.Transaction with the fields that are usually absent.
 	transactionHasExtension
@@ -24,10 +23,7 @@ const (
 	pendingHasRequest
 	pendingHasFetchState
 	pendingHasFetchID
-	pendingHasUncertainKey
 	pendingHasFetchTimeout
-	pendingHasPermittingRestore
-	pendingHasResumedTimeout
 )
 
 // The flags of a pending operation's timeout.
@@ -40,13 +36,12 @@ const (
 // appendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
 func (t *Transaction) appendCell(buffer []byte) []byte {
 	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil ||
-		t.HasUncertainKeys || t.FirstRestoredChoice != 0 || len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
+		len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil ||
 		len(t.SentRequests)+len(t.ParentAbort) > 0
 	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests) > 0
 	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
-		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
 		encodeFlag(transactionUsesFetchIDs, t.UsesFetchIds) |
 		encodeFlag(transactionHasDefaultDeadline, t.HasDefaultDeadline) |
 		encodeFlag(transactionHasStartDigest, t.StartDigest != 0) |
@@ -71,7 +66,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 		buffer = appendMessage(buffer, &enginepb.Transaction{
 			TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
-			HasUncertainKeys: t.HasUncertainKeys, FirstRestoredChoice: t.FirstRestoredChoice, CancelledFetches: t.CancelledFetches,
+			CancelledFetches:   t.CancelledFetches,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
 			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests,
 			MissedDeadline: t.MissedDeadline, FollowUp: t.FollowUp, ParentAbort: t.ParentAbort, QuarantinedRequests: t.QuarantinedRequests,
@@ -85,7 +80,6 @@ func (t *Transaction) decodeCell(content []byte) {
 	flags := r.readByte()
 	t.Runnable = flags&transactionIsRunnable != 0
 	t.CancellationDisabled = flags&transactionHasCancellationDisabled != 0
-	t.MayHaveRunInSource = flags&transactionMayHaveRunInSource != 0
 	t.UsesFetchIds = flags&transactionUsesFetchIDs != 0
 	t.HasDefaultDeadline = flags&transactionHasDefaultDeadline != 0
 	t.Phase, t.StartTime, t.Duration = enginepb.Phase(r.readByte()), int64(r.readWord()), int64(r.readWord())
@@ -114,7 +108,6 @@ func (t *Transaction) decodeCell(content []byte) {
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
 		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions
 		t.CancelledFetches, t.UnconfirmedReceipts = extension.CancelledFetches, extension.UnconfirmedReceipts
-		t.HasUncertainKeys, t.FirstRestoredChoice = extension.HasUncertainKeys, extension.FirstRestoredChoice
 	}
 	t.local.home = int(r.readNumber())
 	t.local.readFields(r)
@@ -131,8 +124,7 @@ func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 	hasRequest := len(pending.Endpoint)+len(pending.Body) > 0
 	buffer = append(buffer, encodeFlag(pendingIsClaimed, pending.Claimed)|encodeFlag(pendingHasRequest, hasRequest)|
 		encodeFlag(pendingHasFetchState, pending.Fetch != nil)|encodeFlag(pendingHasFetchID, pending.FetchId != 0)|
-		encodeFlag(pendingHasUncertainKey, pending.HasUncertainKey)|encodeFlag(pendingHasFetchTimeout, pending.FetchTimeout != 0)|
-		encodeFlag(pendingHasPermittingRestore, pending.PermittingRestore != 0)|encodeFlag(pendingHasResumedTimeout, pending.ResumedTimeout != 0))
+		encodeFlag(pendingHasFetchTimeout, pending.FetchTimeout != 0))
 	buffer = appendWord(appendNumber(appendNumber(buffer, pending.Id), pending.Kind), pending.Digest)
 	buffer = appendNumber(buffer, pending.TimeoutTime)
 	timeoutFlags := encodeFlag(timeoutIsFixed, pending.HasFixedTimeout) | encodeFlag(timeoutIsSoleSleep, pending.IsSoleSleep) |
@@ -154,18 +146,12 @@ func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 	if pending.FetchTimeout != 0 {
 		buffer = appendNumber(buffer, pending.FetchTimeout)
 	}
-	if pending.PermittingRestore != 0 {
-		buffer = appendNumber(buffer, pending.PermittingRestore)
-	}
-	if pending.ResumedTimeout != 0 {
-		buffer = appendNumber(buffer, pending.ResumedTimeout)
-	}
 	return buffer
 }
 
 func readPending(r *cellReader, pending *enginepb.PendingOperation) {
 	flags := r.readByte()
-	pending.Claimed, pending.HasUncertainKey = flags&pendingIsClaimed != 0, flags&pendingHasUncertainKey != 0
+	pending.Claimed = flags&pendingIsClaimed != 0
 	pending.Id, pending.Kind, pending.Digest = r.readUint32(), programpb.OperationKind(r.readNumber()), r.readWord()
 	pending.TimeoutTime = r.readInt64()
 	timeoutFlags := r.readByte()
@@ -185,11 +171,5 @@ func readPending(r *cellReader, pending *enginepb.PendingOperation) {
 	}
 	if flags&pendingHasFetchTimeout != 0 {
 		pending.FetchTimeout = r.readInt64()
-	}
-	if flags&pendingHasPermittingRestore != 0 {
-		pending.PermittingRestore = r.readUint32()
-	}
-	if flags&pendingHasResumedTimeout != 0 {
-		pending.ResumedTimeout = r.readInt64()
 	}
 }

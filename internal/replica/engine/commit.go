@@ -143,12 +143,12 @@ func (s *State) commitIfReady(t *Transaction) {
 	}
 	s.stopWithdrawalTimer(t)
 	commit := s.newGroupMessage(kindCommit, t.Number)
-	commit.timestamp, commit.mayHaveRunInSource = max(t.Ending.Timestamp, s.root.Clock+1), s.mayHaveCommittedInSource(t)
+	commit.timestamp = max(t.Ending.Timestamp, s.root.Clock+1)
 	if len(t.Ending.MessageOwners) > 0 {
 		commit.startTime = s.getTimerTime() + s.timerMargin
 	}
 	s.sendOutcome(t, commit)
-	s.applyEffects(&t.local, commit, commit.mayHaveRunInSource)
+	s.applyEffects(&t.local, commit)
 	s.releaseHolds(&t.local, true)
 	s.unmarkUndecided(t)
 	s.deleteAllDeadlines(t)

@@ -11,8 +11,12 @@ func (s *State) GetConfiguration() *enginepb.Configuration { return s.root.Confi
 
 func (s *State) applyConfiguration(entry *enginepb.Entry) {
 	if entry.Configuration != nil {
+		previous := s.root.Configuration
 		// A private copy keeps the root from retaining the whole entry.
 		s.root.Configuration = &enginepb.Configuration{}
 		decodeMessage(wire.Encode(entry.Configuration), s.root.Configuration)
+		if s.root.Restoration != nil {
+			s.updateHolds(previous)
+		}
 	}
 }

@@ -123,11 +123,7 @@ func (s *State) setExclusion(exclusion *enginepb.Exclusion) {
 }
 
 // IsPaused reports whether the transactions of a deployment take no steps.
-func (s *State) IsPaused(deployment uint32) bool { return s.isPaused(s.GetDeployment(deployment)) }
-
-func (s *State) isPaused(deployment *enginepb.Deployment) bool {
-	return deployment.GetPaused() || s.root.Restoration.GetIsPaused()
-}
+func (s *State) IsPaused(deployment uint32) bool { return s.GetDeployment(deployment).GetPaused() }
 
 // IsHeld reports whether the transaction waits for a migration after a panic.
 func (t *Transaction) IsHeld() bool { return !t.deleted && t.Phase == phaseHeld }

@@ -84,10 +84,10 @@ func (p *participation) getPreparedCredit(e *effect) int64 {
 }
 
 // applyEffects commits the effects of p, which checkEffects has accepted.
-func (s *State) applyEffects(p *participation, commit *groupMessage, mayHaveRunInSource bool) {
+func (s *State) applyEffects(p *participation, commit *groupMessage) {
 	s.root.Clock = max(s.root.Clock, commit.timestamp)
 	hasPreparedMessages := s.endPreparedMessages(p, commit)
-	hasCheckedStarts := s.endPreparedStarts(p.getReference(), true, mayHaveRunInSource)
+	hasCheckedStarts := s.endPreparedStarts(p.getReference(), true)
 	for i := range p.effects {
 		e := &p.effects[i]
 		change := Change{Address: e.address, Timestamp: commit.timestamp}
@@ -106,7 +106,7 @@ func (s *State) applyEffects(p *participation, commit *groupMessage, mayHaveRunI
 			}
 		case effectStart:
 			if !hasCheckedStarts {
-				s.scheduleStart(decodeStart(e.encoded), mayHaveRunInSource)
+				s.scheduleStart(decodeStart(e.encoded))
 			}
 		}
 	}
@@ -122,7 +122,7 @@ func (s *State) acceptEffectMessage(e *effect, m *storedMessage, age int64) {
 
 func (s *State) discardEffects(p *participation) {
 	s.endPreparedMessages(p, nil)
-	s.endPreparedStarts(p.getReference(), false, false)
+	s.endPreparedStarts(p.getReference(), false)
 	for i := range p.effects {
 		if e := &p.effects[i]; e.changesAccount() {
 			s.releaseAccount(p, e)

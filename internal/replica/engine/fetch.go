@@ -22,6 +22,11 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 	}
 	pending.Fetch, pending.FetchTimeout = s.fetchStates.New(), max(0, issued.timeout)
 	pending.Fetch.DecodesReply, pending.Fetch.IsReadOnly = issued.decodesReply, s.isReadOnly(pending.Endpoint)
+	// No restore holds a read-only request, so it must not have the key of another request of the source cluster.
+	pending.Fetch.KeyHasDigest = pending.Fetch.IsReadOnly
+	if s.root.Restoration != nil && !pending.Fetch.IsReadOnly {
+		s.checkRestoredRequest(t, pending)
+	}
 	s.reportFetch(&s.result.Fetches, t, pending)
 }
 

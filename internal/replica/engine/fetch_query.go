@@ -17,6 +17,7 @@ const (
 type UnresolvedRequest struct {
 	TransactionID, IdempotencyKey string
 	Pending                       *enginepb.PendingOperation
+	IsInDoubt, HasHeldID          bool
 }
 
 // UnresolvedPage is a bounded part of a group's unresolved requests.
@@ -43,7 +44,9 @@ func (s *State) ListUnresolvedRequests(first uint64) (page UnresolvedPage) {
 			if pending.Fetch.GetMayBeProcessed() {
 				encoded, copied := wire.Encode(pending), &enginepb.PendingOperation{}
 				decodeMessage(encoded, copied)
-				page.Requests = append(page.Requests, UnresolvedRequest{strings.Clone(t.Id), s.GetIdempotencyKey(t, pending), copied})
+				page.Requests = append(page.Requests, UnresolvedRequest{
+					strings.Clone(t.Id), s.GetIdempotencyKey(t, pending), copied, s.isInDoubt(pending), s.isIDHeld(t.Id),
+				})
 				byteCount += len(t.Id) + len(encoded)
 			}
 		}

@@ -34,11 +34,6 @@ func (s ResolutionStatus) DescribeRefusal() string {
 	}[s]
 }
 
-// GetIdempotencyKey returns the key under which pending, a fetch of t, is sent.
-func (s *State) GetIdempotencyKey(t *Transaction, pending *enginepb.PendingOperation) string {
-	return signing.NewIdempotencyKey(s.GetConfiguration().GetClusterId(), t.Id, pending.Id, pending.FetchId)
-}
-
 func (s *State) applyResolution(resolution *enginepb.FetchResolution) {
 	status := ResolutionNotOpen
 	if t := s.expireOrModifyByID(resolution.TransactionId); t != nil {
@@ -49,7 +44,9 @@ func (s *State) applyResolution(resolution *enginepb.FetchResolution) {
 
 func (s *State) findFetchByKey(t *Transaction, key string) *enginepb.PendingOperation {
 	for _, pending := range t.Pending {
-		if IsFetch(pending) && s.GetIdempotencyKey(t, pending) == key {
+		// A repeated SEND names the key that avoidOrphanKey has replaced.
+		if IsFetch(pending) && (s.GetIdempotencyKey(t, pending) == key ||
+			pending.Fetch.SendCallId != 0 && signing.NewIdempotencyKey(s.getClusterID(), t.Id, pending.Id, pending.FetchId) == key) {
 			return pending
 		}
 	}
@@ -69,8 +66,9 @@ func (s *State) resolveFetch(t *Transaction, pending *enginepb.PendingOperation,
 		return ResolutionNotHeld
 	case isSend:
 		pending.Fetch.SendCallId = resolution.CallId
-		s.resendRequest(t, pending)
+		s.resendRequest(t, pending, s.endRestoreHold(t, pending, isSend))
 	default:
+		s.endRestoreHold(t, pending, isSend)
 		s.recordFetchChoice(t, pending, newOperatorChoice(pending.Id, resolution))
 	}
 	s.scheduleReview(t)
@@ -82,17 +80,20 @@ func (s *State) hasRecordedResolution(t *Transaction, resolution *enginepb.Fetch
 	expected := newOperatorChoice(0, resolution)
 	for reader := wire.NewReader(t.Record); reader.Next(); {
 		choice := decodeChoice(&reader)
-		if choice.IsFromOperator && s.GetIdempotencyKey(t, &enginepb.PendingOperation{Id: choice.Operation, FetchId: choice.FetchId}) == resolution.IdempotencyKey {
+		if choice.IsFromOperator && GetChoiceKey(s.getClusterID(), t.Id, choice) == resolution.IdempotencyKey {
 			return choice.Status == expected.Status && choice.Number == expected.Number && bytes.Equal(choice.Value, expected.Value)
 		}
 	}
 	return false
 }
 
-// resendRequest treats a held request like one that has just been issued.
-func (s *State) resendRequest(t *Transaction, pending *enginepb.PendingOperation) {
+// resendRequest treats a held request like one that has just been issued, or like a retry of its earlier attempts.
+func (s *State) resendRequest(t *Transaction, pending *enginepb.PendingOperation, isRetry bool) {
 	state := pending.Fetch
-	state.Hold, state.UnverifiedReply, state.MayBeProcessed, state.FirstSendTime = nil, nil, false, 0
+	state.Hold, state.UnverifiedReply, state.MayBeProcessed = nil, nil, isRetry
+	if !isRetry {
+		state.FirstSendTime = 0
+	}
 	if pending.TimeoutTime != 0 {
 		s.deleteTimer(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
 	}

@@ -30,7 +30,6 @@ func (s *State) startFollowUp(parent *Transaction) {
 	s.usedWork += followUpWork
 	start, failure := parent.FollowUp, parent.Ending.Failure
 	start.Id, start.Deployment = keyspace.NewFollowUpID(parent.Id), parent.Deployment
-	start.MayHaveRunInSource = s.mayHaveCommittedInSource(parent)
 	t := s.openTransaction(start)
 	t.ParentAbort = wire.Encode(&programpb.Abort{
 		TransactionId: parent.Id, ErrorCode: failure.Code, ErrorMessage: strings.ToValidUTF8(failure.Message, "\ufffd"),

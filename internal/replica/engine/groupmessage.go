@@ -19,14 +19,12 @@ const (
 	messageTopicTag          = 9*wire.TagStride + wire.BytesTag
 	messageProbeTag          = 10*wire.TagStride + wire.BytesTag
 	messageRecipientTag      = 11*wire.TagStride + wire.BytesTag
-	messageSourceRunTag      = 12*wire.TagStride + wire.VarintTag
 	messageStartTimeTag      = 13*wire.TagStride + wire.VarintTag
 	messageMonotonicTimeTag  = 20*wire.TagStride + wire.VarintTag
 	messageTimeoutTag        = 21*wire.TagStride + wire.VarintTag
 	messageTimeToDeadlineTag = 22*wire.TagStride + wire.VarintTag
 	messageSequenceTag       = 14*wire.TagStride + wire.VarintTag
 	messageCheckTag          = 80*wire.TagStride + wire.BytesTag
-	messageRestoreTag        = 15*wire.TagStride + wire.VarintTag
 )
 
 // The kinds of group messages.
@@ -63,7 +61,7 @@ const (
 
 	kindConfirmGrant = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT
 	kindCheckCycle   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE
-	kindResumed      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RESUMED
+	kindResume       = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RESUME
 )
 
 // groupMessage is a view of an enginepb.GroupMessage. A handler copies the request and the effects if it keeps
@@ -85,9 +83,6 @@ type groupMessage struct {
 	recipient   *enginepb.RecipientQuery
 
 	monotonicTime, timeout, timeToDeadline int64
-
-	mayHaveRunInSource bool
-	restoreNumber      uint32
 }
 
 func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
@@ -117,12 +112,8 @@ func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
 	if m.recipient != nil {
 		buffer = wire.AppendField(buffer, messageRecipientTag/wire.TagStride, m.recipient)
 	}
-	if m.mayHaveRunInSource {
-		buffer = wire.AppendNumber(buffer, messageSourceRunTag, 1)
-	}
 	buffer = wire.AppendNumber(buffer, messageStartTimeTag, uint64(m.startTime))
 	buffer = wire.AppendNumber(buffer, messageSequenceTag, m.sequence)
-	buffer = wire.AppendNumber(buffer, messageRestoreTag, uint64(m.restoreNumber))
 	buffer = wire.AppendRareNumber(buffer, messageMonotonicTimeTag, uint64(m.monotonicTime))
 	buffer = wire.AppendRareNumber(buffer, messageTimeoutTag, uint64(m.timeout))
 	buffer = wire.AppendRareNumber(buffer, messageTimeToDeadlineTag, uint64(m.timeToDeadline))
@@ -179,10 +170,6 @@ func (m *groupMessage) decodeFields(encoded []byte, memory *scratch) {
 			m.timeToDeadline = int64(reader.Number)
 		case messageStartTimeTag:
 			m.startTime = int64(reader.Number)
-		case messageRestoreTag:
-			m.restoreNumber = uint32(reader.Number)
-		case messageSourceRunTag:
-			m.mayHaveRunInSource = reader.Number != 0
 		}
 	}
 	requireWellFormed(!reader.IsMalformed)

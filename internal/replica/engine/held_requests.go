@@ -1,110 +1,146 @@
 package engine
 
 import (
-	"cmp"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/signing"
 )
 
-// A request with an uncertain key is held until the operator permits sending it and the leader has claimed it. Its
-// timeout counts from that claim, because a timeout during the hold would abort the transaction or change its next key.
+// A restored group holds each request with effects whose endpoint or transaction ID is held. The request counts as
+// possibly processed, and only a FetchResolution ends its hold. The release of an endpoint concerns only later requests,
+// so no entry sends an unbounded number of them.
 
-const (
-	policySend    = enginepb.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND
-	policyUnknown = enginepb.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNKNOWN
-	policyHold    = enginepb.UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_HOLD
-)
+const restoreHoldDetail = "the source cluster of a restore may have sent it; see 'reprise restore release'"
 
-func findEndpointPolicy(restoration *enginepb.Restoration, endpoint string) *enginepb.EndpointPolicy {
-	for _, decision := range restoration.GetEndpointPolicies() {
-		if decision.Endpoint == endpoint {
-			return decision
-		}
+func isHeldByRestore(pending *enginepb.PendingOperation) bool {
+	return pending.Fetch.GetHold().GetIsFromRestore()
+}
+
+// findRestoreHold returns nil unless a restore holds a request of t.
+func (t *Transaction) findRestoreHold() *enginepb.RequestHold {
+	if index := slices.IndexFunc(t.Pending, isHeldByRestore); index >= 0 {
+		return t.Pending[index].Fetch.Hold
 	}
 	return nil
 }
 
-// GetRequestPolicy returns the operator's decision about the held requests to endpoint.
-func GetRequestPolicy(restoration *enginepb.Restoration, endpoint string) enginepb.UncertainKeyPolicy {
-	return cmp.Or(findEndpointPolicy(restoration, endpoint).GetPolicy(), restoration.GetUncertainKeyPolicy())
+// checkRestoredRequest is called for a new request with effects in a restored group.
+func (s *State) checkRestoredRequest(t *Transaction, pending *enginepb.PendingOperation) {
+	if s.AreTimersStopped() && s.findEndpoint(pending.Endpoint) == nil {
+		s.holdEndpoint(pending.Endpoint)
+	}
+	if s.IsEndpointHeld(pending.Endpoint) || s.isIDHeld(t.Id) {
+		s.holdRequest(t, pending)
+	} else {
+		s.avoidOrphanKey(t, pending)
+	}
 }
 
-func (s *State) applyKeyDecisions(resumption *enginepb.Resumption, now int64) {
+func (s *State) holdRequest(t *Transaction, pending *enginepb.PendingOperation) {
+	hold := &enginepb.RequestHold{IsFromRestore: true, Detail: restoreHoldDetail, DeadlineDelay: t.getDeadline() - s.getTimerTime()}
+	if earlier := t.findRestoreHold(); earlier != nil {
+		hold.DeadlineDelay = earlier.DeadlineDelay
+	}
+	pending.Claimed, pending.Fetch.MayBeProcessed, pending.Fetch.Hold = false, true, hold
+}
+
+// visitPendingFetches passes modifiable transactions to visit.
+func (s *State) visitPendingFetches(visit func(*Transaction, *enginepb.PendingOperation)) {
+	numbers, _ := s.ListLeaderWork()
+	for _, number := range numbers {
+		t := s.transactions.modifyRecord(number)
+		for _, pending := range t.Pending {
+			if IsFetch(pending) {
+				visit(t, pending)
+			}
+		}
+		s.releaseRecords()
+	}
+}
+
+// holdSourceRequest holds a fetch that precedes the restore and its endpoint, unless it is read-only.
+func (s *State) holdSourceRequest(t *Transaction, pending *enginepb.PendingOperation) {
+	if !pending.Fetch.IsReadOnly {
+		s.holdEndpoint(pending.Endpoint)
+		s.holdRequest(t, pending)
+	}
+}
+
+// updateHolds is called when a restored group has replaced the configuration previous.
+func (s *State) updateHolds(previous *enginepb.Configuration) {
+	if previous == nil || s.AreTimersStopped() {
+		s.holdNewEndpoints(previous, s.root.Configuration)
+	}
 	restoration := s.root.Restoration
-	if resumption.UncertainKeyPolicy != 0 {
-		restoration.UncertainKeyPolicy, restoration.DecisionTime = resumption.UncertainKeyPolicy, now
+	isReadOnly := func(endpoint *enginepb.HeldEndpoint) bool { return s.isReadOnly(endpoint.Name) }
+	if !slices.ContainsFunc(restoration.HeldEndpoints, isReadOnly) {
+		return
 	}
-	if cmp.Or(restoration.UncertainKeyPolicy, policyHold) == policyHold {
-		restoration.HasHeldUncertainKeys = true
-	}
-	for _, decision := range resumption.EndpointPolicies {
-		if previous := findEndpointPolicy(restoration, decision.Endpoint); previous != nil {
-			previous.Policy = decision.Policy
-		} else {
-			restoration.EndpointPolicies = append(restoration.EndpointPolicies,
-				&enginepb.EndpointPolicy{Endpoint: strings.Clone(decision.Endpoint), Policy: decision.Policy})
+	// The backup, or the time before the first configuration, has given no evidence that these are read-only.
+	restoration.HeldEndpoints = slices.DeleteFunc(restoration.HeldEndpoints, isReadOnly)
+	s.visitPendingFetches(func(t *Transaction, pending *enginepb.PendingOperation) {
+		if state := pending.Fetch; isHeldByRestore(pending) && s.isReadOnly(pending.Endpoint) {
+			state.IsReadOnly, state.KeyHasDigest = true, state.KeyHasDigest || state.FirstSendTime == 0
+			s.continueDeadline(t, pending)
+			s.resendRequest(t, pending, false)
+			s.scheduleReview(t)
 		}
-	}
-	if resumption.RepeatsUpgrade {
-		// ChildrenPredateFetchIds remains, because the operator cannot order the starts by programs.
-		restoration.PredatesFetchIds = false
-	}
-}
-
-// getRestoreNumber counts the restores from which a restored group descends.
-func (s *State) getRestoreNumber() uint32 { return uint32(len(s.root.Restoration.Predecessors)) + 1 }
-
-// IsRequestHeld reports whether a pending fetch of t needs the policy to send and a claim, if its endpoint is idempotent.
-func (s *State) IsRequestHeld(t *Transaction, pending *enginepb.PendingOperation) bool {
-	return s.hasUncertainKey(t, pending) && pending.PermittingRestore != s.getRestoreNumber()
-}
-
-// isTimerHeld reports whether pending is a fetch whose timeout does not count.
-func (s *State) isTimerHeld(t *Transaction, pending *enginepb.PendingOperation) bool {
-	return s.IsRequestHeld(t, pending) && s.isIdempotent(pending.Endpoint) && pending.Fetch.GetUnverifiedReply() == nil
-}
-
-func isTimerStopped(pending *enginepb.PendingOperation) bool {
-	return pending.FetchTimeout != 0 && pending.TimeoutTime == 0
-}
-
-// stopFetchTimer follows the deletion of the timer of pending.
-func (t *Transaction) stopFetchTimer(pending *enginepb.PendingOperation) {
-	// A fetch from format version 3 lacks FetchTimeout, and gets an upper bound.
-	pending.FetchTimeout = cmp.Or(pending.FetchTimeout, max(1, pending.TimeoutTime-t.StartTime))
-	pending.TimeoutTime = 0
-}
-
-// releaseHeldRequest ends the hold of pending, and starts its timeout.
-func (s *State) releaseHeldRequest(t *Transaction, pending *enginepb.PendingOperation) {
-	if pending.TimeoutTime != 0 && s.isTimerHeld(t, pending) {
-		s.deleteTimer(t.newOperationTimer(pending))
-		t.stopFetchTimer(pending)
-	}
-	pending.PermittingRestore = s.getRestoreNumber()
-	if isTimerStopped(pending) {
-		s.startTimeout(t, pending, &operation{timeout: pending.FetchTimeout})
-		s.extendDefaultDeadline(t, getTimeout(pending))
-	}
-}
-
-// markRestoredFetches sets PrecedesRelease for the fetches of a transaction in a backup.
-func (t *Transaction) markRestoredFetches() {
-	for _, pending := range t.Pending {
-		if pending.Fetch != nil {
-			pending.Fetch.PrecedesRelease = true
-		}
-	}
-}
-
-// hasDelayedRequest reports whether t waits for a request that is or was held. Requests that are issued after the
-// operator's decision do not count, because a program that polls always has one. See mayBeDelayedByHold for suspended ones.
-func (s *State) hasDelayedRequest(t *Transaction) bool {
-	return slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
-		// A fetch that was issued without a configuration has no FetchState.
-		precedesRelease := IsFetch(pending) && (pending.Fetch == nil || pending.Fetch.PrecedesRelease)
-		return precedesRelease && s.hasUncertainKey(t, pending) && s.isIdempotent(pending.Endpoint)
 	})
+	s.finishCommand()
+}
+
+// isInDoubt reports whether the source cluster has sent a held request before the backup, and the service would not
+// recognize a repetition.
+func (s *State) isInDoubt(pending *enginepb.PendingOperation) bool {
+	state := pending.Fetch
+	return isHeldByRestore(pending) && state.FirstSendTime != 0 && !(state.WasIdempotent && s.findEndpoint(pending.Endpoint).GetIdempotent())
+}
+
+// endRestoreHold is called before the resolution of a request. It reports whether sending it would be an ordinary
+// retry of an attempt from before the backup.
+func (s *State) endRestoreHold(t *Transaction, pending *enginepb.PendingOperation, isSend bool) (isRetry bool) {
+	if !isHeldByRestore(pending) {
+		return false
+	}
+	if s.IsEndpointHeld(pending.Endpoint) {
+		s.sourceRequests.Insert(newTextItem(s.GetIdempotencyKey(t, pending), signing.HashBody(pending.Body)))
+	}
+	s.continueDeadline(t, pending)
+	if isSend && pending.Fetch.FirstSendTime == 0 {
+		s.avoidOrphanKey(t, pending)
+	}
+	return pending.Fetch.FirstSendTime != 0 && !s.isInDoubt(pending)
+}
+
+// avoidOrphanKey gives pending a new key if the service has processed another request under its present one.
+func (s *State) avoidOrphanKey(t *Transaction, pending *enginepb.PendingOperation) {
+	if s.orphans.GetCount() == 0 {
+		return
+	}
+	for _, bodyHash := range listBodyHashes(&s.orphans, s.GetIdempotencyKey(t, pending)) {
+		if bodyHash != signing.HashBody(pending.Body) {
+			pending.Fetch.KeyHasDigest = true
+		}
+	}
+}
+
+// suspendDeadline is called when the deadline of t has passed. It reports whether a held request suspends it.
+func (s *State) suspendDeadline(t *Transaction) bool {
+	hold := t.findRestoreHold()
+	if hold == nil {
+		return false
+	}
+	// Scans need a record of each move, so the interval grows with their number.
+	minDelay := int64(1+len(t.DeadlineExtensions)) * time.Second.Microseconds()
+	s.moveDeadline(t, s.getTimerTime()+max(hold.DeadlineDelay, minDelay))
+	return true
+}
+
+// continueDeadline gives t the time that it had left when the hold of pending began.
+func (s *State) continueDeadline(t *Transaction, pending *enginepb.PendingOperation) {
+	if deadline := s.getTimerTime() + pending.Fetch.Hold.DeadlineDelay; deadline > t.getDeadline() {
+		s.moveDeadline(t, deadline)
+	}
 }

@@ -53,6 +53,7 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	}
 	s.importMonotonicTimer(row.DeadlineMonotonicTime, timerDeadline, 0, t.Number)
 	s.importWaits(t, row)
+	s.importRestoreHolds(t, row)
 	if row.CancellationRequestTime != 0 {
 		s.timers.Insert(newTimer(0, timerImportedCancellation, 0, t.Number))
 	}

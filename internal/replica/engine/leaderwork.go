@@ -68,8 +68,7 @@ func (s *State) listWork(kind uint64) (subjects []uint64) {
 }
 
 // scheduleStart keeps a start until the leader has admitted it: only the leader can look up its ID.
-func (s *State) scheduleStart(start *enginepb.Start, mayHaveRunInSource bool) {
-	start.MayHaveRunInSource = mayHaveRunInSource
+func (s *State) scheduleStart(start *enginepb.Start) {
 	sequence := s.takeSequence()
 	s.storeScheduledStart(sequence, start)
 	s.result.ScheduledStarts = append(s.result.ScheduledStarts, sequence)
@@ -90,9 +89,6 @@ func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
 	}
 	start := &enginepb.Start{}
 	decodeMessage(slices.Clone(encoded), start)
-	if s.precedesResumption(sequence) {
-		start.MayHaveRunInSource = true
-	}
 	return start
 }
 

@@ -188,7 +188,6 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 	t.Deployment, t.CancellationDisabled = target.Number, t.CancellationDisabled || migration.CancellationDisabled
 	s.indexes.startDays.updateCount(t, 1)
 	t.Runnable = t.Runnable || migration.NeedsStep
-	s.observeRestoredMigration(t)
 	t.ForbidsAbort = migration.ForbidsAbort
 	s.scheduleReview(t)
 	if t.IsRunnable() {

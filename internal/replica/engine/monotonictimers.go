@@ -26,7 +26,9 @@ const (
 
 // advanceMonotonicTime takes over the elapsed time and the margin of an entry, after Root.time has been set.
 func (s *State) advanceMonotonicTime(entry *enginepb.Entry) {
-	s.root.MonotonicTime += entry.ElapsedTime
+	if !s.AreTimersStopped() {
+		s.root.MonotonicTime += entry.ElapsedTime
+	}
 	s.timerMargin = max(0, entry.LatestTime-s.root.Time)
 }
 
@@ -125,7 +127,7 @@ func (s *State) deleteTimer(timer memory.Item) {
 
 // GetMonotonicTimerDelay returns the least Entry.ElapsedTime with which the next entry fires a timer, or math.MaxInt64.
 func (s *State) GetMonotonicTimerDelay() int64 {
-	if s.root.MonotonicTimerCount == 0 || s.root.Restoration.GetHoldsTimers() {
+	if s.root.MonotonicTimerCount == 0 || s.AreTimersStopped() {
 		return math.MaxInt64
 	}
 	first, _ := s.timers.Seek(memory.Item{Key: monotonicKeyBase})
@@ -134,7 +136,7 @@ func (s *State) GetMonotonicTimerDelay() int64 {
 
 // isMonotonicTimerDue lets a command evaluate a deadline or TTL whose timer has not yet fired.
 func (s *State) isMonotonicTimerDue(kind timerKind, subject uint64) bool {
-	if s.root.MonotonicTimerCount == 0 || s.root.Restoration.GetHoldsTimers() {
+	if s.root.MonotonicTimerCount == 0 || s.AreTimersStopped() {
 		return false
 	}
 	dueTime, exists := s.findMonotonicTimer(newTimer(0, kind, 0, subject))
@@ -144,7 +146,7 @@ func (s *State) isMonotonicTimerDue(kind timerKind, subject uint64) bool {
 // removeDeadlineMargin deletes the monotonic timer of t, and moves its deadline to the present time.
 func (s *State) removeDeadlineMargin(t *Transaction) {
 	s.deleteDeadline(t)
-	t.Duration = min(t.Duration, s.root.Time-t.StartTime)
+	t.Duration = min(t.Duration, s.getTimerTime()-t.StartTime)
 	s.indexes.deadlines.Insert(t.getDeadlineEvent())
 }
 

@@ -85,7 +85,7 @@ func TestDueMonotonicTimersPrecedeCommands(t *testing.T) {
 		c := newClusterWithMargin(t)
 		c.startTransaction("late", settlement.DepositProgram, settlement.Deposit{Account: "late", Amount: 1}, duration)
 		c.runRound()
-		c.states[0].MarkRestored("backup")
+		c.states[0].MarkRestored(RestoreOptions{BackupID: "backup"})
 		c.next[0].ElapsedTime = duration
 		c.runUntilIdle()
 		c.requireOutcome("late", "committed")

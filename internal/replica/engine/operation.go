@@ -26,9 +26,8 @@ const (
 	operationFetchIDTag   = 11*wire.TagStride + wire.Fixed64Tag
 	operationContinuedTag = 15*wire.TagStride + wire.VarintTag
 
-	operationFetchIDChoiceCountTag = 12*wire.TagStride + wire.VarintTag
-	operationDecodesReplyTag       = 13*wire.TagStride + wire.VarintTag
-	operationTimeoutTimeTag        = 20*wire.TagStride + wire.VarintTag
+	operationDecodesReplyTag = 13*wire.TagStride + wire.VarintTag
+	operationTimeoutTimeTag  = 20*wire.TagStride + wire.VarintTag
 
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
 	caseAddressTag       = 2*wire.TagStride + wire.BytesTag
@@ -61,7 +60,6 @@ type operation struct {
 	continuedOperation   uint32
 	decodesReply         *bool
 
-	fetchIDChoiceCount uint32
 	// decodedCases is set by decodedStep.
 	decodedCases []selectCase
 }
@@ -98,8 +96,6 @@ func (o *operation) decodeFields(encoded []byte) bool {
 			o.body = reader.Bytes
 		case operationFetchIDTag:
 			o.fetchID = reader.Number
-		case operationFetchIDChoiceCountTag:
-			o.fetchIDChoiceCount = uint32(reader.Number)
 		case operationDecodesReplyTag:
 			o.decodesReply = new(reader.Number != 0)
 		case operationContinuedTag:

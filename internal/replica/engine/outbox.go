@@ -151,8 +151,8 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.handleStart(source, message)
 	case kindStarted:
 		s.handleStarted(source, message)
-	case kindResumed:
-		s.handleResumed(message)
+	case kindResume:
+		s.handleResume(message)
 	case kindRelease:
 		s.handleRelease(s.modifyParticipation(transaction), message.operationID)
 	case kindPrepare:

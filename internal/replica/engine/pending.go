@@ -163,6 +163,9 @@ func (s *State) cancelOperation(t *Transaction, id uint32) {
 		if pending.FetchId != 0 {
 			t.CancelledFetches = append(t.CancelledFetches, &enginepb.PendingOperation{Id: id, FetchId: pending.FetchId})
 		}
+		if isHeldByRestore(pending) {
+			s.continueDeadline(t, pending)
+		}
 		t.abandonRequest(pending)
 		s.removePending(t, pending)
 	} else {
@@ -255,7 +258,6 @@ func (s *State) appendToRecord(t *Transaction, encoded []byte) {
 }
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
-	s.observeRestoredChoice(t)
 	s.observeChoice(t, pending, choice)
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
 	if s.mayDeferRecordLimit(t, choice, len(s.encodeBuffer)) {

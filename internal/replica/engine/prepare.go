@@ -84,9 +84,7 @@ func (s *State) handleCommit(transaction reference, commit *groupMessage) {
 		panic(fmt.Sprintf("engine: transaction reference %#x commits at %d without having prepared", transaction,
 			commit.timestamp))
 	}
-	// A COMMIT that the backup contains was sent before its home group knew of the restore.
-	mayHaveRunInSource := commit.mayHaveRunInSource || p.prepareTimestamp <= s.root.Restoration.GetLastClock()
-	s.applyEffects(&p.participation, commit, mayHaveRunInSource)
+	s.applyEffects(&p.participation, commit)
 	s.endParticipation(p, true)
 }
 

@@ -48,7 +48,7 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 	if offset < 0 {
 		query.KeyPart, group = keyParts[keyPartIndex], s.getHome(keyParts[keyPartIndex])
 	} else {
-		query.Address, query.StartTime = m.Content.Address, cmp.Or(m.AcceptTime, s.root.Time)+limits.DefaultMessageTTL.Microseconds()
+		query.Address, query.StartTime = m.Content.Address, s.getLogTime(cmp.Or(m.AcceptTime, s.root.Time)+limits.DefaultMessageTTL.Microseconds())
 	}
 	s.setRetention(m, &enginepb.MessageRetention{Cause: retainedByQuery, Group: uint32(group)})
 	s.sendMessage(group, &groupMessage{kind: kindQueryRecipient, recipient: query})

@@ -16,7 +16,7 @@ const firstVersionWithSentRequests = 5
 // addSentRequest is called when pending ends, and the service may have processed it.
 func (t *Transaction) addSentRequest(pending *enginepb.PendingOperation, hasReply bool) {
 	t.SentRequests = append(t.SentRequests, &programpb.SentRequest{
-		Operation: pending.Id, FetchId: pending.FetchId, Endpoint: pending.Endpoint, HasReply: hasReply,
+		Operation: pending.Id, FetchId: GetKeyID(pending), Endpoint: pending.Endpoint, HasReply: hasReply,
 	})
 }
 
@@ -60,7 +60,7 @@ func (s *State) ListSentRequests(t *Transaction) (requests []*programpb.SentRequ
 	addRequest := func(operation uint32, fetchID uint64, endpoint string, hasReply bool) {
 		requests = append(requests, &programpb.SentRequest{
 			Operation: operation, Endpoint: strings.Clone(endpoint), HasReply: hasReply,
-			IdempotencyKey: signing.NewIdempotencyKey(s.GetConfiguration().GetClusterId(), t.Id, operation, fetchID),
+			IdempotencyKey: signing.NewIdempotencyKey(s.getClusterID(), t.Id, operation, fetchID),
 		})
 	}
 	for _, sent := range t.SentRequests {
@@ -68,7 +68,7 @@ func (s *State) ListSentRequests(t *Transaction) (requests []*programpb.SentRequ
 	}
 	for _, pending := range t.Pending {
 		if IsUnresolved(pending) {
-			addRequest(pending.Id, pending.FetchId, pending.Endpoint, false)
+			addRequest(pending.Id, GetKeyID(pending), pending.Endpoint, false)
 		}
 	}
 	slices.SortStableFunc(requests, func(a, b *programpb.SentRequest) int { return cmp.Compare(a.Operation, b.Operation) })

@@ -121,7 +121,7 @@ func decodeReservedStart(prepared *enginepb.PreparedStart) *enginepb.Start {
 
 // endPreparedStarts schedules or releases the starts of a decided parent. It reports false if prepareStarts has
 // recorded none, as for a parent that prepared under an earlier format version.
-func (s *State) endPreparedStarts(transaction reference, committed, mayHaveRunInSource bool) bool {
+func (s *State) endPreparedStarts(transaction reference, committed bool) bool {
 	if s.startReservations.GetCount() == 0 {
 		return false
 	}
@@ -142,7 +142,7 @@ func (s *State) endPreparedStarts(transaction reference, committed, mayHaveRunIn
 		if !committed {
 			s.releaseID(start)
 		} else if HasReservation(start) {
-			s.scheduleStart(start, mayHaveRunInSource)
+			s.scheduleStart(start)
 		}
 	}
 	return true

@@ -97,6 +97,8 @@ type State struct {
 	// quarantine.go describes these three.
 	quarantinedKeys, quarantinedAddresses memory.Table
 	quarantineIndex                       memory.Set
+	// source_requests.go describes these three.
+	sourceRequests, orphans, heldIDs memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
 	routes map[route]uint32
@@ -168,7 +170,7 @@ func (s *State) listSets() []*memory.Set {
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
 		&s.barrierWaiters, &s.fences, &s.tentativeGrants, &s.blockedReceivers, &s.keyFlags,
 		&s.undecidedWaiters, &s.undecidedAmounts, &s.prepares,
-		&s.withdrawableGrants, &s.waitingHolders,
+		&s.withdrawableGrants, &s.waitingHolders, &s.sourceRequests, &s.orphans, &s.heldIDs,
 	}
 }
 

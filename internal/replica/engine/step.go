@@ -37,7 +37,7 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		// A failure of paused code must not end the transaction. InvalidArgument is the leader's refusal of the start.
 		failure := start.Step.Failure
-		if s.isPaused(deployment) && (failure == nil || failure.Code != abortcode.InvalidArgument) {
+		if deployment.GetPaused() && (failure == nil || failure.Code != abortcode.InvalidArgument) {
 			// Another transaction requested the start, or it was admitted before the pause. The step is
 			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
 			t.Runnable, t.CancellationDisabled = true, step.cancellationDisabled && !step.isMalformed
@@ -52,7 +52,6 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 func (s *State) openTransaction(start *enginepb.Start) *Transaction {
 	t := s.createTransaction(s.takeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
-	t.MayHaveRunInSource = start.MayHaveRunInSource
 	t.StartDigest = start.StartDigest
 	t.StartTime, t.HasDefaultDeadline = s.root.Time, start.Duration <= 0
 	t.Duration = s.startDuration(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, t.Number) - t.StartTime
@@ -131,7 +130,7 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		return
 	}
 	if t.OperationCount == 0 {
-		s.chooseKeyDerivation(t, step)
+		t.UsesFetchIds = step.hasFetchIDs
 	}
 	// An owner must learn of a rejection before the request that continues the wait.
 	s.rejectMessages(t, step)

@@ -93,7 +93,7 @@ func (s *State) fireTimer(timer memory.Item) {
 	s.deleteTimer(timer)
 	switch subject := timer.Value; getKind(timer) {
 	case timerDeadline:
-		if t := s.expireOrModifyTransaction(subject); t != nil && t.MissedDeadline == 0 {
+		if t := s.expireOrModifyTransaction(subject); t != nil && t.MissedDeadline == 0 && t.findRestoreHold() == nil {
 			s.failAssertion("the deadline %d of transaction %d has fired early", t.getDeadline(), subject)
 		}
 	case timerOperation, timerSleep:

@@ -104,6 +104,7 @@ func (t *Transaction) NeedsDecision() bool {
 // and digest.
 func appendChoice(record []byte, operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {
 	choice.Kind, choice.Digest, choice.FetchId = operation.Kind, operation.Digest, operation.FetchId
+	choice.KeyHasDigest = operation.Fetch.GetKeyHasDigest()
 	requestID := choice.Operation
 	choice.Operation = GetOperationID(requestID)
 	record = AppendChoice(record, choice)

@@ -58,7 +58,7 @@ func trimToRequest(operation *programpb.Operation) *programpb.Operation {
 	}
 	operation.Digest, operation.Timeout, operation.Endpoint, operation.Body = 0, 0, "", nil
 	operation.ContinuedOperation, operation.FetchId, operation.DecodesReply = 0, 0, nil
-	operation.FetchIdChoiceCount, operation.TimeoutTime = 0, 0
+	operation.TimeoutTime = 0
 	return operation
 }
 
@@ -84,7 +84,7 @@ func convertDecodedStep(view *decodedStep) (*programpb.Step, *programpb.Completi
 		converted := &programpb.Operation{
 			Id: o.id, Kind: o.kind, Digest: o.digest, Address: o.address, Amount: o.amount, Exclusive: o.exclusive,
 			Timeout: o.timeout, TimeoutTime: o.timeoutTime, Endpoint: string(o.endpoint), Body: o.body, ContinuedOperation: o.continuedOperation,
-			FetchId: o.fetchID, FetchIdChoiceCount: o.fetchIDChoiceCount,
+			FetchId:      o.fetchID,
 			DecodesReply: o.decodesReply,
 		}
 		for c := range o.visitCases {

@@ -2,7 +2,7 @@ package leader
 
 import "github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 
-// backupManager logs the cuts of backups, and the end of the pause after a restore.
+// backupManager logs the cuts of backups, and the operator's decisions after a restore.
 //
 // A frame carries the epoch that its sender has applied, and the next entry that this leader proposes cuts for
 // that epoch before it applies anything. A chunk that was sealed after the sender's cut is therefore applied after
@@ -36,10 +36,7 @@ func (m *backupManager) addCut(entry *enginepb.Entry) {
 	}
 }
 
-func (m *backupManager) resumeRestore(resumption *enginepb.Resumption, done func(isApplied bool)) {
-	// An entry has at most one Resumption.
-	if m.proposals.getOpenEntry().GetResumption() != nil {
-		m.proposals.sealEntry()
-	}
-	m.proposals.reserveEntryWithCallback(0, done).Resumption = resumption
+func (m *backupManager) updateRestore(update *enginepb.RestoreUpdate, done func(isApplied bool)) {
+	entry := m.proposals.reserveEntryWithCallback(update.SizeVT(), done)
+	entry.RestoreUpdates = append(entry.RestoreUpdates, update)
 }

@@ -2,7 +2,6 @@ package leader
 
 import (
 	"testing"
-	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
@@ -17,17 +16,5 @@ func TestEachEpochIsCutOnce(t *testing.T) {
 		if entry.BackupCut.GetEpoch() != step.expected || entry.FullAudit != (step.expected != 0) {
 			t.Errorf("after epoch %d the entry is %v, expected the cut %d", step.observed, entry, step.expected)
 		}
-	}
-}
-
-func TestResumptionsGetSeparateEntries(t *testing.T) {
-	q := newProposalQueue(&manualLoop{}, time.Millisecond)
-	m := newBackupManager(q, 0, nil)
-	first, second := &enginepb.Resumption{HoldsTimers: true}, &enginepb.Resumption{}
-	m.resumeRestore(first, nil)
-	m.resumeRestore(second, nil)
-	entries := takeEntries(q)
-	if len(entries) != 2 || entries[0].Resumption != first || entries[1].Resumption != second {
-		t.Errorf("the entries are %v, expected one for each resumption", entries)
 	}
 }

@@ -42,7 +42,7 @@ func (f *fetchScheduler) newRequest(job *fetchJob) platform.FetchRequest {
 	}
 	return platform.FetchRequest{
 		Endpoint:       job.queue.name,
-		IdempotencyKey: signing.NewIdempotencyKey(f.clusterID, job.Transaction.ID, job.Operation, job.FetchID),
+		IdempotencyKey: signing.NewIdempotencyKey(f.clusterID, job.Transaction.ID, job.Operation, job.KeyID),
 		Body:           job.Body,
 		DecodesReply:   job.DecodesReply,
 	}

@@ -110,7 +110,7 @@ func (f *fetchScheduler) proposeResult(job *fetchJob, status programpb.ChoiceSta
 func (f *fetchScheduler) predictReply(job *fetchJob, choice *programpb.Choice) {
 	t := job.predicted
 	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
-	choice.FetchId = job.FetchID
+	choice.FetchId, choice.KeyHasDigest = job.FetchID, job.KeyID != job.FetchID
 	engine.SetBodyRules(choice, f.state.GetDeployment(t.Deployment).ProtocolVersion)
 	buffer := f.records.New(len(t.Record) + choice.SizeVT() + binary.MaxVarintLen32 + 1)
 	t.Record = engine.AppendChoice(append(buffer, t.Record...), choice)

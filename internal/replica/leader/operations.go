@@ -86,9 +86,9 @@ func (l *Leader) BeginBackup(epoch uint64, done func(isApplied bool)) {
 	callScheduler(l, func(s *scheduler, answer func(bool)) { s.backups.beginBackup(epoch, answer) }, done)
 }
 
-// ResumeRestore proposes resumption. done gets true once it is applied, or false if the term ends first.
-func (l *Leader) ResumeRestore(resumption *enginepb.Resumption, done func(isApplied bool)) {
-	callScheduler(l, func(s *scheduler, answer func(bool)) { s.backups.resumeRestore(resumption, answer) }, done)
+// UpdateRestore proposes update. done gets true once it is applied, or false if the term ends first.
+func (l *Leader) UpdateRestore(update *enginepb.RestoreUpdate, done func(isApplied bool)) {
+	callScheduler(l, func(s *scheduler, answer func(bool)) { s.backups.updateRestore(update, answer) }, done)
 }
 
 // MigrateTransactions moves the next chunk of open transactions to target or, in a dry run, only replays them.

@@ -79,7 +79,7 @@ func (r *resumer) handleApplied(entry *enginepb.Entry) {
 	isResume := func(change *enginepb.DeploymentChange) bool {
 		return change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_RESUME
 	}
-	if entry.Resumption != nil || slices.ContainsFunc(entry.DeploymentChanges, isResume) {
+	if slices.ContainsFunc(entry.DeploymentChanges, isResume) {
 		r.scan = &resumptionScan{}
 	}
 }

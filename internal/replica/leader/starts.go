@@ -164,11 +164,6 @@ func (a *admission) executePredictedStep(w *write, record []byte) {
 }
 
 func (a *admission) newPausedError(start *enginepb.Start) *request.Error {
-	if restoration := a.state.Restoration; restoration.GetIsPaused() {
-		return request.NewError(request.FailedPrecondition,
-			"group %d is paused after the restore of backup %s; 'reprise restore resume' ends the pause",
-			a.self.Group, restoration.BackupId)
-	}
 	return request.NewError(request.FailedPrecondition,
 		"program: %q is paused with its deployment %.6x; resume it or activate another deployment",
 		start.Program, a.state.GetDeployment(start.Deployment).Digest)

@@ -50,7 +50,7 @@ func (c *Copier) copySlice(numbers []uint64, limit int) (slice BacklogSlice) {
 		case Undecided:
 			slice.Undecided = append(slice.Undecided, UndecidedTransaction{number, t.GetByteCount()})
 		}
-		if isOpen && !c.summary.Restoration.GetIsPaused() {
+		if isOpen {
 			c.reader.visitPendingFetches(number, func(fetch Fetch) {
 				c.detachFetch(&fetch, new(0))
 				budget -= len(fetch.Body)

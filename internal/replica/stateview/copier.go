@@ -81,7 +81,7 @@ func (c *Copier) updateSummary(groupCount int) {
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
 	// Apply replaces the configuration instead of modifying it.
 	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()
-	s.Exclusion, s.Restoration = proto.CloneOf(state.GetExclusion()), proto.CloneOf(state.GetRestoration())
+	s.Exclusion = proto.CloneOf(state.GetExclusion())
 	s.Streams = make([]StreamPosition, groupCount)
 	for group := range s.Streams {
 		stream := state.GetStream(group)
@@ -95,7 +95,7 @@ func (c *Copier) updateSummary(groupCount int) {
 func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, result *engine.Result) *AppliedEntry {
 	previousStreams := c.summary.Streams
 	c.updateSummary(len(previousStreams))
-	if result.DeploymentsChanged || entry.Resumption != nil {
+	if result.DeploymentsChanged {
 		c.summary.copyDeployments(c.state)
 	}
 	applied := &AppliedEntry{

@@ -39,7 +39,7 @@ func viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetc
 	state := operation.Fetch
 	return Fetch{
 		Transaction: viewTransaction(t), Endpoint: operation.Endpoint, Body: operation.Body, Digest: operation.Digest,
-		Operation: operation.Id, FetchID: operation.FetchId, IsClaimed: operation.Claimed,
+		Operation: operation.Id, FetchID: operation.FetchId, KeyID: engine.GetKeyID(operation), IsClaimed: operation.Claimed,
 		HoldsUnusableReply: t.HoldsUnusableReply(operation), Deployment: t.Deployment,
 		IsReadOnly: state.IsReadOnly, MayBeProcessed: state.MayBeProcessed, HasFailed: state.HasFailed,
 		WasIdempotent: state.WasIdempotent, IsHeld: state.Hold != nil, IsHeldByRestore: state.Hold.GetIsFromRestore(),
@@ -178,9 +178,4 @@ func ListFetchKeys(fetches []engine.Fetch) []FetchKey {
 		keys[i] = FetchKey{fetch.Transaction.Number, fetch.Operation.Id}
 	}
 	return keys
-}
-
-// GetRequestPolicy returns the operator's decision about the held requests to endpoint.
-func (s *Summary) GetRequestPolicy(endpoint string) enginepb.UncertainKeyPolicy {
-	return engine.GetRequestPolicy(s.Restoration, endpoint)
 }

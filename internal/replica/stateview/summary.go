@@ -19,7 +19,6 @@ type Summary struct {
 	BackupEpoch   uint64
 	Configuration *enginepb.Configuration
 	Exclusion     *enginepb.Exclusion
-	Restoration   *enginepb.Restoration
 	HasWakeUps    bool
 
 	nextTimerTime, monotonicTimerDelay int64

@@ -91,10 +91,10 @@ type Fetch struct {
 	Transaction Transaction
 	Endpoint    string
 	Body        []byte
-	// Digest and FetchID are the operation's, which its choice repeats.
-	Digest, FetchID uint64
-	Operation       uint32
-	IsClaimed       bool
+	// Digest and FetchID are the operation's, which its choice repeats. KeyID is engine.GetKeyID.
+	Digest, FetchID, KeyID uint64
+	Operation              uint32
+	IsClaimed              bool
 	// HoldsUnusableReply and Deployment are those of the engine.Transaction.
 	HoldsUnusableReply bool
 	Deployment         uint32

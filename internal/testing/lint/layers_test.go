@@ -47,9 +47,10 @@ var layers = []struct{ name, imports string }{
 	{"admin/backup", "rpc topology"},
 	{"admin/inspection", "rpc"},
 	{"admin/upgrade", "rpc"},
+	{"admin/reconcile", "rpc"},
 	{"admin/restore", "admin/upgrade admin/backup replica"},
 	{"node", "auth admin/inspection admin/restore"},
-	{"client", "auth admin/backup admin/inspection admin/upgrade"},
+	{"client", "auth admin/backup admin/inspection admin/reconcile admin/upgrade"},
 	{"admin", "client replica/engine"},
 
 	// The SDK.

@@ -8,11 +8,12 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
 
-// maxOverdueDeadlineDelay is the time after resume within which an overdue deadline must have ended its transaction.
+// maxOverdueDeadlineDelay is the time within which a deadline must have ended its transaction, once half of its remaining
+// time has passed since resume.
 const maxOverdueDeadlineDelay = 5 * time.Second
 
-// checkHeldTimers requires that no deadline, timeout or sleep that lies after the backup ends under --hold-timers, that
-// an overdue contract commits with a proof from that time, and that the other overdue timers fire after the next resume.
+// checkHeldTimers requires that no deadline, timeout or sleep that lies after the backup ends before resume, that
+// an overdue contract commits with a proof from that time, and that the other overdue timers fire after resume.
 func checkHeldTimers(r *restoration, e *Evaluation) {
 	proofs := map[string]*record.Write{}
 	for _, write := range slices.Backward(r.own.Writes) {
@@ -25,7 +26,7 @@ func checkHeldTimers(r *restoration, e *Evaluation) {
 		if held.Source != record.TimersHeld || t == nil || t.start == nil || t.drained == nil {
 			continue
 		}
-		if paused := t.getPausedState(); paused == nil || paused.IsFinished() {
+		if restored := t.getRestoredState(); restored == nil || restored.IsFinished() {
 			continue
 		}
 		isOverdue := func(millis int64) bool {
@@ -36,7 +37,7 @@ func checkHeldTimers(r *restoration, e *Evaluation) {
 		if isOverdue(t.start.DeadlineMillis) {
 			e.require(held.Code != "deadline", "the deadline of %s ended while timers were held", t.id)
 			e.require(t.drained.IsFinished(), "%s is past its deadline, and stayed open after the timers ran", t.id)
-			e.require(!r.isOpenAfterResume(t), "%s is past its deadline, and was open %v after resume", t.id, maxOverdueDeadlineDelay)
+			e.require(!r.isOpenAfterResume(t), "%s is past its deadline, and was open %v after half of its remaining time", t.id, maxOverdueDeadlineDelay)
 		}
 		if isOverdue(input.TimeoutMillis) {
 			hasTimedOut := slices.ContainsFunc(t.fetches, func(fetch *record.Fetch) bool {
@@ -55,11 +56,13 @@ func checkHeldTimers(r *restoration, e *Evaluation) {
 	}
 }
 
-// isOpenAfterResume reports whether t was open maxOverdueDeadlineDelay after the command that started the timers.
+// isOpenAfterResume reports whether t has exceeded maxOverdueDeadlineDelay.
 func (r *restoration) isOpenAfterResume(t *transaction) bool {
+	_, latestDeadline := t.getDeadlineRange()
+	maxDelay := max(0, min(latestDeadline, r.backup.Ended.AddMillis(t.start.DeadlineMillis)).Sub(r.backup.Began))/2 + maxOverdueDeadlineDelay
 	return slices.ContainsFunc(r.own.Commands, func(command *record.Command) bool {
 		return command.Kind == record.Resume && command.Error == "" && slices.ContainsFunc(t.observations, func(observation *record.Observation) bool {
-			return observation.Status == record.Open && observation.Sent >= command.Ended.Add(maxOverdueDeadlineDelay)
+			return observation.Status == record.Open && observation.Sent >= command.Ended.Add(maxDelay)
 		})
 	})
 }

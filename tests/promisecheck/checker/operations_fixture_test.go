@@ -157,16 +157,15 @@ func (f *fixture) addRestoration() {
 	}
 	for _, outcome := range f.Observations {
 		if outcome.Source == record.Stream && outcome.Received < toTime(backupMillis) {
-			r.addObservation(60_000, record.Paused, *outcome)
+			r.addObservation(60_000, record.Restored, *outcome)
 			addOutcome(59_000, *outcome)
 		}
 	}
 	for _, id := range []string{"delayed", "expired"} {
-		r.addObservation(60_000, record.Paused, record.Observation{ID: id, Status: record.Open})
+		r.addObservation(60_000, record.Restored, record.Observation{ID: id, Status: record.Open})
 	}
 	r.addExport(60_100, schema.AccountsCounter, newBalances(500))
-	r.addStart(60_200, "in-pause", schema.DepositProgram, schema.Input{}).Answer = record.Refused
-	r.addCommand(holdMillis, holdMillis+10, record.HoldTimers, "hold timers")
+	r.addCommand(holdMillis, holdMillis+10, record.ReleaseEndpoint, schema.IdempotentFeed)
 	r.addObservation(holdMillis+100, record.TimersHeld, record.Observation{ID: "expired", Status: record.Open})
 	r.addCommand(resumeMillis, resumeMillis+10, record.Resume, "all groups")
 

@@ -124,7 +124,7 @@ var operationDefects = []defect{
 	{"backup.succeeds", "failed command", failCommand("backup")},
 	{"backup.is-complete", "not restored", func(f *fixture) { f.Restores = nil }},
 	{"backup.is-complete", "lost start", func(f *fixture) { f.restored.removeTransaction("delayed") }},
-	{"backup.is-complete", "commit is open again", func(f *fixture) { f.restored.getObservation("paid", record.Paused).Status = record.Open }},
+	{"backup.is-complete", "commit is open again", func(f *fixture) { f.restored.getObservation("paid", record.Restored).Status = record.Open }},
 	{"backup.is-complete", "lost message", func(f *fixture) {
 		f.addProof(4200, record.Accepted, "buffered-proof", "delayed")
 		f.restored.Fetches, f.restored.getObservation("delayed", record.Drained).Status = nil, record.Open
@@ -132,10 +132,9 @@ var operationDefects = []defect{
 	{"backup.is-complete", "stuck after its request", func(f *fixture) { f.restored.getObservation("delayed", record.Drained).Status = record.Open }},
 	{"backup.is-consistent", "debit without credit", func(f *fixture) { delete(f.restored.Exports[0].Values[schema.AccountsCounter], "carrier") }},
 	{"restore.succeeds", "node does not start", func(f *fixture) { f.restored.Recoveries[0].Error = "node 0/1 does not answer" }},
-	{"restore.pauses", "start accepted", func(f *fixture) { f.restored.getWrite("in-pause").Answer = record.Accepted }},
-	{"restore.pauses", "request sent", func(f *fixture) { f.restored.Fetches[0].Received = toTime(holdMillis - 1) }},
-	{"restore.pauses", "deadline ended", func(f *fixture) {
-		setStatus(record.Aborted, "deadline")(f.restored.getObservation("expired", record.Paused))
+	{"restore.holds-requests", "request sent", func(f *fixture) { f.restored.Fetches[0].Received = toTime(holdMillis - 1) }},
+	{"restore.holds-requests", "deadline ended", func(f *fixture) {
+		setStatus(record.Aborted, "deadline")(f.restored.getObservation("expired", record.Restored))
 	}},
 	{"restore.holds-timers", "deadline ended", func(f *fixture) {
 		setStatus(record.Aborted, "deadline")(f.restored.getObservation("expired", record.TimersHeld))

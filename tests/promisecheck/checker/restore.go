@@ -16,7 +16,7 @@ type restoration struct {
 	own, source *record.History
 	// index is that of the history from joinHistories, which has to satisfy the claims like any other.
 	*index
-	// resumed is when the command began that ended the pause.
+	// resumed is when the command began that started the timers.
 	resumed record.Time
 }
 
@@ -75,7 +75,7 @@ func (x *index) indexRestorations() {
 			r.own = &record.History{}
 		}
 		for _, command := range r.own.Commands {
-			if (command.Kind == record.Resume || command.Kind == record.HoldTimers) && command.Error == "" {
+			if command.Kind == record.Resume && command.Error == "" {
 				r.resumed = min(r.resumed, command.Began)
 			}
 		}
@@ -106,10 +106,10 @@ func checkJoinedHistories(checks ...func(*index, *Evaluation)) func(*index, *Eva
 	})
 }
 
-// getPausedState returns the transaction's state in the paused cluster, or nil if the backup does not have it.
-func (t *transaction) getPausedState() *record.Observation {
+// getRestoredState returns the transaction's state before the first release, or nil if the backup does not have it.
+func (t *transaction) getRestoredState() *record.Observation {
 	for _, observation := range t.observations {
-		if observation.Source == record.Paused && observation.Status != record.NotFound {
+		if observation.Source == record.Restored && observation.Status != record.NotFound {
 			return observation
 		}
 	}
@@ -158,7 +158,7 @@ func checkRestoredExecutions(r *restoration, e *Evaluation) {
 	checkIdenticalRetries(r.index, e)
 	checkStream(r.index, e)
 	for _, write := range r.own.Writes {
-		if write.Kind == record.Start && r.byID[write.ID].getPausedState() != nil {
+		if write.Kind == record.Start && r.byID[write.ID].getRestoredState() != nil {
 			e.require(write.IsRepetition(), "%s is in the backup, but its start was answered as %s: %s", write.ID, write.Answer, write.Error)
 		}
 	}
@@ -174,7 +174,7 @@ func checkRestoredExecutions(r *restoration, e *Evaluation) {
 func checkRestoredSettlements(r *restoration, e *Evaluation) {
 	for _, t := range r.transactions {
 		input := t.start.Input
-		if paused := t.getPausedState(); paused == nil || paused.Status != record.Open || t.start.Program != schema.SettleProgram {
+		if restored := t.getRestoredState(); restored == nil || restored.Status != record.Open || t.start.Program != schema.SettleProgram {
 			continue
 		}
 		earliestDeadline, _ := t.getDeadlineRange()
@@ -209,21 +209,19 @@ func (r *restoration) hasQuoteTimedOut(t *transaction) bool {
 	return earliestRequest.AddMillis(input.FetchTimeoutMillis).Add(-clockTolerance) < t.outcome.Received
 }
 
-// checkPause requires that a paused cluster accepts no start, sends no request, and ends no deadline that lies after
-// the backup.
-func checkPause(r *restoration, e *Evaluation) {
-	for _, write := range r.own.Writes {
-		if write.Kind == record.Start && write.Received < r.resumed {
-			e.require(!write.IsAcknowledged(), "the start of %s was acknowledged during the pause", write.ID)
-		}
-	}
+// checkHeldRequests requires that a restored cluster sends no request before the release of its endpoint, and until then
+// ends no deadline that lies after the backup.
+func checkHeldRequests(r *restoration, e *Evaluation) {
 	for _, fetch := range r.own.Fetches {
-		e.require(fetch.Received > r.resumed, "%s sent a request at %v, during the pause", fetch.Request.Contract, fetch.Received)
+		isReleased := slices.ContainsFunc(r.own.Commands, func(command *record.Command) bool {
+			return command.Kind == record.ReleaseEndpoint && command.Subject == fetch.Endpoint && command.Began < fetch.Received
+		})
+		e.require(isReleased, "%s sent a request at %v, before the release of %s", fetch.Request.Contract, fetch.Received, fetch.Endpoint)
 	}
 	for _, t := range r.transactions {
 		earliest, _ := t.getDeadlineRange()
-		if paused := t.getPausedState(); paused != nil && r.backup.Ended.Add(clockTolerance) < earliest && earliest < paused.Sent {
-			e.require(paused.Code != "deadline", "the deadline of %s after %v ended during the pause", t.id, earliest)
+		if restored := t.getRestoredState(); restored != nil && r.backup.Ended.Add(clockTolerance) < earliest && earliest < restored.Sent {
+			e.require(restored.Code != "deadline", "the deadline of %s after %v ended before the resumption", t.id, earliest)
 		}
 	}
 }
@@ -237,7 +235,7 @@ func checkRestoredRequests(r *restoration, e *Evaluation) {
 	}
 	checkIdempotencyKeys(&index{History: &record.History{Fetches: append(slices.Collect(maps.Values(sourceFetches)), r.own.Fetches...)}}, e)
 	for _, fetch := range r.own.Fetches {
-		if t := r.byID[fetch.Request.Contract]; t == nil || fetch.Endpoint == schema.AtMostOnceFeed && t.getPausedState() != nil {
+		if t := r.byID[fetch.Request.Contract]; t == nil || fetch.Endpoint == schema.AtMostOnceFeed && t.getRestoredState() != nil {
 			e.addViolation("%s sent a request to %s at %v", fetch.Request.Contract, fetch.Endpoint, fetch.Received)
 		}
 	}

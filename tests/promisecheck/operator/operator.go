@@ -116,12 +116,17 @@ func RunExecutable(binary string, arguments ...string) ([]byte, error) {
 
 // RunCommand runs a reprise command that calls the cluster, as its administrator.
 func (o *Operator) RunCommand(arguments ...string) error {
+	_, err := o.GetCommandOutput(arguments...)
+	return err
+}
+
+// GetCommandOutput is RunCommand, and returns the standard output.
+func (o *Operator) GetCommandOutput(arguments ...string) ([]byte, error) {
 	flags := []string{"--address", strings.Join(o.Addresses, ",")}
 	if o.HasCredentials() {
 		flags = append(flags, "--ca", o.GetCAPath(), "--token-file", o.getAdminTokenPath())
 	}
-	_, err := RunExecutable(o.Binary, append(arguments[:len(arguments):len(arguments)], flags...)...)
-	return err
+	return RunExecutable(o.Binary, append(arguments[:len(arguments):len(arguments)], flags...)...)
 }
 
 // Token is a signed token with its public properties.

@@ -137,9 +137,9 @@ const (
 	Query Source = "query"
 	// Stream is the single stream of all outcomes.
 	Stream Source = "stream"
-	// Paused is a Lookup of each ID in a restored cluster, before it is resumed.
-	Paused Source = "paused"
-	// TimersHeld is a Lookup of each ID in a restored cluster that was resumed with --hold-timers.
+	// Restored is a Lookup of each ID in a restored cluster, before any endpoint is released.
+	Restored Source = "restored"
+	// TimersHeld is the same after the releases, and before the timers run.
 	TimersHeld Source = "timers_held"
 	// Drained is a Lookup of each ID after all faults and all load have ended, and the cluster is idle.
 	Drained Source = "drained"

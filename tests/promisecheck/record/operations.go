@@ -12,10 +12,9 @@ const (
 	// CreateBackup creates the backup Subject, and VerifyBackup verifies it.
 	CreateBackup CommandKind = "create_backup"
 	VerifyBackup CommandKind = "verify_backup"
-	// Resume ends the pause of a restored cluster.
-	Resume CommandKind = "resume"
-	// HoldTimers ends that pause, except that no timer fires until Resume.
-	HoldTimers CommandKind = "hold_timers"
+	// ReleaseEndpoint ends the hold of the endpoint Subject in a restored cluster, and Resume starts its timers.
+	ReleaseEndpoint CommandKind = "release_endpoint"
+	Resume          CommandKind = "resume"
 	// Stop sends SIGTERM and waits for the exit status 0.
 	Stop CommandKind = "stop"
 	// Replace, Reload and Upgrade are the steps of those procedures.

@@ -23,8 +23,7 @@ func hasPendingTimer(start record.Write) bool {
 	return slices.Contains([]int64{start.DeadlineMillis, start.Input.TimeoutMillis, start.Input.SleepMillis}, pendingTimerMillis)
 }
 
-// CreateBackupWithPendingTimers creates a backup whose deadlines, timeouts and sleeps are overdue when it returns, and
-// that is resumed with --hold-timers.
+// CreateBackupWithPendingTimers creates a backup whose deadlines, timeouts and sleeps are overdue when it returns.
 func (w *Workload) CreateBackupWithPendingTimers(parentDirectory string) (Backup, error) {
 	var starts, proofs []record.Write
 	for index := range pendingTimerCount {
@@ -51,12 +50,8 @@ func (w *Workload) CreateBackupWithPendingTimers(parentDirectory string) (Backup
 	return backup, err
 }
 
-// recordHeldTimers resumes the paused cluster with --hold-timers, calls restartNodes, sends proofs to overdue contracts,
-// and records all transactions.
+// recordHeldTimers calls restartNodes, sends proofs to overdue contracts, and records all transactions.
 func (w *Workload) recordHeldTimers(ctx context.Context, proofs []record.Write, restartNodes func() error) error {
-	if err := w.resumeCluster(record.HoldTimers, "--hold-timers", "--uncertain-keys=send"); err != nil {
-		return err
-	}
 	if err := errors.Join(restartNodes(), w.WaitForRecovery(ctx)); err != nil {
 		return err
 	}

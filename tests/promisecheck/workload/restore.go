@@ -1,13 +1,16 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
@@ -21,6 +24,7 @@ const (
 	// after it ended, and repeatedOldIDCount of any age.
 	repeatedIDMargin   = 500
 	repeatedOldIDCount = 500
+	resolutionInterval = 250 * time.Millisecond
 )
 
 // Backup is a backup that the workload has created.
@@ -66,8 +70,8 @@ func (w *Workload) CreateBackup(parentDirectory string, expected record.Expectat
 	return backup, err
 }
 
-// RecordRestoredCluster drives the paused cluster that was restored from a backup of w's cluster, whose load must
-// have ended. It restarts the nodes, records the paused state, resumes, repeats starts, sends a proof to each contract
+// RecordRestoredCluster drives the cluster that was restored from a backup of w's cluster, whose load must
+// have ended. It restarts the nodes, records the state, releases, resumes, repeats starts, sends a proof to each contract
 // that still waits, and records the final state.
 func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clusterOperator *operator.Operator, nodes NodeControl) (err error) {
 	restored, err := connectToCluster(ctx, clusterOperator, w.writer.NewRestoreWriter(backup.Name))
@@ -85,15 +89,25 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 	if err := errors.Join(restored.WaitForRecovery(ctx), nodes.RestartNodes(), restored.WaitForRecovery(ctx)); err != nil {
 		return err
 	}
-	if err := restored.recordPause(); err != nil {
+	if err := restored.recordRestoredState(); err != nil {
 		return err
 	}
+	if err := restored.releaseIdempotentEndpoints(); err != nil {
+		return err
+	}
+	resolverContext, stopResolver := context.WithCancel(ctx)
+	var resolver sync.WaitGroup
+	resolver.Go(func() { restored.resolveHeldRequests(resolverContext, backup.Directory+"-resolutions.jsonl") })
+	defer resolver.Wait()
+	defer stopResolver()
 	if len(backup.overdueProofs) > 0 {
 		if err := restored.recordHeldTimers(ctx, backup.overdueProofs, nodes.RestartNodes); err != nil {
 			return err
 		}
 	}
-	if err := restored.startTimers(backup); err != nil {
+	if err := restored.writer.RecordCommand(record.Resume, "all groups", record.Success, func() error {
+		return clusterOperator.RunCommand("restore", "resume")
+	}); err != nil {
 		return err
 	}
 	for _, id := range repeatedIDs {
@@ -104,14 +118,14 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 	}
 	restored.operations.Wait()
 	if len(backup.overdueProofs) > 0 {
-		// A restore postpones no deadline, so the wait for pendingTimerMillis must not precede this look-up.
-		time.Sleep(idleDuration)
+		// The overdue deadlines fire after half of their remaining time.
+		time.Sleep(idleDuration + pendingTimerMillis/2*time.Millisecond)
 		if _, err := restored.lookUpAllTransactions(record.Query); err != nil {
 			return err
 		}
 	}
-	// A repeated start begins its timers again. A receive in a backup with held keys keeps the time that it had left.
-	if len(backup.overdueProofs) > 0 || slices.ContainsFunc(repeatedIDs, func(id string) bool { return hasPendingTimer(w.starts[id]) }) {
+	// A repeated start begins its timers again.
+	if slices.ContainsFunc(repeatedIDs, func(id string) bool { return hasPendingTimer(w.starts[id]) }) {
 		time.Sleep(pendingTimerMillis * time.Millisecond)
 	}
 	restored.waitUntilIdle(idleDuration)
@@ -147,13 +161,10 @@ func (w *Workload) repeatStart(start record.Write) {
 	w.submitWrite(w.getClientRoute(), start)
 }
 
-// recordPause tries a start at each node, and records all transactions and counters.
-func (w *Workload) recordPause() error {
-	for _, via := range w.nodeRoutes {
-		w.submitWrite(via, w.newStart(schema.DepositProgram, schema.Input{Payee: scopedCarrier, Amount: 1}))
-	}
+// recordRestoredState records all transactions and counters, once the programs have run up to their requests.
+func (w *Workload) recordRestoredState() error {
 	time.Sleep(time.Second)
-	if _, err := w.lookUpAllTransactions(record.Paused); err != nil {
+	if _, err := w.lookUpAllTransactions(record.Restored); err != nil {
 		return err
 	}
 	if export := w.exportCounters(""); export.Error != "" {
@@ -162,24 +173,23 @@ func (w *Workload) recordPause() error {
 	return nil
 }
 
-// resumeCluster runs "restore resume" with flags, without and with --source-stopped, and records both as kind.
-func (w *Workload) resumeCluster(kind record.CommandKind, flags ...string) error {
-	arguments := append([]string{"restore", "resume", "--non-idempotent-requests=unknown", "--idempotent-requests=send"}, flags...)
-	_ = w.writer.RecordCommand(kind, "without --source-stopped", record.Failure, func() error { return w.operator.RunCommand(arguments...) })
-	return w.writer.RecordCommand(kind, "all groups", record.Success, func() error {
-		return w.operator.RunCommand(append(arguments, "--source-stopped")...)
-	})
+// releaseIdempotentEndpoints passes empty lists, because the restored cluster has a feed of its own.
+func (w *Workload) releaseIdempotentEndpoints() (err error) {
+	for _, endpoint := range []string{schema.IdempotentFeed, schema.ConfirmFeed} {
+		err = errors.Join(err, w.writer.RecordCommand(record.ReleaseEndpoint, endpoint, record.Success, func() error {
+			return w.operator.RunCommand("restore", "release", endpoint, "--processed", os.DevNull)
+		}))
+	}
+	return err
 }
 
-// startTimers moves the restored cluster to the state running without waiting for overdue transactions.
-func (w *Workload) startTimers(backup Backup) error {
-	if !backup.FollowsUpgrade && len(backup.overdueProofs) == 0 {
-		return w.resumeCluster(record.Resume, "--abort-overdue")
+// resolveHeldRequests gives each held request an unknown outcome, until ctx ends. Its commands fail while the nodes restart.
+func (w *Workload) resolveHeldRequests(ctx context.Context, path string) {
+	for ; ctx.Err() == nil; time.Sleep(resolutionInterval) {
+		lines, _ := w.operator.GetCommandOutput("restore", "requests")
+		lines = bytes.ReplaceAll(lines, []byte("}\n"), []byte(`,"action":"unknown"}`+"\n"))
+		if len(lines) > 0 && os.WriteFile(path, lines, 0o600) == nil {
+			_ = w.operator.RunCommand("restore", "resolve", path)
+		}
 	}
-	// Keys can be uncertain, and an overdue fetch with an invalid signature never ends while the timers are held.
-	// These are the commands that docs/backup.md gives for a service that is down.
-	if err := w.resumeCluster(record.Resume, "--abort-overdue", "--uncertain-keys=hold"); err != nil {
-		return err
-	}
-	return w.operator.RunCommand("restore", "resume", "--source-stopped", "--uncertain-keys=send")
 }

@@ -108,10 +108,10 @@ type FetchState struct {
 	SendCallId uint64 `protobuf:"fixed64,11,opt,name=send_call_id,json=sendCallId,proto3" json:"send_call_id,omitempty"`
 	// Operation.decodes_reply. From format version 4.
 	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
-	// The fetch was in a backup, or was issued while the policy of a restore was to hold. From format version 4.
-	PrecedesRelease bool `protobuf:"varint,15,opt,name=precedes_release,json=precedesRelease,proto3" json:"precedes_release,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in reprise.program.v1.Choice.
+	KeyHasDigest  bool `protobuf:"varint,15,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchState) Reset() {
@@ -228,9 +228,9 @@ func (x *FetchState) GetDecodesReply() bool {
 	return false
 }
 
-func (x *FetchState) GetPrecedesRelease() bool {
+func (x *FetchState) GetKeyHasDigest() bool {
 	if x != nil {
-		return x.PrecedesRelease
+		return x.KeyHasDigest
 	}
 	return false
 }
@@ -391,6 +391,8 @@ type RequestHold struct {
 	Detail     string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The source cluster of a restore may have sent the request. Neither a timeout nor AllowAbort ends such a hold.
 	IsFromRestore bool `protobuf:"varint,3,opt,name=is_from_restore,json=isFromRestore,proto3" json:"is_from_restore,omitempty"`
+	// With is_from_restore: how far the transaction's deadline was ahead of the timer clock when its requests became held.
+	DeadlineDelay int64 `protobuf:"varint,4,opt,name=deadline_delay,json=deadlineDelay,proto3" json:"deadline_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *RequestHold) GetIsFromRestore() bool {
 		return x.IsFromRestore
 	}
 	return false
+}
+
+func (x *RequestHold) GetDeadlineDelay() int64 {
+	if x != nil {
+		return x.DeadlineDelay
+	}
+	return 0
 }
 
 // FetchResolution is an operator's answer to a pending fetch.
@@ -546,7 +555,7 @@ var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xae\x04\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xa9\x04\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
@@ -566,8 +575,8 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	" \x01(\bR\rwasIdempotent\x12 \n" +
 	"\fsend_call_id\x18\v \x01(\x06R\n" +
 	"sendCallId\x12(\n" +
-	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12)\n" +
-	"\x10precedes_release\x18\x0f \x01(\bR\x0fprecedesReleaseB\x10\n" +
+	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12$\n" +
+	"\x0ekey_has_digest\x18\x0f \x01(\bR\fkeyHasDigestB\x10\n" +
 	"\x0e_decodes_reply\"\x85\x01\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
@@ -582,12 +591,13 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
 	"retry_time\x18\x04 \x01(\x03R\tretryTime\x12(\n" +
-	"\x10may_be_processed\x18\x06 \x01(\bR\x0emayBeProcessedJ\x04\b\x05\x10\x06\"n\n" +
+	"\x10may_be_processed\x18\x06 \x01(\bR\x0emayBeProcessedJ\x04\b\x05\x10\x06\"\x95\x01\n" +
 	"\vRequestHold\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12&\n" +
-	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\"\x8a\x02\n" +
+	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\x12%\n" +
+	"\x0edeadline_delay\x18\x04 \x01(\x03R\rdeadlineDelay\"\x8a\x02\n" +
 	"\x0fFetchResolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12;\n" +

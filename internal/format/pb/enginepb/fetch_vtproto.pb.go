@@ -50,9 +50,9 @@ func (m *FetchState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PrecedesRelease {
+	if m.KeyHasDigest {
 		i--
-		if m.PrecedesRelease {
+		if m.KeyHasDigest {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -317,6 +317,11 @@ func (m *RequestHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadlineDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineDelay))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsFromRestore {
 		i--
 		if m.IsFromRestore {
@@ -463,7 +468,7 @@ func (m *FetchState) SizeVT() (n int) {
 	if m.DecodesReply != nil {
 		n += 2
 	}
-	if m.PrecedesRelease {
+	if m.KeyHasDigest {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -536,6 +541,9 @@ func (m *RequestHold) SizeVT() (n int) {
 	}
 	if m.IsFromRestore {
 		n += 2
+	}
+	if m.DeadlineDelay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineDelay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -857,7 +865,7 @@ func (m *FetchState) UnmarshalVT(dAtA []byte) error {
 			m.DecodesReply = &b
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrecedesRelease", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyHasDigest", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -874,7 +882,7 @@ func (m *FetchState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.PrecedesRelease = bool(v != 0)
+			m.KeyHasDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1333,6 +1341,25 @@ func (m *RequestHold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFromRestore = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineDelay", wireType)
+			}
+			m.DeadlineDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1865,7 +1892,7 @@ func (m *FetchState) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.DecodesReply = &b
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrecedesRelease", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyHasDigest", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1882,7 +1909,7 @@ func (m *FetchState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.PrecedesRelease = bool(v != 0)
+			m.KeyHasDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2336,6 +2363,25 @@ func (m *RequestHold) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFromRestore = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineDelay", wireType)
+			}
+			m.DeadlineDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,63 +25,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// UncertainKeyPolicy applies to the requests to idempotent endpoints that the source cluster of a restore may have sent
-// under another idempotency key.
-type UncertainKeyPolicy int32
-
-const (
-	// The requests wait.
-	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED UncertainKeyPolicy = 0
-	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_SEND        UncertainKeyPolicy = 1
-	// They get an unknown outcome.
-	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNKNOWN UncertainKeyPolicy = 2
-	// They wait, by the operator's decision.
-	UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_HOLD UncertainKeyPolicy = 3
-)
-
-// Enum value maps for UncertainKeyPolicy.
-var (
-	UncertainKeyPolicy_name = map[int32]string{
-		0: "UNCERTAIN_KEY_POLICY_UNSPECIFIED",
-		1: "UNCERTAIN_KEY_POLICY_SEND",
-		2: "UNCERTAIN_KEY_POLICY_UNKNOWN",
-		3: "UNCERTAIN_KEY_POLICY_HOLD",
-	}
-	UncertainKeyPolicy_value = map[string]int32{
-		"UNCERTAIN_KEY_POLICY_UNSPECIFIED": 0,
-		"UNCERTAIN_KEY_POLICY_SEND":        1,
-		"UNCERTAIN_KEY_POLICY_UNKNOWN":     2,
-		"UNCERTAIN_KEY_POLICY_HOLD":        3,
-	}
-)
-
-func (x UncertainKeyPolicy) Enum() *UncertainKeyPolicy {
-	p := new(UncertainKeyPolicy)
-	*p = x
-	return p
-}
-
-func (x UncertainKeyPolicy) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (UncertainKeyPolicy) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_engine_v1_log_proto_enumTypes[0].Descriptor()
-}
-
-func (UncertainKeyPolicy) Type() protoreflect.EnumType {
-	return &file_reprise_engine_v1_log_proto_enumTypes[0]
-}
-
-func (x UncertainKeyPolicy) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use UncertainKeyPolicy.Descriptor instead.
-func (UncertainKeyPolicy) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{0}
-}
-
 type DeploymentAction int32
 
 const (
@@ -119,11 +62,11 @@ func (x DeploymentAction) String() string {
 }
 
 func (DeploymentAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_engine_v1_log_proto_enumTypes[1].Descriptor()
+	return file_reprise_engine_v1_log_proto_enumTypes[0].Descriptor()
 }
 
 func (DeploymentAction) Type() protoreflect.EnumType {
-	return &file_reprise_engine_v1_log_proto_enumTypes[1]
+	return &file_reprise_engine_v1_log_proto_enumTypes[0]
 }
 
 func (x DeploymentAction) Number() protoreflect.EnumNumber {
@@ -132,7 +75,7 @@ func (x DeploymentAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeploymentAction.Descriptor instead.
 func (DeploymentAction) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{0}
 }
 
 type GroupMessageKind int32
@@ -193,13 +136,10 @@ const (
 	// To the owner of a granted message whose wait can no longer be cancelled. A timestamp of 1 means that it still
 	// can be, after a pause or a hold, and only ends the deferral of timeouts.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_RECEIPT GroupMessageKind = 63
-	// To the owner of a lock, once the timers of a restored home group run. timestamp is the Hold.timeout_time of the wait
-	// operation_id.
-	GroupMessageKind_GROUP_MESSAGE_KIND_LOCK_TIMEOUT GroupMessageKind = 70
-	// To every other group, when a restored group starts its timers. timestamp is a hash of the operator's decisions.
-	GroupMessageKind_GROUP_MESSAGE_KIND_RESUMED GroupMessageKind = 71
 	// The owner returns a REQUEST with its remaining timeout, because the key is quarantined.
 	GroupMessageKind_GROUP_MESSAGE_KIND_QUARANTINED GroupMessageKind = 120
+	// From group 0 to every other group. timestamp is Restoration.resumption_time, and operation_id counts its predecessors.
+	GroupMessageKind_GROUP_MESSAGE_KIND_RESUME GroupMessageKind = 71
 )
 
 // Enum value maps for GroupMessageKind.
@@ -239,9 +179,8 @@ var (
 		61:  "GROUP_MESSAGE_KIND_WAIT_DEPTH",
 		62:  "GROUP_MESSAGE_KIND_HOLDER_DEPTH",
 		63:  "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
-		70:  "GROUP_MESSAGE_KIND_LOCK_TIMEOUT",
-		71:  "GROUP_MESSAGE_KIND_RESUMED",
 		120: "GROUP_MESSAGE_KIND_QUARANTINED",
+		71:  "GROUP_MESSAGE_KIND_RESUME",
 	}
 	GroupMessageKind_value = map[string]int32{
 		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
@@ -278,9 +217,8 @@ var (
 		"GROUP_MESSAGE_KIND_WAIT_DEPTH":       61,
 		"GROUP_MESSAGE_KIND_HOLDER_DEPTH":     62,
 		"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT":  63,
-		"GROUP_MESSAGE_KIND_LOCK_TIMEOUT":     70,
-		"GROUP_MESSAGE_KIND_RESUMED":          71,
 		"GROUP_MESSAGE_KIND_QUARANTINED":      120,
+		"GROUP_MESSAGE_KIND_RESUME":           71,
 	}
 )
 
@@ -295,11 +233,11 @@ func (x GroupMessageKind) String() string {
 }
 
 func (GroupMessageKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_engine_v1_log_proto_enumTypes[2].Descriptor()
+	return file_reprise_engine_v1_log_proto_enumTypes[1].Descriptor()
 }
 
 func (GroupMessageKind) Type() protoreflect.EnumType {
-	return &file_reprise_engine_v1_log_proto_enumTypes[2]
+	return &file_reprise_engine_v1_log_proto_enumTypes[1]
 }
 
 func (x GroupMessageKind) Number() protoreflect.EnumNumber {
@@ -308,7 +246,7 @@ func (x GroupMessageKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupMessageKind.Descriptor instead.
 func (GroupMessageKind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
 }
 
 // Entry is one batch of commands. engine.State.Apply defines the order in which they are applied.
@@ -356,13 +294,13 @@ type Entry struct {
 	// The source of the seeds that programs ask for in this entry.
 	RandomSeed []byte `protobuf:"bytes,20,opt,name=random_seed,json=randomSeed,proto3" json:"random_seed,omitempty"`
 	// The audit includes the records of open transactions, which costs a write-back of the caches.
-	FullAudit     bool           `protobuf:"varint,21,opt,name=full_audit,json=fullAudit,proto3" json:"full_audit,omitempty"`
-	BackupCut     *BackupCut     `protobuf:"bytes,22,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
-	Resumption    *Resumption    `protobuf:"bytes,23,opt,name=resumption,proto3" json:"resumption,omitempty"`
-	ShardMap      *ShardMap      `protobuf:"bytes,24,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
-	Configuration *Configuration `protobuf:"bytes,25,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	StartChecks   []*StartCheck  `protobuf:"bytes,26,rep,name=start_checks,json=startChecks,proto3" json:"start_checks,omitempty"`
-	FetchUpdates  []*FetchUpdate `protobuf:"bytes,27,rep,name=fetch_updates,json=fetchUpdates,proto3" json:"fetch_updates,omitempty"`
+	FullAudit      bool             `protobuf:"varint,21,opt,name=full_audit,json=fullAudit,proto3" json:"full_audit,omitempty"`
+	BackupCut      *BackupCut       `protobuf:"bytes,22,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
+	RestoreUpdates []*RestoreUpdate `protobuf:"bytes,23,rep,name=restore_updates,json=restoreUpdates,proto3" json:"restore_updates,omitempty"`
+	ShardMap       *ShardMap        `protobuf:"bytes,24,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
+	Configuration  *Configuration   `protobuf:"bytes,25,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	StartChecks    []*StartCheck    `protobuf:"bytes,26,rep,name=start_checks,json=startChecks,proto3" json:"start_checks,omitempty"`
+	FetchUpdates   []*FetchUpdate   `protobuf:"bytes,27,rep,name=fetch_updates,json=fetchUpdates,proto3" json:"fetch_updates,omitempty"`
 	// The output hash covers the program and the input of each of these transactions that is open after the entry.
 	AuditedIds []string `protobuf:"bytes,28,rep,name=audited_ids,json=auditedIds,proto3" json:"audited_ids,omitempty"`
 	// Bit i is set if the replica in slot i attests the fetches of this entry without being asked.
@@ -622,9 +560,9 @@ func (x *Entry) GetBackupCut() *BackupCut {
 	return nil
 }
 
-func (x *Entry) GetResumption() *Resumption {
+func (x *Entry) GetRestoreUpdates() []*RestoreUpdate {
 	if x != nil {
-		return x.Resumption
+		return x.RestoreUpdates
 	}
 	return nil
 }
@@ -803,142 +741,6 @@ func (x *BackupCut) GetSlot() uint32 {
 	return 0
 }
 
-// Resumption ends the pause of a restored group.
-type Resumption struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Timers stay suspended until a further Resumption.
-	HoldsTimers bool `protobuf:"varint,1,opt,name=holds_timers,json=holdsTimers,proto3" json:"holds_timers,omitempty"`
-	// Requests to endpoints that are not idempotent are sent, although the source cluster may have sent them.
-	RepeatsRequests bool `protobuf:"varint,2,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
-	// Replaces the present policy unless it is zero, also while the timers run. From format version 4.
-	UncertainKeyPolicy UncertainKeyPolicy `protobuf:"varint,3,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.engine.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
-	// Each replaces the policy of its endpoint, also while the timers run.
-	EndpointPolicies []*EndpointPolicy `protobuf:"bytes,4,rep,name=endpoint_policies,json=endpointPolicies,proto3" json:"endpoint_policies,omitempty"`
-	// The source cluster raised its format version to 4 after the backup, and before the starts that follow.
-	RepeatsUpgrade bool `protobuf:"varint,5,opt,name=repeats_upgrade,json=repeatsUpgrade,proto3" json:"repeats_upgrade,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Resumption) Reset() {
-	*x = Resumption{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Resumption) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Resumption) ProtoMessage() {}
-
-func (x *Resumption) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Resumption.ProtoReflect.Descriptor instead.
-func (*Resumption) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Resumption) GetHoldsTimers() bool {
-	if x != nil {
-		return x.HoldsTimers
-	}
-	return false
-}
-
-func (x *Resumption) GetRepeatsRequests() bool {
-	if x != nil {
-		return x.RepeatsRequests
-	}
-	return false
-}
-
-func (x *Resumption) GetUncertainKeyPolicy() UncertainKeyPolicy {
-	if x != nil {
-		return x.UncertainKeyPolicy
-	}
-	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
-}
-
-func (x *Resumption) GetEndpointPolicies() []*EndpointPolicy {
-	if x != nil {
-		return x.EndpointPolicies
-	}
-	return nil
-}
-
-func (x *Resumption) GetRepeatsUpgrade() bool {
-	if x != nil {
-		return x.RepeatsUpgrade
-	}
-	return false
-}
-
-// EndpointPolicy applies to every request to an idempotent endpoint from a transaction that the source cluster of a
-// restore may have run, whether or not its key is uncertain.
-type EndpointPolicy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Endpoint      string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Policy        UncertainKeyPolicy     `protobuf:"varint,2,opt,name=policy,proto3,enum=reprise.engine.v1.UncertainKeyPolicy" json:"policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EndpointPolicy) Reset() {
-	*x = EndpointPolicy{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EndpointPolicy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EndpointPolicy) ProtoMessage() {}
-
-func (x *EndpointPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EndpointPolicy.ProtoReflect.Descriptor instead.
-func (*EndpointPolicy) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *EndpointPolicy) GetEndpoint() string {
-	if x != nil {
-		return x.Endpoint
-	}
-	return ""
-}
-
-func (x *EndpointPolicy) GetPolicy() UncertainKeyPolicy {
-	if x != nil {
-		return x.Policy
-	}
-	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
-}
-
 // DeploymentChange registers an executable if manifest is set, and performs action otherwise.
 type DeploymentChange struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -953,7 +755,7 @@ type DeploymentChange struct {
 
 func (x *DeploymentChange) Reset() {
 	*x = DeploymentChange{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +767,7 @@ func (x *DeploymentChange) String() string {
 func (*DeploymentChange) ProtoMessage() {}
 
 func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +780,7 @@ func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentChange.ProtoReflect.Descriptor instead.
 func (*DeploymentChange) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeploymentChange) GetDigest() []byte {
@@ -1027,7 +829,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +841,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +854,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Migration) GetTransaction() uint64 {
@@ -1117,7 +919,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +931,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +944,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Exclusion) GetSlot() uint32 {
@@ -1177,7 +979,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +991,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1004,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Acknowledgment) GetGroup() uint32 {
@@ -1230,8 +1032,6 @@ type Start struct {
 	// The first step. Its transaction and record_hash are not set.
 	Step *Step `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
 	// See Transaction.
-	MayHaveRunInSource bool `protobuf:"varint,7,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
-	// See Transaction.
 	StartDigest   uint64 `protobuf:"fixed64,15,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1239,7 +1039,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1051,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1064,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Start) GetId() string {
@@ -1309,13 +1109,6 @@ func (x *Start) GetStep() *Step {
 	return nil
 }
 
-func (x *Start) GetMayHaveRunInSource() bool {
-	if x != nil {
-		return x.MayHaveRunInSource
-	}
-	return false
-}
-
 func (x *Start) GetStartDigest() uint64 {
 	if x != nil {
 		return x.StartDigest
@@ -1341,7 +1134,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1146,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1159,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Message) GetContent() *MessageContent {
@@ -1424,7 +1217,7 @@ type MessageContent struct {
 
 func (x *MessageContent) Reset() {
 	*x = MessageContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1229,7 @@ func (x *MessageContent) String() string {
 func (*MessageContent) ProtoMessage() {}
 
 func (x *MessageContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1242,7 @@ func (x *MessageContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageContent.ProtoReflect.Descriptor instead.
 func (*MessageContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MessageContent) GetAddress() []byte {
@@ -1504,7 +1297,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1309,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1322,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Chunk) GetGroup() uint32 {
@@ -1571,7 +1364,7 @@ type ChunkContent struct {
 
 func (x *ChunkContent) Reset() {
 	*x = ChunkContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1376,7 @@ func (x *ChunkContent) String() string {
 func (*ChunkContent) ProtoMessage() {}
 
 func (x *ChunkContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1389,7 @@ func (x *ChunkContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkContent.ProtoReflect.Descriptor instead.
 func (*ChunkContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChunkContent) GetClock() int64 {
@@ -1651,21 +1444,15 @@ type GroupMessage struct {
 	Probe *DeadlockProbe `protobuf:"bytes,10,opt,name=probe,proto3" json:"probe,omitempty"`
 	// QUERY_RECIPIENT and REPORT_RECIPIENT.
 	Recipient *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	// For COMMIT: Transaction.may_have_run_in_source of the prepared starts. For the REQUEST of a SELECT, from format
-	// version 4: the wait counts as begun at the time of the backup.
-	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
 	// STARTED: the start of the wait. COMMIT of a sender: the start of the TTLs.
-	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	// LOCK_TIMEOUT, RESUMED, and from format version 4 on the REQUEST of a LOCK: the number of restores from which the sender
-	// descends. A further restore invalidates timestamp.
-	RestoreNumber uint32 `protobuf:"varint,15,opt,name=restore_number,json=restoreNumber,proto3" json:"restore_number,omitempty"`
+	StartTime     int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1464,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1477,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupMessage) GetKind() GroupMessageKind {
@@ -1805,23 +1592,9 @@ func (x *GroupMessage) GetRecipient() *RecipientQuery {
 	return nil
 }
 
-func (x *GroupMessage) GetMayHaveRunInSource() bool {
-	if x != nil {
-		return x.MayHaveRunInSource
-	}
-	return false
-}
-
 func (x *GroupMessage) GetStartTime() int64 {
 	if x != nil {
 		return x.StartTime
-	}
-	return 0
-}
-
-func (x *GroupMessage) GetRestoreNumber() uint32 {
-	if x != nil {
-		return x.RestoreNumber
 	}
 	return 0
 }
@@ -1842,7 +1615,7 @@ type DeadlockProbe struct {
 
 func (x *DeadlockProbe) Reset() {
 	*x = DeadlockProbe{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1627,7 @@ func (x *DeadlockProbe) String() string {
 func (*DeadlockProbe) ProtoMessage() {}
 
 func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1640,7 @@ func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockProbe.ProtoReflect.Descriptor instead.
 func (*DeadlockProbe) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeadlockProbe) GetWaits() []*LockWait {
@@ -1923,7 +1696,7 @@ type DeadlockWalk struct {
 
 func (x *DeadlockWalk) Reset() {
 	*x = DeadlockWalk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +1708,7 @@ func (x *DeadlockWalk) String() string {
 func (*DeadlockWalk) ProtoMessage() {}
 
 func (x *DeadlockWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +1721,7 @@ func (x *DeadlockWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockWalk.ProtoReflect.Descriptor instead.
 func (*DeadlockWalk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeadlockWalk) GetSeed() uint64 {
@@ -2034,7 +1807,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +1819,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +1832,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockWait) GetHome() uint32 {
@@ -2110,7 +1883,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +1895,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +1908,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecipientQuery) GetMessage() uint64 {
@@ -2211,7 +1984,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +1996,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2009,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -2320,7 +2093,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2105,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2118,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failure) GetCode() string {
@@ -2372,7 +2145,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2157,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2170,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -2427,7 +2200,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2212,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2225,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -2497,7 +2270,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[23]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2282,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[23]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2295,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -2590,7 +2363,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[24]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2375,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[24]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2388,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Decision) GetTransaction() uint64 {
@@ -2650,7 +2423,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a reprise/program/v1/program.proto\"\x85\x10\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a reprise/program/v1/program.proto\"\x91\x10\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2690,10 +2463,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"full_audit\x18\x15 \x01(\bR\tfullAudit\x12;\n" +
 	"\n" +
-	"backup_cut\x18\x16 \x01(\v2\x1c.reprise.engine.v1.BackupCutR\tbackupCut\x12=\n" +
-	"\n" +
-	"resumption\x18\x17 \x01(\v2\x1d.reprise.engine.v1.ResumptionR\n" +
-	"resumption\x128\n" +
+	"backup_cut\x18\x16 \x01(\v2\x1c.reprise.engine.v1.BackupCutR\tbackupCut\x12I\n" +
+	"\x0frestore_updates\x18\x17 \x03(\v2 .reprise.engine.v1.RestoreUpdateR\x0erestoreUpdates\x128\n" +
 	"\tshard_map\x18\x18 \x01(\v2\x1b.reprise.engine.v1.ShardMapR\bshardMap\x12F\n" +
 	"\rconfiguration\x18\x19 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x12@\n" +
 	"\fstart_checks\x18\x1a \x03(\v2\x1d.reprise.engine.v1.StartCheckR\vstartChecks\x12C\n" +
@@ -2710,17 +2481,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"isComplete\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xac\x02\n" +
-	"\n" +
-	"Resumption\x12!\n" +
-	"\fholds_timers\x18\x01 \x01(\bR\vholdsTimers\x12)\n" +
-	"\x10repeats_requests\x18\x02 \x01(\bR\x0frepeatsRequests\x12W\n" +
-	"\x14uncertain_key_policy\x18\x03 \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12N\n" +
-	"\x11endpoint_policies\x18\x04 \x03(\v2!.reprise.engine.v1.EndpointPolicyR\x10endpointPolicies\x12'\n" +
-	"\x0frepeats_upgrade\x18\x05 \x01(\bR\x0erepeatsUpgrade\"k\n" +
-	"\x0eEndpointPolicy\x12\x1a\n" +
-	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12=\n" +
-	"\x06policy\x18\x02 \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x06policy\"\xbd\x01\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xbd\x01\n" +
 	"\x10DeploymentChange\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.reprise.program.v1.ManifestR\bmanifest\x12;\n" +
@@ -2742,7 +2503,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"B\n" +
 	"\x0eAcknowledgment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x87\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd3\x01\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
@@ -2751,8 +2512,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"deployment\x18\x05 \x01(\rR\n" +
 	"deployment\x12+\n" +
-	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\x122\n" +
-	"\x16may_have_run_in_source\x18\a \x01(\bR\x12mayHaveRunInSource\x12!\n" +
+	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\x12!\n" +
 	"\fstart_digest\x18\x0f \x01(\x06R\vstartDigest\"\xe8\x01\n" +
 	"\aMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x10\n" +
@@ -2777,7 +2537,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"may_repeat\x18\x04 \x01(\bR\tmayRepeat\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xec\x06\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x91\x06\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2795,11 +2555,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\x126\n" +
 	"\x05probe\x18\n" +
 	" \x01(\v2 .reprise.engine.v1.DeadlockProbeR\x05probe\x12?\n" +
-	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x122\n" +
-	"\x16may_have_run_in_source\x18\f \x01(\bR\x12mayHaveRunInSource\x12\x1d\n" +
+	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\r \x01(\x03R\tstartTime\x12%\n" +
-	"\x0erestore_number\x18\x0f \x01(\rR\rrestoreNumber\"\xb8\x01\n" +
+	"start_time\x18\r \x01(\x03R\tstartTime\"\xb8\x01\n" +
 	"\rDeadlockProbe\x121\n" +
 	"\x05waits\x18\x01 \x03(\v2\x1b.reprise.engine.v1.LockWaitR\x05waits\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x123\n" +
@@ -2881,18 +2639,12 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +
 	"\bmismatch\x18\x03 \x01(\tR\bmismatch\x12,\n" +
 	"\x0ffetch_operation\x18\x04 \x01(\rH\x00R\x0efetchOperation\x88\x01\x01B\x12\n" +
-	"\x10_fetch_operation*\x9a\x01\n" +
-	"\x12UncertainKeyPolicy\x12$\n" +
-	" UNCERTAIN_KEY_POLICY_UNSPECIFIED\x10\x00\x12\x1d\n" +
-	"\x19UNCERTAIN_KEY_POLICY_SEND\x10\x01\x12 \n" +
-	"\x1cUNCERTAIN_KEY_POLICY_UNKNOWN\x10\x02\x12\x1d\n" +
-	"\x19UNCERTAIN_KEY_POLICY_HOLD\x10\x03*\x8b\x01\n" +
+	"\x10_fetch_operation*\x8b\x01\n" +
 	"\x10DeploymentAction\x12\x1e\n" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x8d\n" +
-	"\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe7\t\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2928,10 +2680,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"#GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH\x10<\x12!\n" +
 	"\x1dGROUP_MESSAGE_KIND_WAIT_DEPTH\x10=\x12#\n" +
 	"\x1fGROUP_MESSAGE_KIND_HOLDER_DEPTH\x10>\x12&\n" +
-	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12#\n" +
-	"\x1fGROUP_MESSAGE_KIND_LOCK_TIMEOUT\x10F\x12\x1e\n" +
-	"\x1aGROUP_MESSAGE_KIND_RESUMED\x10G\x12\"\n" +
-	"\x1eGROUP_MESSAGE_KIND_QUARANTINED\x10xB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12\"\n" +
+	"\x1eGROUP_MESSAGE_KIND_QUARANTINED\x10x\x12\x1d\n" +
+	"\x19GROUP_MESSAGE_KIND_RESUME\x10GB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once
@@ -2945,100 +2696,95 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 	return file_reprise_engine_v1_log_proto_rawDescData
 }
 
-var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
-	(UncertainKeyPolicy)(0),     // 0: reprise.engine.v1.UncertainKeyPolicy
-	(DeploymentAction)(0),       // 1: reprise.engine.v1.DeploymentAction
-	(GroupMessageKind)(0),       // 2: reprise.engine.v1.GroupMessageKind
-	(*Entry)(nil),               // 3: reprise.engine.v1.Entry
-	(*MessageRepair)(nil),       // 4: reprise.engine.v1.MessageRepair
-	(*BackupCut)(nil),           // 5: reprise.engine.v1.BackupCut
-	(*Resumption)(nil),          // 6: reprise.engine.v1.Resumption
-	(*EndpointPolicy)(nil),      // 7: reprise.engine.v1.EndpointPolicy
-	(*DeploymentChange)(nil),    // 8: reprise.engine.v1.DeploymentChange
-	(*Migration)(nil),           // 9: reprise.engine.v1.Migration
-	(*Exclusion)(nil),           // 10: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),      // 11: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),               // 12: reprise.engine.v1.Start
-	(*Message)(nil),             // 13: reprise.engine.v1.Message
-	(*MessageContent)(nil),      // 14: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),               // 15: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),        // 16: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),        // 17: reprise.engine.v1.GroupMessage
-	(*DeadlockProbe)(nil),       // 18: reprise.engine.v1.DeadlockProbe
-	(*DeadlockWalk)(nil),        // 19: reprise.engine.v1.DeadlockWalk
-	(*LockWait)(nil),            // 20: reprise.engine.v1.LockWait
-	(*RecipientQuery)(nil),      // 21: reprise.engine.v1.RecipientQuery
-	(*TopicMessage)(nil),        // 22: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 23: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 24: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 25: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 26: reprise.engine.v1.Step
-	(*Decision)(nil),            // 27: reprise.engine.v1.Decision
-	(*QuarantineRelease)(nil),   // 28: reprise.engine.v1.QuarantineRelease
-	(*FetchResolution)(nil),     // 29: reprise.engine.v1.FetchResolution
-	(*ShardMap)(nil),            // 30: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 31: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 32: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 33: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 34: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 35: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 36: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 37: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 38: reprise.program.v1.Choice
-	(*WaitCheck)(nil),           // 39: reprise.engine.v1.WaitCheck
+	(DeploymentAction)(0),       // 0: reprise.engine.v1.DeploymentAction
+	(GroupMessageKind)(0),       // 1: reprise.engine.v1.GroupMessageKind
+	(*Entry)(nil),               // 2: reprise.engine.v1.Entry
+	(*MessageRepair)(nil),       // 3: reprise.engine.v1.MessageRepair
+	(*BackupCut)(nil),           // 4: reprise.engine.v1.BackupCut
+	(*DeploymentChange)(nil),    // 5: reprise.engine.v1.DeploymentChange
+	(*Migration)(nil),           // 6: reprise.engine.v1.Migration
+	(*Exclusion)(nil),           // 7: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),      // 8: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),               // 9: reprise.engine.v1.Start
+	(*Message)(nil),             // 10: reprise.engine.v1.Message
+	(*MessageContent)(nil),      // 11: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),               // 12: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),        // 13: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),        // 14: reprise.engine.v1.GroupMessage
+	(*DeadlockProbe)(nil),       // 15: reprise.engine.v1.DeadlockProbe
+	(*DeadlockWalk)(nil),        // 16: reprise.engine.v1.DeadlockWalk
+	(*LockWait)(nil),            // 17: reprise.engine.v1.LockWait
+	(*RecipientQuery)(nil),      // 18: reprise.engine.v1.RecipientQuery
+	(*TopicMessage)(nil),        // 19: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 20: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 21: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 22: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 23: reprise.engine.v1.Step
+	(*Decision)(nil),            // 24: reprise.engine.v1.Decision
+	(*QuarantineRelease)(nil),   // 25: reprise.engine.v1.QuarantineRelease
+	(*FetchResolution)(nil),     // 26: reprise.engine.v1.FetchResolution
+	(*RestoreUpdate)(nil),       // 27: reprise.engine.v1.RestoreUpdate
+	(*ShardMap)(nil),            // 28: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 29: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 30: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 31: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 32: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 33: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 34: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 35: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 36: reprise.program.v1.Choice
+	(*WaitCheck)(nil),           // 37: reprise.engine.v1.WaitCheck
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	28, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
-	8,  // 1: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
-	10, // 2: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
-	11, // 3: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
-	12, // 4: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
-	13, // 5: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
-	15, // 6: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	29, // 7: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
-	24, // 8: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	26, // 9: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
-	9,  // 10: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	25, // 11: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	27, // 12: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
-	5,  // 13: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	6,  // 14: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
-	30, // 15: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	31, // 16: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	32, // 17: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	33, // 18: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	4,  // 19: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
-	0,  // 20: reprise.engine.v1.Resumption.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	7,  // 21: reprise.engine.v1.Resumption.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	0,  // 22: reprise.engine.v1.EndpointPolicy.policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	34, // 23: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	1,  // 24: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	26, // 25: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	14, // 26: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	35, // 27: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	17, // 28: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	2,  // 29: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	36, // 30: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	37, // 31: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	38, // 32: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	39, // 33: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	23, // 34: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	22, // 35: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	18, // 36: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	21, // 37: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	20, // 38: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	19, // 39: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
-	20, // 40: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
-	14, // 41: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	38, // 42: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	23, // 43: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
+	5,  // 1: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
+	7,  // 2: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
+	8,  // 3: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
+	9,  // 4: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
+	10, // 5: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
+	12, // 6: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
+	26, // 7: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
+	21, // 8: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	23, // 9: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	6,  // 10: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
+	22, // 11: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	24, // 12: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	4,  // 13: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	27, // 14: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
+	28, // 15: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	29, // 16: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	30, // 17: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	31, // 18: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	3,  // 19: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
+	32, // 20: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 21: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	23, // 22: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	11, // 23: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	33, // 24: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	14, // 25: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 26: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	34, // 27: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	35, // 28: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	36, // 29: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	37, // 30: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	20, // 31: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	19, // 32: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	15, // 33: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	18, // 34: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	17, // 35: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	16, // 36: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
+	17, // 37: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
+	11, // 38: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	36, // 39: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	20, // 40: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -3049,16 +2795,17 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_cancellation_proto_init()
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
+	file_reprise_engine_v1_restore_proto_init()
 	file_reprise_engine_v1_start_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()
-	file_reprise_engine_v1_log_proto_msgTypes[24].OneofWrappers = []any{}
+	file_reprise_engine_v1_log_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   25,
+			NumEnums:      2,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -442,221 +442,6 @@ func (x *Root) GetFirstAwaitedMark() uint64 {
 	return 0
 }
 
-type Restoration struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	// Root.time in the backup.
-	BackupTime int64 `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
-	// No step is executed and no request is sent.
-	IsPaused bool `protobuf:"varint,3,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	// Deadlines, timeouts and TTLs are measured by backup_time.
-	HoldsTimers     bool `protobuf:"varint,4,opt,name=holds_timers,json=holdsTimers,proto3" json:"holds_timers,omitempty"`
-	RepeatsRequests bool `protobuf:"varint,5,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
-	// Root.sequence when holds_timers was cleared. The source cluster may have run the transactions up to it.
-	LastSequence uint64 `protobuf:"varint,6,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	// Root.history_sequence in the backup.
-	HistorySequence uint64 `protobuf:"varint,7,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
-	// Until this time, a transaction that the source cluster may have run passes that on to the transactions that it
-	// starts.
-	InheritanceEndTime int64 `protobuf:"varint,8,opt,name=inheritance_end_time,json=inheritanceEndTime,proto3" json:"inheritance_end_time,omitempty"`
-	// The value of Root.clock at the resumption.
-	LastClock int64 `protobuf:"varint,9,opt,name=last_clock,json=lastClock,proto3" json:"last_clock,omitempty"`
-	// The time at which holds_timers was cleared. From format version 4.
-	ResumptionTime int64 `protobuf:"varint,10,opt,name=resumption_time,json=resumptionTime,proto3" json:"resumption_time,omitempty"`
-	// The restorations of the source cluster, oldest first, without their own predecessors. From format version 4.
-	Predecessors []*Restoration `protobuf:"bytes,11,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
-	// Requests with an uncertain idempotency key follow uncertain_key_policy. Restores by earlier releases lack it.
-	ChecksKeys         bool               `protobuf:"varint,12,opt,name=checks_keys,json=checksKeys,proto3" json:"checks_keys,omitempty"`
-	UncertainKeyPolicy UncertainKeyPolicy `protobuf:"varint,13,opt,name=uncertain_key_policy,json=uncertainKeyPolicy,proto3,enum=reprise.engine.v1.UncertainKeyPolicy" json:"uncertain_key_policy,omitempty"`
-	// At the backup, the source cluster started the transactions of clients without uses_fetch_ids, whatever their SDK.
-	PredatesFetchIds bool `protobuf:"varint,14,opt,name=predates_fetch_ids,json=predatesFetchIds,proto3" json:"predates_fetch_ids,omitempty"`
-	// The same for the transactions that programs start.
-	ChildrenPredateFetchIds bool `protobuf:"varint,15,opt,name=children_predate_fetch_ids,json=childrenPredateFetchIds,proto3" json:"children_predate_fetch_ids,omitempty"`
-	// They take precedence over uncertain_key_policy.
-	EndpointPolicies []*EndpointPolicy `protobuf:"bytes,16,rep,name=endpoint_policies,json=endpointPolicies,proto3" json:"endpoint_policies,omitempty"`
-	// A key or all further keys of a transaction have become uncertain since the restore.
-	HasUncertainKeys bool `protobuf:"varint,17,opt,name=has_uncertain_keys,json=hasUncertainKeys,proto3" json:"has_uncertain_keys,omitempty"`
-	// When uncertain_key_policy was last set.
-	DecisionTime int64 `protobuf:"varint,18,opt,name=decision_time,json=decisionTime,proto3" json:"decision_time,omitempty"`
-	// Programs have run while uncertain_key_policy held requests.
-	HasHeldUncertainKeys bool `protobuf:"varint,19,opt,name=has_held_uncertain_keys,json=hasHeldUncertainKeys,proto3" json:"has_held_uncertain_keys,omitempty"`
-	// Since the last Resumption, another group with the same decisions has started its timers. The leader then starts
-	// those of this group.
-	IsResumptionDue bool `protobuf:"varint,20,opt,name=is_resumption_due,json=isResumptionDue,proto3" json:"is_resumption_due,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Restoration) Reset() {
-	*x = Restoration{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Restoration) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Restoration) ProtoMessage() {}
-
-func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
-func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Restoration) GetBackupId() string {
-	if x != nil {
-		return x.BackupId
-	}
-	return ""
-}
-
-func (x *Restoration) GetBackupTime() int64 {
-	if x != nil {
-		return x.BackupTime
-	}
-	return 0
-}
-
-func (x *Restoration) GetIsPaused() bool {
-	if x != nil {
-		return x.IsPaused
-	}
-	return false
-}
-
-func (x *Restoration) GetHoldsTimers() bool {
-	if x != nil {
-		return x.HoldsTimers
-	}
-	return false
-}
-
-func (x *Restoration) GetRepeatsRequests() bool {
-	if x != nil {
-		return x.RepeatsRequests
-	}
-	return false
-}
-
-func (x *Restoration) GetLastSequence() uint64 {
-	if x != nil {
-		return x.LastSequence
-	}
-	return 0
-}
-
-func (x *Restoration) GetHistorySequence() uint64 {
-	if x != nil {
-		return x.HistorySequence
-	}
-	return 0
-}
-
-func (x *Restoration) GetInheritanceEndTime() int64 {
-	if x != nil {
-		return x.InheritanceEndTime
-	}
-	return 0
-}
-
-func (x *Restoration) GetLastClock() int64 {
-	if x != nil {
-		return x.LastClock
-	}
-	return 0
-}
-
-func (x *Restoration) GetResumptionTime() int64 {
-	if x != nil {
-		return x.ResumptionTime
-	}
-	return 0
-}
-
-func (x *Restoration) GetPredecessors() []*Restoration {
-	if x != nil {
-		return x.Predecessors
-	}
-	return nil
-}
-
-func (x *Restoration) GetChecksKeys() bool {
-	if x != nil {
-		return x.ChecksKeys
-	}
-	return false
-}
-
-func (x *Restoration) GetUncertainKeyPolicy() UncertainKeyPolicy {
-	if x != nil {
-		return x.UncertainKeyPolicy
-	}
-	return UncertainKeyPolicy_UNCERTAIN_KEY_POLICY_UNSPECIFIED
-}
-
-func (x *Restoration) GetPredatesFetchIds() bool {
-	if x != nil {
-		return x.PredatesFetchIds
-	}
-	return false
-}
-
-func (x *Restoration) GetChildrenPredateFetchIds() bool {
-	if x != nil {
-		return x.ChildrenPredateFetchIds
-	}
-	return false
-}
-
-func (x *Restoration) GetEndpointPolicies() []*EndpointPolicy {
-	if x != nil {
-		return x.EndpointPolicies
-	}
-	return nil
-}
-
-func (x *Restoration) GetHasUncertainKeys() bool {
-	if x != nil {
-		return x.HasUncertainKeys
-	}
-	return false
-}
-
-func (x *Restoration) GetDecisionTime() int64 {
-	if x != nil {
-		return x.DecisionTime
-	}
-	return 0
-}
-
-func (x *Restoration) GetHasHeldUncertainKeys() bool {
-	if x != nil {
-		return x.HasHeldUncertainKeys
-	}
-	return false
-}
-
-func (x *Restoration) GetIsResumptionDue() bool {
-	if x != nil {
-		return x.IsResumptionDue
-	}
-	return false
-}
-
 // Stream is the position of the chunk streams to and from one group.
 type Stream struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -679,7 +464,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +476,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +489,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Stream) GetLastSent() uint64 {
@@ -776,7 +561,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +573,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +586,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Activation) GetSequence() uint64 {
@@ -859,7 +644,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +656,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +669,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Deployment) GetDigest() []byte {
@@ -1024,17 +809,11 @@ type Transaction struct {
 	RecentRejections []*programpb.Choice `protobuf:"bytes,141,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
 	// Set once the transaction has been granted a lock.
 	DeadlockCheck *DeadlockCheck `protobuf:"bytes,23,opt,name=deadlock_check,json=deadlockCheck,proto3" json:"deadlock_check,omitempty"`
-	// Its parent may have started it in the source cluster of a restore too.
-	MayHaveRunInSource bool `protobuf:"varint,24,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
 	// Its idempotency keys derive from Operation.fetch_id. The first step decides this, so that no later migration or
 	// upgrade changes the keys between a backup and its restore. From format version 4.
 	UsesFetchIds bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
-	// Its further fetches get has_uncertain_key. From format version 4.
-	HasUncertainKeys bool `protobuf:"varint,36,opt,name=has_uncertain_keys,json=hasUncertainKeys,proto3" json:"has_uncertain_keys,omitempty"`
 	// The operations with a fetch_id that were cancelled while pending, with only id and fetch_id.
 	CancelledFetches []*PendingOperation `protobuf:"bytes,37,rep,name=cancelled_fetches,json=cancelledFetches,proto3" json:"cancelled_fetches,omitempty"`
-	// 1 plus the number of elements that the record had in the backup of a restore. Zero until a choice follows them.
-	FirstRestoredChoice uint32 `protobuf:"varint,38,opt,name=first_restored_choice,json=firstRestoredChoice,proto3" json:"first_restored_choice,omitempty"`
 	// The start named no deadline, so a longer wait extends duration. From format version 4.
 	HasDefaultDeadline bool `protobuf:"varint,40,opt,name=has_default_deadline,json=hasDefaultDeadline,proto3" json:"has_default_deadline,omitempty"`
 	// Outcome.start_digest, or zero if the leader has not computed it. From format version 4.
@@ -1051,7 +830,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +842,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +855,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Transaction) GetId() string {
@@ -1268,23 +1047,9 @@ func (x *Transaction) GetDeadlockCheck() *DeadlockCheck {
 	return nil
 }
 
-func (x *Transaction) GetMayHaveRunInSource() bool {
-	if x != nil {
-		return x.MayHaveRunInSource
-	}
-	return false
-}
-
 func (x *Transaction) GetUsesFetchIds() bool {
 	if x != nil {
 		return x.UsesFetchIds
-	}
-	return false
-}
-
-func (x *Transaction) GetHasUncertainKeys() bool {
-	if x != nil {
-		return x.HasUncertainKeys
 	}
 	return false
 }
@@ -1294,13 +1059,6 @@ func (x *Transaction) GetCancelledFetches() []*PendingOperation {
 		return x.CancelledFetches
 	}
 	return nil
-}
-
-func (x *Transaction) GetFirstRestoredChoice() uint32 {
-	if x != nil {
-		return x.FirstRestoredChoice
-	}
-	return 0
 }
 
 func (x *Transaction) GetHasDefaultDeadline() bool {
@@ -1349,7 +1107,7 @@ type UnconfirmedReceipt struct {
 
 func (x *UnconfirmedReceipt) Reset() {
 	*x = UnconfirmedReceipt{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1119,7 @@ func (x *UnconfirmedReceipt) String() string {
 func (*UnconfirmedReceipt) ProtoMessage() {}
 
 func (x *UnconfirmedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1132,7 @@ func (x *UnconfirmedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedReceipt.ProtoReflect.Descriptor instead.
 func (*UnconfirmedReceipt) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UnconfirmedReceipt) GetOperation() uint32 {
@@ -1402,7 +1160,7 @@ type DeadlineExtension struct {
 
 func (x *DeadlineExtension) Reset() {
 	*x = DeadlineExtension{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1172,7 @@ func (x *DeadlineExtension) String() string {
 func (*DeadlineExtension) ProtoMessage() {}
 
 func (x *DeadlineExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1185,7 @@ func (x *DeadlineExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlineExtension.ProtoReflect.Descriptor instead.
 func (*DeadlineExtension) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeadlineExtension) GetSequence() uint64 {
@@ -1450,15 +1208,13 @@ type StoppedTimer struct {
 	TimeoutTime int64                  `protobuf:"varint,2,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
 	// The due time of the monotonic timer, or zero.
 	MonotonicTime int64 `protobuf:"varint,3,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
-	// As in PendingOperation.
-	ResumedTimeout int64 `protobuf:"varint,4,opt,name=resumed_timeout,json=resumedTimeout,proto3" json:"resumed_timeout,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoppedTimer) Reset() {
 	*x = StoppedTimer{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1226,7 @@ func (x *StoppedTimer) String() string {
 func (*StoppedTimer) ProtoMessage() {}
 
 func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1239,7 @@ func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedTimer.ProtoReflect.Descriptor instead.
 func (*StoppedTimer) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoppedTimer) GetOperation() uint32 {
@@ -1503,13 +1259,6 @@ func (x *StoppedTimer) GetTimeoutTime() int64 {
 func (x *StoppedTimer) GetMonotonicTime() int64 {
 	if x != nil {
 		return x.MonotonicTime
-	}
-	return 0
-}
-
-func (x *StoppedTimer) GetResumedTimeout() int64 {
-	if x != nil {
-		return x.ResumedTimeout
 	}
 	return 0
 }
@@ -1534,7 +1283,7 @@ type DeadlockCheck struct {
 
 func (x *DeadlockCheck) Reset() {
 	*x = DeadlockCheck{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1295,7 @@ func (x *DeadlockCheck) String() string {
 func (*DeadlockCheck) ProtoMessage() {}
 
 func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1308,7 @@ func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockCheck.ProtoReflect.Descriptor instead.
 func (*DeadlockCheck) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeadlockCheck) GetDueTime() int64 {
@@ -1641,7 +1390,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1402,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1415,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ending) GetCompletion() []byte {
@@ -1803,22 +1552,15 @@ type PendingOperation struct {
 	Fetch       *FetchState `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	// Operation.fetch_id if the transaction has uses_fetch_ids.
 	FetchId uint64 `protobuf:"fixed64,15,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
-	// If the source cluster of a restore has run the transaction, it may have sent this request under another idempotency
-	// key. From format version 4.
-	HasUncertainKey bool `protobuf:"varint,16,opt,name=has_uncertain_key,json=hasUncertainKey,proto3" json:"has_uncertain_key,omitempty"`
 	// The timeout of a fetch, in microseconds. timeout_time is zero once it has passed during a hold. From format version 4.
-	FetchTimeout int64 `protobuf:"varint,17,opt,name=fetch_timeout,json=fetchTimeout,proto3" json:"fetch_timeout,omitempty"`
-	// The number, from 1, of the restore whose operator has permitted sending this fetch. From format version 4.
-	PermittingRestore uint32 `protobuf:"varint,18,opt,name=permitting_restore,json=permittingRestore,proto3" json:"permitting_restore,omitempty"`
-	// The part of the timeout, in microseconds, that was left when a restore held the timers. From format version 4.
-	ResumedTimeout int64 `protobuf:"varint,19,opt,name=resumed_timeout,json=resumedTimeout,proto3" json:"resumed_timeout,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	FetchTimeout  int64 `protobuf:"varint,17,opt,name=fetch_timeout,json=fetchTimeout,proto3" json:"fetch_timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingOperation) Reset() {
 	*x = PendingOperation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1572,7 @@ func (x *PendingOperation) String() string {
 func (*PendingOperation) ProtoMessage() {}
 
 func (x *PendingOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1585,7 @@ func (x *PendingOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingOperation.ProtoReflect.Descriptor instead.
 func (*PendingOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingOperation) GetId() uint32 {
@@ -1937,30 +1679,9 @@ func (x *PendingOperation) GetFetchId() uint64 {
 	return 0
 }
 
-func (x *PendingOperation) GetHasUncertainKey() bool {
-	if x != nil {
-		return x.HasUncertainKey
-	}
-	return false
-}
-
 func (x *PendingOperation) GetFetchTimeout() int64 {
 	if x != nil {
 		return x.FetchTimeout
-	}
-	return 0
-}
-
-func (x *PendingOperation) GetPermittingRestore() uint32 {
-	if x != nil {
-		return x.PermittingRestore
-	}
-	return 0
-}
-
-func (x *PendingOperation) GetResumedTimeout() int64 {
-	if x != nil {
-		return x.ResumedTimeout
 	}
 	return 0
 }
@@ -1978,7 +1699,7 @@ type Participation struct {
 
 func (x *Participation) Reset() {
 	*x = Participation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +1711,7 @@ func (x *Participation) String() string {
 func (*Participation) ProtoMessage() {}
 
 func (x *Participation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +1724,7 @@ func (x *Participation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participation.ProtoReflect.Descriptor instead.
 func (*Participation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Participation) GetHolds() []*Hold {
@@ -2048,7 +1769,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +1781,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +1794,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetOperation() *programpb.Operation {
@@ -2136,7 +1857,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +1869,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +1882,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockState) GetHoldCount() uint32 {
@@ -2245,7 +1966,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +1978,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +1991,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredMessage) GetContent() *MessageContent {
@@ -2406,7 +2127,7 @@ type MessageRetention struct {
 
 func (x *MessageRetention) Reset() {
 	*x = MessageRetention{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2139,7 @@ func (x *MessageRetention) String() string {
 func (*MessageRetention) ProtoMessage() {}
 
 func (x *MessageRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2152,7 @@ func (x *MessageRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageRetention.ProtoReflect.Descriptor instead.
 func (*MessageRetention) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MessageRetention) GetCause() RetentionCause {
@@ -2475,7 +2196,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2208,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2221,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subscription) GetGeneration() uint64 {
@@ -2534,7 +2255,7 @@ type Subscribers struct {
 
 func (x *Subscribers) Reset() {
 	*x = Subscribers{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2267,7 @@ func (x *Subscribers) String() string {
 func (*Subscribers) ProtoMessage() {}
 
 func (x *Subscribers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2280,7 @@ func (x *Subscribers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribers.ProtoReflect.Descriptor instead.
 func (*Subscribers) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscribers) GetSubscribers() []*Subscriber {
@@ -2583,7 +2304,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2316,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2329,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Subscriber) GetGroup() uint32 {
@@ -2643,7 +2364,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a reprise/program/v1/program.proto\"\xec\v\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a reprise/program/v1/program.proto\"\xec\v\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2677,32 +2398,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x126\n" +
 	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
 	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\x12,\n" +
-	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\xaf\a\n" +
-	"\vRestoration\x12\x1b\n" +
-	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
-	"\vbackup_time\x18\x02 \x01(\x03R\n" +
-	"backupTime\x12\x1b\n" +
-	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x12!\n" +
-	"\fholds_timers\x18\x04 \x01(\bR\vholdsTimers\x12)\n" +
-	"\x10repeats_requests\x18\x05 \x01(\bR\x0frepeatsRequests\x12#\n" +
-	"\rlast_sequence\x18\x06 \x01(\x04R\flastSequence\x12)\n" +
-	"\x10history_sequence\x18\a \x01(\x04R\x0fhistorySequence\x120\n" +
-	"\x14inheritance_end_time\x18\b \x01(\x03R\x12inheritanceEndTime\x12\x1d\n" +
-	"\n" +
-	"last_clock\x18\t \x01(\x03R\tlastClock\x12'\n" +
-	"\x0fresumption_time\x18\n" +
-	" \x01(\x03R\x0eresumptionTime\x12B\n" +
-	"\fpredecessors\x18\v \x03(\v2\x1e.reprise.engine.v1.RestorationR\fpredecessors\x12\x1f\n" +
-	"\vchecks_keys\x18\f \x01(\bR\n" +
-	"checksKeys\x12W\n" +
-	"\x14uncertain_key_policy\x18\r \x01(\x0e2%.reprise.engine.v1.UncertainKeyPolicyR\x12uncertainKeyPolicy\x12,\n" +
-	"\x12predates_fetch_ids\x18\x0e \x01(\bR\x10predatesFetchIds\x12;\n" +
-	"\x1achildren_predate_fetch_ids\x18\x0f \x01(\bR\x17childrenPredateFetchIds\x12N\n" +
-	"\x11endpoint_policies\x18\x10 \x03(\v2!.reprise.engine.v1.EndpointPolicyR\x10endpointPolicies\x12,\n" +
-	"\x12has_uncertain_keys\x18\x11 \x01(\bR\x10hasUncertainKeys\x12#\n" +
-	"\rdecision_time\x18\x12 \x01(\x03R\fdecisionTime\x125\n" +
-	"\x17has_held_uncertain_keys\x18\x13 \x01(\bR\x14hasHeldUncertainKeys\x12*\n" +
-	"\x11is_resumption_due\x18\x14 \x01(\bR\x0fisResumptionDue\"\xe9\x02\n" +
+	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\xe9\x02\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -2735,7 +2431,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xd1\x0e\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xbb\r\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2767,12 +2463,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12D\n" +
 	"\rtopic_cursors\x18\x8c\x01 \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12H\n" +
 	"\x11recent_rejections\x18\x8d\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x12G\n" +
-	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x122\n" +
-	"\x16may_have_run_in_source\x18\x18 \x01(\bR\x12mayHaveRunInSource\x12$\n" +
-	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x12,\n" +
-	"\x12has_uncertain_keys\x18$ \x01(\bR\x10hasUncertainKeys\x12P\n" +
-	"\x11cancelled_fetches\x18% \x03(\v2#.reprise.engine.v1.PendingOperationR\x10cancelledFetches\x122\n" +
-	"\x15first_restored_choice\x18& \x01(\rR\x13firstRestoredChoice\x120\n" +
+	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x12$\n" +
+	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x12P\n" +
+	"\x11cancelled_fetches\x18% \x03(\v2#.reprise.engine.v1.PendingOperationR\x10cancelledFetches\x120\n" +
 	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\x12!\n" +
 	"\fstart_digest\x18F \x01(\x06R\vstartDigest\x12U\n" +
 	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\x12X\n" +
@@ -2783,12 +2476,11 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\"\\\n" +
 	"\x11DeadlineExtension\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
-	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"\x9f\x01\n" +
+	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"v\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\x12'\n" +
-	"\x0fresumed_timeout\x18\x04 \x01(\x03R\x0eresumedTimeout\"\xbe\x01\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xbe\x01\n" +
 	"\rDeadlockCheck\x12\x19\n" +
 	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1b\n" +
@@ -2819,7 +2511,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
 	"\rrenewal_count\x18  \x01(\rR\frenewalCount\x12&\n" +
-	"\x0eis_quarantined\x18\xc8\x01 \x01(\bR\risQuarantined\"\xf5\x04\n" +
+	"\x0eis_quarantined\x18\xc8\x01 \x01(\bR\risQuarantined\"\xf1\x03\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2833,11 +2525,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x04body\x18\a \x01(\fR\x04body\x12\x18\n" +
 	"\aclaimed\x18\b \x01(\bR\aclaimed\x123\n" +
 	"\x05fetch\x18\t \x01(\v2\x1d.reprise.engine.v1.FetchStateR\x05fetch\x12\x19\n" +
-	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\x12*\n" +
-	"\x11has_uncertain_key\x18\x10 \x01(\bR\x0fhasUncertainKey\x12#\n" +
-	"\rfetch_timeout\x18\x11 \x01(\x03R\ffetchTimeout\x12-\n" +
-	"\x12permitting_restore\x18\x12 \x01(\rR\x11permittingRestore\x12'\n" +
-	"\x0fresumed_timeout\x18\x13 \x01(\x03R\x0eresumedTimeout\"\xa1\x01\n" +
+	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\x12#\n" +
+	"\rfetch_timeout\x18\x11 \x01(\x03R\ffetchTimeout\"\xa1\x01\n" +
 	"\rParticipation\x12-\n" +
 	"\x05holds\x18\x01 \x03(\v2\x17.reprise.engine.v1.HoldR\x05holds\x12+\n" +
 	"\x11prepare_timestamp\x18\x02 \x01(\x03R\x10prepareTimestamp\x124\n" +
@@ -2932,95 +2621,90 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(Phase)(0),                    // 0: reprise.engine.v1.Phase
 	(RetentionCause)(0),           // 1: reprise.engine.v1.RetentionCause
 	(*Root)(nil),                  // 2: reprise.engine.v1.Root
-	(*Restoration)(nil),           // 3: reprise.engine.v1.Restoration
-	(*Stream)(nil),                // 4: reprise.engine.v1.Stream
-	(*Activation)(nil),            // 5: reprise.engine.v1.Activation
-	(*Deployment)(nil),            // 6: reprise.engine.v1.Deployment
-	(*Transaction)(nil),           // 7: reprise.engine.v1.Transaction
-	(*UnconfirmedReceipt)(nil),    // 8: reprise.engine.v1.UnconfirmedReceipt
-	(*DeadlineExtension)(nil),     // 9: reprise.engine.v1.DeadlineExtension
-	(*StoppedTimer)(nil),          // 10: reprise.engine.v1.StoppedTimer
-	(*DeadlockCheck)(nil),         // 11: reprise.engine.v1.DeadlockCheck
-	(*Ending)(nil),                // 12: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),      // 13: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),         // 14: reprise.engine.v1.Participation
-	(*Hold)(nil),                  // 15: reprise.engine.v1.Hold
-	(*LockState)(nil),             // 16: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),         // 17: reprise.engine.v1.StoredMessage
-	(*MessageRetention)(nil),      // 18: reprise.engine.v1.MessageRetention
-	(*Subscription)(nil),          // 19: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),           // 20: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),            // 21: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),             // 22: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),             // 23: reprise.engine.v1.BackupCut
+	(*Stream)(nil),                // 3: reprise.engine.v1.Stream
+	(*Activation)(nil),            // 4: reprise.engine.v1.Activation
+	(*Deployment)(nil),            // 5: reprise.engine.v1.Deployment
+	(*Transaction)(nil),           // 6: reprise.engine.v1.Transaction
+	(*UnconfirmedReceipt)(nil),    // 7: reprise.engine.v1.UnconfirmedReceipt
+	(*DeadlineExtension)(nil),     // 8: reprise.engine.v1.DeadlineExtension
+	(*StoppedTimer)(nil),          // 9: reprise.engine.v1.StoppedTimer
+	(*DeadlockCheck)(nil),         // 10: reprise.engine.v1.DeadlockCheck
+	(*Ending)(nil),                // 11: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),      // 12: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),         // 13: reprise.engine.v1.Participation
+	(*Hold)(nil),                  // 14: reprise.engine.v1.Hold
+	(*LockState)(nil),             // 15: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),         // 16: reprise.engine.v1.StoredMessage
+	(*MessageRetention)(nil),      // 17: reprise.engine.v1.MessageRetention
+	(*Subscription)(nil),          // 18: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),           // 19: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),            // 20: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),             // 21: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),             // 22: reprise.engine.v1.BackupCut
+	(*Restoration)(nil),           // 23: reprise.engine.v1.Restoration
 	(*ShardMap)(nil),              // 24: reprise.engine.v1.ShardMap
 	(*Configuration)(nil),         // 25: reprise.engine.v1.Configuration
 	(*programpb.MapSchema)(nil),   // 26: reprise.program.v1.MapSchema
-	(UncertainKeyPolicy)(0),       // 27: reprise.engine.v1.UncertainKeyPolicy
-	(*EndpointPolicy)(nil),        // 28: reprise.engine.v1.EndpointPolicy
-	(*programpb.Manifest)(nil),    // 29: reprise.program.v1.Manifest
-	(*programpb.SentRequest)(nil), // 30: reprise.program.v1.SentRequest
-	(*Cancellation)(nil),          // 31: reprise.engine.v1.Cancellation
-	(*Start)(nil),                 // 32: reprise.engine.v1.Start
-	(*programpb.SelectCase)(nil),  // 33: reprise.program.v1.SelectCase
-	(*programpb.Choice)(nil),      // 34: reprise.program.v1.Choice
-	(*QuarantinedRequest)(nil),    // 35: reprise.engine.v1.QuarantinedRequest
-	(*Failure)(nil),               // 36: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),  // 37: reprise.program.v1.OperationKind
-	(*FetchState)(nil),            // 38: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),      // 39: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),   // 40: reprise.program.v1.Operation
-	(*MessageContent)(nil),        // 41: reprise.engine.v1.MessageContent
+	(*programpb.Manifest)(nil),    // 27: reprise.program.v1.Manifest
+	(*programpb.SentRequest)(nil), // 28: reprise.program.v1.SentRequest
+	(*Cancellation)(nil),          // 29: reprise.engine.v1.Cancellation
+	(*Start)(nil),                 // 30: reprise.engine.v1.Start
+	(*programpb.SelectCase)(nil),  // 31: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),      // 32: reprise.program.v1.Choice
+	(*QuarantinedRequest)(nil),    // 33: reprise.engine.v1.QuarantinedRequest
+	(*Failure)(nil),               // 34: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),  // 35: reprise.program.v1.OperationKind
+	(*FetchState)(nil),            // 36: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),      // 37: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),   // 38: reprise.program.v1.Operation
+	(*MessageContent)(nil),        // 39: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
-	4,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
-	6,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
-	22, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
-	23, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	3,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
+	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
+	5,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
+	21, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
+	22, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	23, // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
 	24, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
 	25, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
 	26, // 7: reprise.engine.v1.Root.map_fields:type_name -> reprise.program.v1.MapSchema
-	5,  // 8: reprise.engine.v1.Root.past_activations:type_name -> reprise.engine.v1.Activation
-	3,  // 9: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
-	27, // 10: reprise.engine.v1.Restoration.uncertain_key_policy:type_name -> reprise.engine.v1.UncertainKeyPolicy
-	28, // 11: reprise.engine.v1.Restoration.endpoint_policies:type_name -> reprise.engine.v1.EndpointPolicy
-	29, // 12: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 13: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	13, // 14: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	30, // 15: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
-	31, // 16: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
-	32, // 17: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
-	12, // 18: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	10, // 19: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	33, // 20: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	34, // 21: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
-	11, // 22: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	13, // 23: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	9,  // 24: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	8,  // 25: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	35, // 26: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
-	36, // 27: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	36, // 28: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
-	37, // 29: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	38, // 30: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	15, // 31: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	39, // 32: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	40, // 33: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	41, // 34: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	18, // 35: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
-	1,  // 36: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
-	21, // 37: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 8: reprise.engine.v1.Root.past_activations:type_name -> reprise.engine.v1.Activation
+	27, // 9: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 10: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	12, // 11: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	28, // 12: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
+	29, // 13: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
+	30, // 14: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
+	11, // 15: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	9,  // 16: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	31, // 17: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	32, // 18: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	10, // 19: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	12, // 20: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 21: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	7,  // 22: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	33, // 23: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
+	34, // 24: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	34, // 25: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	35, // 26: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	36, // 27: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	14, // 28: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	37, // 29: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	38, // 30: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	39, // 31: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	17, // 32: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
+	1,  // 33: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
+	20, // 34: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -3033,13 +2717,14 @@ func file_reprise_engine_v1_state_proto_init() {
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_log_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()
+	file_reprise_engine_v1_restore_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_state_proto_rawDesc), len(file_reprise_engine_v1_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

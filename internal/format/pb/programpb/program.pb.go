@@ -312,9 +312,6 @@ type Operation struct {
 	// Identifies a FETCH within its transaction independently of id, and so of the order of the choices. digest does not
 	// cover it. Zero if the executable's SDK predates Step.has_fetch_ids.
 	FetchId uint64 `protobuf:"fixed64,11,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
-	// Another execution gives this request the same fetch_id if the first fetch_id_choice_count elements of their records
-	// are equal. digest does not cover it.
-	FetchIdChoiceCount uint32 `protobuf:"varint,12,opt,name=fetch_id_choice_count,json=fetchIdChoiceCount,proto3" json:"fetch_id_choice_count,omitempty"`
 	// Whether the program decodes the body of a FETCH's reply. Earlier SDKs omit it. digest does not cover it.
 	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
 	// For a SELECT that follows a Rejection: 1 plus the ID of the rejected operation, whose timeout time it keeps.
@@ -434,13 +431,6 @@ func (x *Operation) GetBody() []byte {
 func (x *Operation) GetFetchId() uint64 {
 	if x != nil {
 		return x.FetchId
-	}
-	return 0
-}
-
-func (x *Operation) GetFetchIdChoiceCount() uint32 {
-	if x != nil {
-		return x.FetchIdChoiceCount
 	}
 	return 0
 }
@@ -623,7 +613,9 @@ type Choice struct {
 	Rejection  *Rejection `protobuf:"bytes,15,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// FETCH: the Operation.fetch_id from which the idempotency key was derived, or zero if it was derived from operation.
 	// From format version 4.
-	FetchId       uint64 `protobuf:"fixed64,14,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	FetchId uint64 `protobuf:"fixed64,14,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	// FETCH: the idempotency key also derives from digest, and so from the body.
+	KeyHasDigest  bool `protobuf:"varint,43,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +776,13 @@ func (x *Choice) GetFetchId() uint64 {
 	return 0
 }
 
+func (x *Choice) GetKeyHasDigest() bool {
+	if x != nil {
+		return x.KeyHasDigest
+	}
+	return false
+}
+
 // Rejection states that the message that answered a SELECT is not valid for the program. The message becomes
 // available to other transactions, and to this one after a migration.
 type Rejection struct {
@@ -889,7 +888,7 @@ type SentRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
 	Endpoint  string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	// As in Choice.
+	// As in Choice, plus its digest if it has key_has_digest.
 	FetchId uint64 `protobuf:"fixed64,3,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// Empty in the state of an open transaction.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -1954,7 +1953,7 @@ var File_reprise_program_v1_program_proto protoreflect.FileDescriptor
 
 const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
-	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\x9e\x04\n" +
+	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xf1\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1968,11 +1967,10 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\bendpoint\x18\t \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\n" +
 	" \x01(\fR\x04body\x12\x19\n" +
-	"\bfetch_id\x18\v \x01(\x06R\afetchId\x121\n" +
-	"\x15fetch_id_choice_count\x18\f \x01(\rR\x12fetchIdChoiceCount\x12(\n" +
+	"\bfetch_id\x18\v \x01(\x06R\afetchId\x12(\n" +
 	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12/\n" +
 	"\x13continued_operation\x18\x0f \x01(\rR\x12continuedOperationB\x10\n" +
-	"\x0e_decodes_replyJ\x04\b\x0e\x10\x0f\"\xba\x01\n" +
+	"\x0e_decodes_replyJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"\xba\x01\n" +
 	"\n" +
 	"SelectCase\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
@@ -1984,7 +1982,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x9e\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xc4\x05\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2010,7 +2008,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\vstrict_body\x18\r \x01(\bR\n" +
 	"strictBody\x12;\n" +
 	"\trejection\x18\x0f \x01(\v2\x1d.reprise.program.v1.RejectionR\trejection\x12\x19\n" +
-	"\bfetch_id\x18\x0e \x01(\x06R\afetchId\"A\n" +
+	"\bfetch_id\x18\x0e \x01(\x06R\afetchId\x12$\n" +
+	"\x0ekey_has_digest\x18+ \x01(\bR\fkeyHasDigest\"A\n" +
 	"\tRejection\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +

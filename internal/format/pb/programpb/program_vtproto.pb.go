@@ -72,11 +72,6 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.FetchIdChoiceCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FetchIdChoiceCount))
-		i--
-		dAtA[i] = 0x60
-	}
 	if m.FetchId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FetchId))
@@ -300,6 +295,18 @@ func (m *Choice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyHasDigest {
+		i--
+		if m.KeyHasDigest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.RefusesNullNumbers {
 		i--
@@ -1565,9 +1572,6 @@ func (m *Operation) SizeVT() (n int) {
 	if m.FetchId != 0 {
 		n += 9
 	}
-	if m.FetchIdChoiceCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FetchIdChoiceCount))
-	}
 	if m.DecodesReply != nil {
 		n += 2
 	}
@@ -1697,6 +1701,9 @@ func (m *Choice) SizeVT() (n int) {
 		n += 3
 	}
 	if m.RefusesNullNumbers {
+		n += 3
+	}
+	if m.KeyHasDigest {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2438,25 +2445,6 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FetchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FetchIdChoiceCount", wireType)
-			}
-			m.FetchIdChoiceCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FetchIdChoiceCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecodesReply", wireType)
@@ -3314,6 +3302,26 @@ func (m *Choice) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusesNullNumbers = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyHasDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeyHasDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6449,25 +6457,6 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FetchId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FetchIdChoiceCount", wireType)
-			}
-			m.FetchIdChoiceCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FetchIdChoiceCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DecodesReply", wireType)
@@ -7337,6 +7326,26 @@ func (m *Choice) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RefusesNullNumbers = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyHasDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeyHasDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,7 +16,7 @@ import (
 type backupCut struct {
 	epoch, index, stateHash uint64
 	dump                    []byte
-	data                    memoryData
+	data                    *MemoryData
 	outcomeCount            int
 }
 
@@ -30,7 +30,7 @@ func (g *groupLog) recordCut(epoch uint64) {
 	}
 	g.cuts = append(g.cuts, &backupCut{
 		epoch: epoch, index: g.lastIndex - 1, stateHash: g.stateHash, dump: dump.Bytes(),
-		data: memoryData{maps.Clone(g.data.values), g.data.hash}, outcomeCount: len(g.outcomes),
+		data: g.data.Clone(), outcomeCount: len(g.outcomes),
 	})
 }
 
@@ -83,18 +83,18 @@ func (c *Checker) BeginBackup() func(epoch uint64) {
 // restoredCluster is the state machines of a backup during the pause after a restore.
 type restoredCluster struct {
 	states []*engine.State
-	data   []*memoryData
+	data   []*MemoryData
 	// counters holds the sum of the committed changes by address.
 	counters map[string]int64
 }
 
 func (r *restoredCluster) addGroup(cut *backupCut, state *engine.State) {
-	data := &memoryData{maps.Clone(cut.data.values), cut.data.hash}
+	data := cut.data.Clone()
 	state.AttachData(data)
 	if err := state.Load(bytes.NewReader(cut.dump)); err != nil {
 		Fail(CheckBackup, "the cut of group %d does not load: %v", len(r.states), err)
 	}
-	state.MarkRestored("simulated")
+	state.MarkRestored(engine.RestoreOptions{BackupID: "simulated"})
 	r.states, r.data = append(r.states, state), append(r.data, data)
 }
 

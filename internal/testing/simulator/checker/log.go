@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"maps"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -30,7 +31,7 @@ type groupLog struct {
 	attempts attemptLogs
 	group    int
 	state    *engine.State
-	data     *memoryData
+	data     *MemoryData
 	// cuts is in order of epoch.
 	cuts []*backupCut
 	// entries holds every index that a replica has applied, up to lastIndex.
@@ -77,23 +78,33 @@ func newGroupLog(group int, state *engine.State) *groupLog {
 		group: group, state: state, blockEnds: []int{0},
 		entries: map[uint64]committedEntry{}, proposals: map[uint64]proposal{}, minimumLead: maxTimeLead,
 	}
-	g.data = &memoryData{values: map[string][]byte{}}
+	g.data = NewMemoryData()
 	g.state.AttachData(g.data)
 	g.stateHash = g.state.GetHash()
 	g.stateHashes = map[uint64]bool{g.stateHash: true}
 	return g
 }
 
-// memoryData implements engine.Data with the hash function of package datastore.
-type memoryData struct {
+// MemoryData implements engine.Data with the hash function of package datastore.
+type MemoryData struct {
 	values map[string][]byte
 	hash   uint64
 }
 
-func (d *memoryData) Get(address []byte) []byte { return d.values[string(address)] }
-func (d *memoryData) GetHash() uint64           { return d.hash }
+// NewMemoryData returns an empty store.
+func NewMemoryData() *MemoryData { return &MemoryData{values: map[string][]byte{}} }
 
-func (d *memoryData) Put(address, value []byte) {
+// Clone returns an independent copy.
+func (d *MemoryData) Clone() *MemoryData { return &MemoryData{maps.Clone(d.values), d.hash} }
+
+// Get implements engine.Data.
+func (d *MemoryData) Get(address []byte) []byte { return d.values[string(address)] }
+
+// GetHash implements engine.Data.
+func (d *MemoryData) GetHash() uint64 { return d.hash }
+
+// Put implements engine.Data.
+func (d *MemoryData) Put(address, value []byte) {
 	if previous := d.Get(address); len(previous) > 0 {
 		d.hash -= xxh3.HashSeed(previous, xxh3.Hash(address))
 		delete(d.values, string(address))

@@ -14,7 +14,7 @@ const (
 	restoreDelay = time.Minute
 	// After the resumption, each group applies resumedEntryCount entries at intervals of resumedEntryInterval.
 	resumedEntryCount    = 10
-	resumedEntryInterval = 20 * time.Millisecond
+	resumedEntryInterval = 2 * time.Second
 	resumedEntryBudget   = 1000
 )
 
@@ -37,7 +37,8 @@ func (c *Checker) checkOrderAfterRestore(r *restoredCluster) {
 		now += resumedEntryInterval.Microseconds()
 		for _, state := range r.states {
 			r.applyEntry(state, &enginepb.Entry{
-				Time: now, Resumption: &enginepb.Resumption{}, TimerBudget: resumedEntryBudget, WakeBudget: resumedEntryBudget,
+				Time: now, RestoreUpdates: []*enginepb.RestoreUpdate{{ResumesTimers: true}},
+				TimerBudget: resumedEntryBudget, WakeBudget: resumedEntryBudget,
 			})
 		}
 		for r.deliverChunks() {

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/admin/reconcile"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+)
+
+const restorePollInterval = 200 * time.Millisecond
+
+// ProcessedRequest is a request that a service has processed for the source cluster of a restore.
+type ProcessedRequest = reconcile.ProcessedRequest
+
+// ReleaseResult describes one call of [Client.ReleaseEndpoint].
+type ReleaseResult = reconcile.Result
+
+// GetRestoreStatus returns the timers and the held endpoints of each group. It fails with [ErrFailedPrecondition] unless
+// the cluster was restored from a backup.
+func (c *Client) GetRestoreStatus(ctx context.Context) ([]*reprisev1.RestoreStatus, error) {
+	return runRestoreCall(ctx, c, reconcile.GetStatuses)
+}
+
+// ListHeldRequests returns the requests that wait because the source cluster of a restore may have sent them.
+func (c *Client) ListHeldRequests(ctx context.Context) (requests []UnresolvedRequest, _ error) {
+	held, err := restoredCluster{c}.ListHeldRequests(ctx)
+	for _, request := range held {
+		requests = append(requests, convertUnresolvedRequest(request))
+	}
+	return requests, err
+}
+
+// ReleaseEndpoint gives held requests the replies in processed, which must have every request that the endpoint's service
+// has processed since the backup. It then ends the hold, and sends the other requests. If the result has orphans, it fails
+// with [ErrFailedPrecondition] and sends nothing. Repeating the call is safe.
+func (c *Client) ReleaseEndpoint(ctx context.Context, endpoint string, processed []ProcessedRequest) (ReleaseResult, error) {
+	return runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (ReleaseResult, error) {
+		return reconcile.Release(ctx, cluster, endpoint, processed)
+	})
+}
+
+// ResumeRestore starts the timers of a restored cluster. It fails with [ErrFailedPrecondition] while a held request is in
+// doubt. Repeating the call is safe.
+func (c *Client) ResumeRestore(ctx context.Context) error {
+	_, err := runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (struct{}, error) {
+		return struct{}{}, reconcile.Resume(ctx, cluster)
+	})
+	return err
+}
+
+func runRestoreCall[Result any](ctx context.Context, c *Client, call func(context.Context, reconcile.Cluster) (Result, error)) (Result, error) {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	result, err := call(ctx, restoredCluster{c})
+	if _, isAPIError := errors.AsType[*reprisev1.Error](err); isAPIError {
+		err = convertError(ctx, err)
+	}
+	return result, err
+}
+
+// restoredCluster implements reconcile.Cluster.
+type restoredCluster struct{ *Client }
+
+type restoreService = reprisev1connect.RestoreServiceClient
+
+func (c restoredCluster) GetStatuses(ctx context.Context) ([]*reprisev1.RestoreStatus, error) {
+	return routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewRestoreServiceClient,
+		func(ctx context.Context, service restoreService) (*reprisev1.RestoreStatus, error) {
+			return service.GetRestoreStatus(ctx, &reprisev1.GetRestoreStatusRequest{})
+		})
+}
+
+func (c restoredCluster) ListHeldRequests(ctx context.Context) (requests []*reprisev1.UnresolvedRequest, _ error) {
+	err := c.visitUnresolvedRequests(ctx, func(request *reprisev1.UnresolvedRequest) bool {
+		if request.IsFromRestore {
+			requests = append(requests, request)
+		}
+		return true
+	})
+	return requests, err
+}
+
+func (c restoredCluster) ResolveRequests(ctx context.Context, messages []*reprisev1.Resolution) error {
+	resolutions := make([]Resolution, len(messages))
+	for index, m := range messages {
+		resolutions[index] = Resolution{TransactionID: m.TransactionId, Key: m.Key, Action: ResolutionAction(m.Action), Reply: m.Reply, HTTPStatus: int(m.HttpStatus)}
+	}
+	for index, err := range c.ResolveAll(ctx, resolutions) {
+		if err != nil {
+			return fmt.Errorf("resolve the request %s of transaction %q: %w", messages[index].Key, messages[index].TransactionId, err)
+		}
+	}
+	return nil
+}
+
+func (c restoredCluster) FindSourceRequests(ctx context.Context, keys []string) ([]*reprisev1.SourceRequest, error) {
+	byGroup, err := routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewRestoreServiceClient,
+		func(ctx context.Context, service restoreService) ([]*reprisev1.SourceRequest, error) {
+			response, err := service.FindSourceRequests(ctx, &reprisev1.FindSourceRequestsRequest{IdempotencyKeys: keys})
+			return response.GetRequests(), err
+		})
+	return slices.Concat(byGroup...), err
+}
+
+func (c restoredCluster) UpdateGroups(ctx context.Context, update *reprisev1.UpdateRestoreRequest) error {
+	_, err := routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewRestoreServiceClient, newUpdateCall(update))
+	return err
+}
+
+func (c restoredCluster) ResumeTimers(ctx context.Context) error {
+	_, err := routing.CallLeader(ctx, c.router, 0, 0, reprisev1connect.NewRestoreServiceClient,
+		newUpdateCall(&reprisev1.UpdateRestoreRequest{ResumesTimers: true}))
+	return err
+}
+
+func newUpdateCall(update *reprisev1.UpdateRestoreRequest) func(context.Context, restoreService) (*reprisev1.UpdateRestoreResponse, error) {
+	return func(ctx context.Context, service restoreService) (*reprisev1.UpdateRestoreResponse, error) {
+		return service.UpdateRestore(ctx, update)
+	}
+}
+
+func (restoredCluster) WaitForProgress(ctx context.Context) error {
+	contexttime.Sleep(ctx, restorePollInterval)
+	return context.Cause(ctx)
+}

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/admin/resolutionfile"
+	"github.com/gendry-freight/reprise/internal/platform/textfile"
+)
+
+const defaultReleaseTimeout = time.Hour
+
+func printJSONLines[Line any](command *cobra.Command, lines []Line) error {
+	output := bufio.NewWriter(command.OutOrStdout())
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	for _, line := range lines {
+		if err := encoder.Encode(line); err != nil {
+			return err
+		}
+	}
+	return output.Flush()
+}
+
+func newRestoreRequestsCommand() *cobra.Command {
+	var flags clusterFlags
+	command := &cobra.Command{
+		Use: "requests", Short: "List the held requests of a restored cluster, as JSON lines", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
+				held, err := cluster.ListHeldRequests(ctx)
+				lines := make([]resolutionfile.Line, len(held))
+				for index, request := range held {
+					lines[index] = resolutionfile.NewLine(request)
+				}
+				return errors.Join(err, printJSONLines(command, lines))
+			})
+		},
+	}
+	flags.registerFlags(command.Flags(), defaultRestoreTimeout)
+	return command
+}
+
+func newRestoreResolveCommand() *cobra.Command {
+	var flags clusterFlags
+	command := &cobra.Command{
+		Use: "resolve FILE", Short: `Apply the "action" of each line of 'restore requests' in FILE: reply, failed, unknown or send`, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return resolveFile(&flags, command, arguments[0])
+		},
+	}
+	flags.registerFlags(command.Flags(), defaultReleaseTimeout)
+	return command
+}
+
+func readProcessedRequests(path string) ([]client.ProcessedRequest, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return textfile.ReadJSONLines(file, func(request *client.ProcessedRequest, _ int) error { return request.Validate() })
+}
+
+type releaseOutput struct {
+	BookedCount int `json:"booked_count"`
+	SentCount   int `json:"sent_count"`
+	HeldCount   int `json:"held_count"`
+}
+
+func newRestoreReleaseCommand() *cobra.Command {
+	var flags clusterFlags
+	var listPath string
+	command := &cobra.Command{
+		Use:   "release ENDPOINT --processed FILE",
+		Short: "Book the requests that the source cluster made to an endpoint, and send the others",
+		Long: `Book the requests that the source cluster made to an endpoint, end its hold, and send the other held requests.
+
+FILE has one JSON line for each request that the service has processed since the time that 'reprise restore status'
+shows. An empty file states that there is none.
+
+  {"key": "IDEMPOTENCY_KEY", "body": {"amount": 5}, "reply": {"id": "p-1"}, "status": 200}
+
+A held request with the same key and body gets the reply. If lines remain, the command prints these orphans and sends
+nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true and "transaction": "ID", and repeat it.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			processed, err := readProcessedRequests(listPath)
+			if err != nil {
+				return fmt.Errorf("--processed %s: %w", listPath, err)
+			}
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
+				result, err := cluster.ReleaseEndpoint(ctx, arguments[0], processed)
+				if err != nil {
+					fmt.Fprintf(command.ErrOrStderr(), "Booked %d replies and sent %d requests.\n", result.BookedCount, result.SentCount)
+					return errors.Join(err, printJSONLines(command, result.Orphans))
+				}
+				if flags.printsJSON {
+					return printJSON(command, releaseOutput{result.BookedCount, result.SentCount, len(result.Held)})
+				}
+				fmt.Fprintf(command.OutOrStdout(), "Released %s: booked %d replies and sent %d requests.\n", arguments[0], result.BookedCount, result.SentCount)
+				if len(result.Held) > 0 {
+					fmt.Fprintf(command.OutOrStdout(), "%d requests are in doubt or have a held ID; see 'reprise restore requests' and 'reprise restore resolve'.\n", len(result.Held))
+				}
+				return nil
+			})
+		},
+	}
+	flags.registerFlags(command.Flags(), defaultReleaseTimeout)
+	command.Flags().StringVar(&listPath, "processed", "", "the `FILE` with the requests that the service has processed")
+	cobra.CheckErr(command.MarkFlagRequired("processed"))
+	return command
+}

@@ -1,0 +1,46 @@
+package restore
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+const (
+	// answeredKeyAge is how long before the backup a service's list may begin without yielding orphans.
+	answeredKeyAge = 10 * time.Minute
+	blockTimeTag   = 2*wire.TagStride + wire.VarintTag
+)
+
+func (s *Source) newRestoreOptions(group int) *engine.RestoreOptions {
+	options := &engine.RestoreOptions{BackupID: s.ID, OriginClusterID: clusterid.GetOrigin(s.ClusterID), HistorySequence: s.Groups[group].HistorySequence}
+	for _, part := range s.Groups {
+		options.BackupTime = max(options.BackupTime, part.TimeMicros)
+	}
+	return options
+}
+
+// addAnsweredKeys adds the keys in an encoded block of the history to options, unless the block is older than answeredKeyAge.
+func addAnsweredKeys(options *engine.RestoreOptions, encoded []byte) error {
+	reader := wire.NewReader(encoded)
+	for reader.Next() && reader.Tag != blockTimeTag {
+	}
+	if int64(reader.Number) < options.BackupTime-answeredKeyAge.Microseconds() {
+		return nil
+	}
+	var block historypb.Block
+	if err := block.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	for index, encodedAudit := range block.Audits {
+		var audit historypb.Audit
+		if err := audit.UnmarshalVTUnsafe(encodedAudit); err != nil {
+			return err
+		}
+		options.AnsweredKeys = append(options.AnsweredKeys, engine.ListAnsweredKeys(options.OriginClusterID, block.Outcomes[index].Id, audit.Record)...)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package replicaapi
+
+import (
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// GetRestoreStatus returns the timers and the holds of a restored group.
+func GetRestoreStatus(r *replica.Replica, done Callback[*reprisev1.RestoreStatus]) {
+	r.Restores.GetRestoreStatus(convertAnswer(done, ConvertRestoreStatus))
+}
+
+// ConvertRestoreStatus returns the API's form of status.
+func ConvertRestoreStatus(status engine.RestoreStatus) *reprisev1.RestoreStatus {
+	restoration := status.Restoration
+	converted := &reprisev1.RestoreStatus{
+		Group: uint32(status.Group), BackupId: restoration.GetBackupId(), BackupTimeMicros: restoration.GetBackupTime(),
+		ResumptionTimeMicros: restoration.GetResumptionTime(), TimerLagMicros: status.TimerLag,
+		OpenTransactionCount: uint64(status.OpenTransactionCount), HeldIdCount: uint64(status.HeldIDCount),
+		HasConfiguration: status.Configuration != nil,
+	}
+	for _, endpoint := range restoration.GetHeldEndpoints() {
+		converted.HeldEndpoints = append(converted.HeldEndpoints, &reprisev1.HeldEndpoint{Name: endpoint.Name, BackupTimeMicros: endpoint.BackupTime})
+	}
+	for _, endpoint := range status.Configuration.GetEndpoints() {
+		converted.ConfiguredEndpoints = append(converted.ConfiguredEndpoints, endpoint.Name)
+	}
+	return converted
+}
+
+// FindSourceRequests is the Handler of FindSourceRequests.
+func FindSourceRequests(r *replica.Replica, keys []string, done Callback[*reprisev1.FindSourceRequestsResponse]) {
+	r.Restores.FindSourceRequests(keys, convertAnswer(done, ConvertSourceRequests))
+}
+
+// ConvertSourceRequests returns the API's form of requests.
+func ConvertSourceRequests(requests []*enginepb.SourceRequest) *reprisev1.FindSourceRequestsResponse {
+	response := &reprisev1.FindSourceRequestsResponse{}
+	for _, found := range requests {
+		response.Requests = append(response.Requests, &reprisev1.SourceRequest{IdempotencyKey: found.IdempotencyKey, BodyHash: found.BodyHash})
+	}
+	return response
+}
+
+// UpdateRestore is the Handler of UpdateRestore.
+func UpdateRestore(r *replica.Replica, update *reprisev1.UpdateRestoreRequest, done Callback[*reprisev1.UpdateRestoreResponse]) {
+	r.Restores.UpdateRestore(ConvertRestoreUpdate(update), func(err *request.Error) {
+		done(&reprisev1.UpdateRestoreResponse{}, rpc.ToAPIError(err))
+	})
+}
+
+// ConvertRestoreUpdate returns the log command for update.
+func ConvertRestoreUpdate(update *reprisev1.UpdateRestoreRequest) *enginepb.RestoreUpdate {
+	command := &enginepb.RestoreUpdate{
+		HeldIds: update.HeldIds, ReleasedEndpoint: update.ReleasedEndpoint,
+		EndsReconciliation: update.EndsReconciliation, ResumesTimers: update.ResumesTimers,
+	}
+	for _, orphan := range update.Orphans {
+		command.Orphans = append(command.Orphans, &enginepb.SourceRequest{IdempotencyKey: orphan.IdempotencyKey, BodyHash: orphan.BodyHash})
+	}
+	return command
+}
