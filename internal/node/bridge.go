@@ -172,7 +172,7 @@ func (n *node) runConverter(ctx context.Context, attempt uint64) (hash uint64, e
 	}
 	var output, diagnostics bytes.Buffer
 	converter := exec.CommandContext(ctx, n.config.Successor, "convert-state", directory,
-		"--group", strconv.Itoa(n.config.Self.Group), "--groups", strconv.Itoa(len(n.config.Topology.Groups)))
+		"--group", strconv.Itoa(n.config.Self.Group), "--topology", n.config.TopologyPath)
 	converter.Stdout, converter.Stderr = &output, &diagnostics
 	rows, err := converter.StdinPipe()
 	if err != nil {
