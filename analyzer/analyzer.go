@@ -35,6 +35,8 @@ type Finding struct {
 	Path []Call
 	// Fix, unless it is empty, changes the file of Position so that the finding disappears. See ApplyFixes.
 	Fix []Edit
+	// IsSuggestion is set for advice that does not concern determinism. It is no diagnostic.
+	IsSuggestion bool
 }
 
 // Call is an element of a call path.
@@ -72,7 +74,7 @@ func runPass(pass *analysis.Pass) (any, error) {
 	findings := findViolations(summaries)
 	for _, finding := range findings {
 		key := finding.getKey()
-		if !slices.ContainsFunc(summaries[1:], func(other *summary) bool { return slices.Contains(other.Reported, key) }) {
+		if !finding.IsSuggestion && !slices.ContainsFunc(summaries[1:], func(other *summary) bool { return slices.Contains(other.Reported, key) }) {
 			reportFinding(pass, finding)
 		}
 		own.Reported = append(own.Reported, key)

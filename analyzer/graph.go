@@ -58,10 +58,12 @@ type edge struct {
 	Position token.Position
 }
 
+// violation is a Finding without its path.
 type violation struct {
-	Position token.Position
-	Message  string
-	Fix      []Edit
+	Position     token.Position
+	Message      string
+	Fix          []Edit
+	IsSuggestion bool
 }
 
 // write is a change to a location.

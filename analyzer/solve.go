@@ -171,12 +171,13 @@ func findViolations(summaries []*summary) (findings []Finding) {
 	}
 
 	isReported := map[token.Position]bool{}
-	addFinding := func(v *visit, position token.Position, message string, fix ...Edit) {
+	addFinding := func(v *visit, found violation) {
+		position := found.Position
 		if isReported[position] {
 			return
 		}
 		isReported[position] = true
-		finding := Finding{Position: position, Message: message, Fix: fix}
+		finding := Finding{Position: position, Message: found.Message, Fix: found.Fix, IsSuggestion: found.IsSuggestion}
 		for ; v != nil; v, position = v.previous, v.position {
 			finding.Path = append(finding.Path, Call{v.node.Name, position})
 		}
@@ -186,18 +187,18 @@ func findViolations(summaries []*summary) (findings []Finding) {
 	const advice = "keep state in a Counter or a Map"
 	for _, v := range visits {
 		for _, violation := range v.node.Violations {
-			addFinding(v, violation.Position, violation.Message, violation.Fix...)
+			addFinding(v, violation)
 		}
 		if v.isInitializing {
 			continue
 		}
 		for _, w := range g.listVariableWrites(v.node, isProgramCode) {
-			addFinding(v, w.Position, fmt.Sprintf("the program changes %s, which outlives the execution; %s", w.Name, advice))
+			addFinding(v, violation{Position: w.Position, Message: fmt.Sprintf("the program changes %s, which outlives the execution; %s", w.Name, advice)})
 		}
 		for _, e := range v.node.Edges {
 			if position, isWritten := otherWrites[e.Target]; isWritten && g.nodes[e.Target] != nil {
-				addFinding(v, e.Position, fmt.Sprintf("the program reads %s, which %s:%d changes after initialization; %s",
-					g.nodes[e.Target].Name, filepath.Base(position.Filename), position.Line, advice))
+				addFinding(v, violation{Position: e.Position, Message: fmt.Sprintf("the program reads %s, which %s:%d changes after initialization; %s",
+					g.nodes[e.Target].Name, filepath.Base(position.Filename), position.Line, advice)})
 			}
 		}
 	}

@@ -170,6 +170,9 @@ func (w *walker) visitFunctionReference(identifier *ast.Ident, function *types.F
 		for argument := range instance.TypeArgs.Types() {
 			declaration.addTypeEdges(argument, identifier)
 		}
+		if function.Name() == "NewMap" {
+			declaration.checkMapValue(identifier, instance.TypeArgs.At(1))
+		}
 	}
 }
 

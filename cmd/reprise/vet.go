@@ -55,6 +55,10 @@ func vetPaths(command *cobra.Command, paths []string, shouldFix bool, advice str
 		}
 		for _, finding := range findings {
 			fmt.Fprintf(command.ErrOrStderr(), "%s: %s\n", formatPosition(finding.Position), finding.Message)
+			if finding.IsSuggestion {
+				continue
+			}
+			findingCount++
 			if len(finding.Fix) > 0 {
 				fixableCount++
 			}
@@ -62,7 +66,6 @@ func vetPaths(command *cobra.Command, paths []string, shouldFix bool, advice str
 				fmt.Fprintf(command.ErrOrStderr(), "\tvia %s (%s)\n", call.Name, formatPosition(call.Position))
 			}
 		}
-		findingCount += len(findings)
 	}
 	if fixableCount > 0 {
 		advice += fmt.Sprintf("; 'reprise vet --fix' corrects %d", fixableCount)

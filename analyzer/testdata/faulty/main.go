@@ -146,3 +146,20 @@ func main() {
 		}),
 	)
 }
+
+type contact struct{ Name string }
+
+type revision struct{ Number int }
+
+type carrier struct {
+	revision
+	Contacts map[string][]*contact
+	Parent   *carrier
+	Since    time.Time
+	reprise.UnknownFields
+}
+
+var (
+	_ = reprise.NewMap[string, carrier]("carriers") // expect: suggestion: embed reprise.UnknownFields in main.contact, so
+	_ = reprise.NewMap[string, []time.Time]("times")
+)

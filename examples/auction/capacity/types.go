@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/gendry-freight/reprise"
 )
 
 // The codes with which the programs abort, besides insufficient_funds.
@@ -31,6 +33,7 @@ type Terms struct {
 	PriceStep       int64  `json:"price_step"`
 	RoundCount      int64  `json:"round_count"`
 	RoundDurationMs int64  `json:"round_duration_ms"`
+	reprise.UnknownFields
 }
 
 // Validate refuses missing names, values outside the limits, and a price that would fall below zero.
@@ -81,6 +84,7 @@ type Allocation struct {
 	Booking string `json:"booking"`
 	Slot    int64  `json:"slot"`
 	Price   int64  `json:"price"`
+	reprise.UnknownFields
 }
 
 // FormatSlotKey returns the key of a slot in Allocations.
