@@ -81,7 +81,7 @@ func (n *node) followUpgrade(ctx context.Context) (isCommitted bool) {
 		cancel()
 		phase, attempt := own.Change.GetPhase(), own.Change.GetAttempt()
 		switch converted := n.upgrade.conversion.Load(); {
-		case phase >= engine.PhaseSealed && own.IsCaughtUp && own.IsHistoryConverted && converted.attempt != attempt:
+		case phase >= engine.PhaseSealed && own.IsCaughtUp && own.IsHistoryConverted && converted.attempt < attempt:
 			n.convertSealedState(ctx, own)
 		case phase == engine.PhaseServing && converted.attempt != 0 && converted.attempt <= attempt:
 			n.upgrade.conversion.Store(&conversion{err: os.RemoveAll(n.getDataPath(conversionDirectory))})
