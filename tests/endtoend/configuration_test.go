@@ -164,11 +164,12 @@ func TestLeaderThatIsReloadedFirstLosesNoReply(t *testing.T) {
 	t.Parallel()
 	key, publicKey := newFeedKey(1)
 	endpoint := topology.Endpoint{URL: startStrictFeed(t, key).url, PublicKeys: []string{publicKey}}
+	endpoint.Headers = map[string]string{"X-Tenant-Key": "earlier-secret"}
 	h := startCluster(t, localcluster.Config{Endpoints: newFeedEndpoints(endpoint)})
 	load := startContractLoad(h)
 	load.waitForCommits(100)
 	endpoint.Headers = map[string]string{"X-Tenant-Key": "tenant-secret"}
-	leader := h.reloadLeader("has other endpoints", func(file *topology.Topology) {
+	leader := h.reloadLeader("has the alarm configuration_differs", func(file *topology.Topology) {
 		file.Endpoints = newFeedEndpoints(endpoint)
 	})
 	h.waitUntil("the reloaded node has handed over", func() bool {

@@ -219,7 +219,7 @@ func TestDescribeShowsWaitingCancellation(t *testing.T) {
 		strings.NewReader(`{"cancellations":[{"id":"contract"},{"id":"absent"}]}`))
 	h.requireNoError(err)
 	h.requireNoError(response.Body.Close())
-	h.requireDescription("contract", "Cancellation:", "waiting since 2")
+	h.requireDescription("contract", "Cancellation:", "pending since 2")
 }
 
 func TestInspectionNamesAnUnreachableGroup(t *testing.T) {

@@ -50,7 +50,7 @@ func TestSurplusReplyIsNoResultOfAnotherRequest(t *testing.T) {
 		"signed":                {PublicKeys: publicKeys},
 		"signed and idempotent": {Idempotent: true, PublicKeys: publicKeys},
 	} {
-		for _, surplusReply := range []string{formatSignedReply("1", "1"), refusalReply} {
+		for _, surplusReply := range []string{formatSignedReply("1", "1"), refusalReply, rateLimitStatusLine + "Content-Length: 0\r\n\r\n"} {
 			settings.URL, settings.MaxConcurrency = startSurplusServer(t, surplusReply), 1
 			client := newClient(t, Config{}, settings)
 			for _, key := range []string{"0", "1", "2", "3"} {
@@ -58,7 +58,7 @@ func TestSurplusReplyIsNoResultOfAnotherRequest(t *testing.T) {
 				if result.Status == platform.FetchInvalidSignature && settings.IsReadOnly() {
 					result = testkit.Receive(t, startFetch(client, key))
 				}
-				if result.HTTPStatus == http.StatusBadRequest && result.IsConnectionShared && settings.IsReadOnly() {
+				if result.HTTPStatus >= http.StatusBadRequest && result.IsConnectionShared && settings.IsReadOnly() {
 					result = testkit.Receive(t, startIsolatedFetch(client, key))
 				}
 				if result.Status != platform.FetchReplied || string(result.Body) != key {

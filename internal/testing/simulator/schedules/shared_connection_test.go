@@ -69,3 +69,12 @@ func TestGenuineRefusalKeepsAFailureCertain(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalAfterAPossiblyProcessedAttemptIsNoFailure(t *testing.T) {
+	for _, retryStatus := range []int{404, 429} {
+		runSchedule(t, fmt.Sprint(retryStatus), simulator.Options{}, func(s *scenario) {
+			s.answerRetries(503, retryStatus)
+			s.requireFetchStatus(s.startIdempotentFetch(2*time.Second), fetchOutcomeUnknown)
+		})
+	}
+}
