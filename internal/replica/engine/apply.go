@@ -74,8 +74,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 
 	s.applyBackupCut(entry)
 	s.randomSeed = entry.RandomSeed
-	s.root.Time = max(s.root.Time, entry.Time)
-	s.advanceMonotonicTime(entry)
+	s.advanceTime(entry)
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
 	s.applyConfiguration(entry)
 	applyEach(s, entry.RestoreUpdates, s.applyRestoreUpdate)
@@ -127,6 +126,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
 	// and timeout.go orders messages and timeouts.
 	s.fireTimers(int(entry.TimerBudget))
+	s.advanceUpgrade(entry)
 
 	// The output hash is last, because a full audit hashes the sealed chunks and the new history position.
 	s.endEntry()

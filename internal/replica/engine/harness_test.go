@@ -148,16 +148,20 @@ func applyEncoded(state *State, encoded []byte) *Result {
 	return state.Apply(entry)
 }
 
+func (c *cluster) newStep(t *Transaction) *enginepb.Step {
+	return &enginepb.Step{
+		Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record),
+		Progress: c.executeStep(t),
+	}
+}
+
 func (c *cluster) applyNext(group int) {
 	entry, next := c.next[group], &enginepb.Entry{}
 	entry.Time, entry.TimerBudget, entry.WakeBudget = c.time, 100, 100
 	c.next[group], c.logs[group] = next, append(c.logs[group], wire.Encode(entry))
 	result := c.applyEntry(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {
-		next.Steps = append(next.Steps, &enginepb.Step{
-			Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record),
-			Progress: c.executeStep(t),
-		})
+		next.Steps = append(next.Steps, c.newStep(t))
 	}
 	for _, fetch := range result.Fetches {
 		next.FetchReplies = append(next.FetchReplies, &enginepb.FetchReply{

@@ -62,6 +62,10 @@ func (s *State) importHeader(header *exportpb.Header) error {
 	root.HistorySequence, root.HistoryHash = header.HistorySequence, header.HistoryHash
 	root.LastVersion2HistorySequence = header.LastVersion2HistorySequence
 	root.LastDeploymentNumber, root.DeploymentRevision = header.LastDeploymentNumber, header.DeploymentRevision
+	root.MapFields = header.MapFields
+	for _, row := range header.PastActivations {
+		root.PastActivations = append(root.PastActivations, &enginepb.Activation{Sequence: row.Sequence, Time: row.Time, Digest: row.Digest, Programs: row.Programs})
+	}
 	for group, row := range header.Streams {
 		root.Streams[group] = &enginepb.Stream{LastSent: row.LastSent, LastAcknowledged: row.LastSent, LastReceived: row.LastReceived}
 	}

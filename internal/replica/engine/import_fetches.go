@@ -9,12 +9,13 @@ func importConfiguration(row *exportpb.Configuration) *enginepb.Configuration {
 	if row == nil {
 		return nil
 	}
-	configuration := &enginepb.Configuration{Retention: row.Retention, AttestationTimeout: row.AttestationTimeout}
+	configuration := &enginepb.Configuration{Retention: row.Retention, AttestationTimeout: row.AttestationTimeout, ClusterId: row.ClusterId}
 	for _, endpoint := range row.Endpoints {
 		configuration.Endpoints = append(configuration.Endpoints, &enginepb.EndpointDeclaration{
 			Name: endpoint.Name, Url: endpoint.Url, Idempotent: endpoint.Idempotent, ReadOnly: endpoint.ReadOnly,
 			PublicKeys: endpoint.PublicKeys, MaxConcurrency: endpoint.MaxConcurrency, Timeout: endpoint.Timeout,
 			KeyRetention: endpoint.KeyRetention, SecretNames: endpoint.SecretNames,
+			PublicHeaders: endpoint.PublicHeaders, SecretFingerprints: endpoint.SecretFingerprints,
 		})
 	}
 	return configuration
@@ -32,7 +33,16 @@ func (s *State) importFetch(pending *enginepb.PendingOperation, row *exportpb.Pe
 		state.FirstSendTime = s.getSendTime() // Format version 2 has no trace of attempts to an idempotent endpoint.
 	}
 	if reply := row.Fetch.GetUnverifiedReply(); reply != nil {
-		state.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature}
+		state.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody}
+	}
+	if fetch := row.Fetch; fetch != nil && fetch.MayBeProcessed != nil {
+		pending.Claimed, state.MayBeProcessed, state.HasFailed = row.IsClaimed, *fetch.MayBeProcessed, fetch.HasFailed
+		state.IsReadOnly, state.WasIdempotent, state.SendCallId = fetch.IsReadOnly, fetch.WasIdempotent, fetch.SendCallId
+		state.KeyHasDigest = fetch.KeyHasDigest
+		if hold := fetch.Hold; hold != nil {
+			state.Hold = &enginepb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}
+		}
+		return
 	}
 	if state.IsReadOnly {
 		state.FirstSendTime = 0

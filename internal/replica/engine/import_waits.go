@@ -18,8 +18,9 @@ func (s *State) importMessage(row *exportpb.Message) {
 	}
 	m.AcceptTime, m.ExpiryTime, m.HasDefaultTtl = row.AcceptTime, row.ExpiryTime, row.HasDefaultTtl
 	m.RemainingCount, m.HeldCount, m.ConsumerCount = row.RemainingCount, row.HeldCount, row.ConsumerCount
+	m.ReturnTime, m.OriginMonotonicTime = row.ReturnTime, row.OriginMonotonicTime
 	if row.IsCopy {
-		m.OriginSequence, m.OriginExpiryTime, m.AwaitsOwner = row.PublicationSequence, row.ExpiryTime, s.getOwner(row.Address) != s.group
+		m.OriginSequence, m.OriginExpiryTime, m.AwaitsOwner = row.PublicationSequence, cmp.Or(row.OriginExpiryTime, row.ExpiryTime), s.getOwner(row.Address) != s.group
 	} else if isTopic(row.Address) {
 		m.SequenceOffset = row.PublicationSequence - row.Sequence
 	}
@@ -102,8 +103,8 @@ func (s *State) importGrant(p *participation, h *hold) {
 // importWaiter leaves the index of a SELECT to recordIndexes.addParticipation. Format 4 has the times of a wait only on the
 // clock of its home, so they serve as the owner's.
 func (s *State) importWaiter(p *participation, h *hold, row *exportpb.Hold) {
-	timeout := dueTime{time: row.TimeoutTime}
-	if p.transaction != nil {
+	timeout := dueTime{row.TimeoutTime, row.TimeoutMonotonicTime}
+	if p.transaction != nil && (timeout.time == 0 || timeout.time > s.getTimerTime()) {
 		timeout = getTimeout(p.transaction.FindPending(h.id))
 	}
 	h.timeoutTime = timeout.time
@@ -113,6 +114,9 @@ func (s *State) importWaiter(p *participation, h *hold, row *exportpb.Hold) {
 		return
 	}
 	h.startTime = cmp.Or(row.StartTime, s.getTimerTime())
+	for _, w := range row.TopicWaits {
+		h.topicWaits = append(h.topicWaits, topicWait{owner: int(w.Owner), startTime: w.StartTime, timeout: dueTime{w.TimeoutTime, w.TimeoutMonotonicTime}})
+	}
 	for c := range h.visitCases {
 		if isTopic(c.address) && s.addTopicWait(h, c.address) {
 			w := &h.topicWaits[len(h.topicWaits)-1]

@@ -143,9 +143,6 @@ func (s *State) renewReceipt(m *storedMessage) {
 		Digest: digest[:], ExpiryTime: m.ExpiryTime,
 		ContentDigest: deduplication.HashMessage(&enginepb.Message{Content: m.Content, Consumers: m.ConsumerCount}),
 	}
-	if m.Number <= s.root.LastVersion2Sequence {
-		receipt.ContentDigest = 0 // The original number of consumers is unknown.
-	}
 	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
 	s.blockBuilder.addReceipt(receipt)
 }

@@ -37,7 +37,7 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		// A failure of paused code must not end the transaction. InvalidArgument is the leader's refusal of the start.
 		failure := start.Step.Failure
-		if deployment.GetPaused() && (failure == nil || failure.Code != abortcode.InvalidArgument) {
+		if (deployment.GetPaused() || s.IsQuiesced()) && (failure == nil || failure.Code != abortcode.InvalidArgument) {
 			// Another transaction requested the start, or it was admitted before the pause. The step is
 			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
 			t.Runnable, t.CancellationDisabled = true, step.cancellationDisabled && !step.isMalformed
@@ -85,7 +85,7 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 
 func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
 	t := s.expireOrModifyTransaction(step.Transaction)
-	if t != nil && t.IsRunnable() && !s.IsPaused(t.Deployment) {
+	if t != nil && t.IsRunnable() && !s.IsPaused(t.Deployment) && !s.IsQuiesced() {
 		if step.Deployment == t.Deployment && t.matchesInputHash(step) && step.RecordHash == t.HashRecord(t.Record) {
 			s.advanceTransaction(t, step.Failure, decoded)
 			return

@@ -83,6 +83,9 @@ func (s *State) GetNextTimerTime() int64 {
 		_, logTime := s.findFirstTimer(queue)
 		nextTime = min(nextTime, logTime)
 	}
+	if nextTime > s.root.Time && s.IsQuiesced() {
+		return math.MaxInt64
+	}
 	return nextTime
 }
 

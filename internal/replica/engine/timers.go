@@ -161,7 +161,7 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerQuarantinedRequest:
 		s.repeatQuarantinedRequest(subject, uint32(timer.Rank))
 	case timerImportedCancellation:
-		s.repeatCancellation(subject)
+		s.repeatCancellation(subject, uint32(timer.Rank) == 1)
 	case timerCopies:
 		s.deleteCopies(s.takeContinuation(timer))
 	}

@@ -1,0 +1,222 @@
+package engine
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// exportRows returns the union of the batches of state, without shared memory.
+func exportRows(t testing.TB, state *State) *exportpb.Batch {
+	t.Helper()
+	rows, data := &exportpb.Batch{}, state.data.(mapData)
+	scanValues := func(visit func(address, stored []byte)) error {
+		for _, address := range slices.Sorted(maps.Keys(data)) {
+			visit([]byte(address), data[address])
+		}
+		return nil
+	}
+	testkit.RequireNoError(t, state.Export(scanValues, func(batch *exportpb.Batch) error { return rows.UnmarshalVT(wire.Encode(batch)) }))
+	return rows
+}
+
+// convertStates seals the groups as in a backup, and replaces each by the import of its rows, which edit may change. It
+// returns the sealed states.
+func (c *cluster) convertStates(edit func(*exportpb.Batch)) (sealed []*State) {
+	c.Helper()
+	testkit.RequireNoError(c, SealCut(c.states, func(group int, _ *Result) error { return c.states[group].CheckInvariants() }))
+	sealed = slices.Clone(c.states)
+	for group, state := range sealed {
+		rows, imported := exportRows(c, state), New(group, len(sealed))
+		edit(rows)
+		copyParameters(imported, state)
+		imported.AttachData(mapData{})
+		testkit.RequireNoError(c, imported.Import(func(add func(*exportpb.Batch) error) error {
+			testkit.RequireNoError(c, add(&exportpb.Batch{Header: rows.Header}))
+			return add(rows)
+		}))
+		testkit.RequireNoError(c, imported.CheckInvariants())
+		next := &enginepb.Entry{FetchClaims: c.next[group].FetchClaims, FetchReplies: c.next[group].FetchReplies}
+		c.states[group], c.next[group] = imported, next
+		numbers, _ := imported.ListLeaderWork()
+		for _, number := range numbers {
+			if t := imported.FindTransaction(number); t.IsRunnable() {
+				next.Steps = append(next.Steps, c.newStep(t))
+			}
+		}
+		imported.flushRecords()
+	}
+	return sealed
+}
+
+// describeDurableState returns one line for each record, without what an import derives or begins anew.
+func describeDurableState(s *State) (lines []string) {
+	addLine := func(values ...any) { lines = append(lines, fmt.Sprintln(values...)) }
+	root := proto.CloneOf(s.root)
+	root.Upgrade, root.Streams, root.OutputHash, root.FirstAwaitedMark = nil, nil, 0, 0
+	root.CancellationCount, root.NextTimerQueue, root.DeferredWalkCount, root.MonotonicTimerCount = 0, 0, 0, 0
+	addLine(root)
+	describeMessage := func(m *storedMessage) {
+		stored := proto.CloneOf(&m.StoredMessage)
+		stored.Retention, stored.AwaitsOwner = nil, false
+		addLine("message", m.Number, stored, s.findDueTime(newTimer(0, timerMessage, 0, m.Number)))
+	}
+	describeHolds := func(p *participation) {
+		for _, h := range p.holds {
+			addLine("hold", p.getReference(), h.id, h.kind, h.address, h.cases, h.position, h.message, h.isRejected, h.isWithdrawable())
+			switch {
+			case h.position != 0:
+				addLine("waiter", h.exclusive, h.startTime, s.findDueTime(newTimer(h.timeoutTime, timerWait, h.id, p.getReference())))
+				for _, w := range h.topicWaits {
+					addLine("topic wait", w.owner, w.startTime, w.timeout)
+				}
+			case h.kind != operationSelect:
+				addLine("grant", h.exclusive, h.amount)
+			case h.owned.content != nil:
+				addLine("granted", h.owned.content, h.owned.expiryTime, h.owned.acceptTime, h.owned.hasDefaultTTL)
+			case !h.isRejected:
+				m := s.messages.peekRecord(h.message, &storedMessage{})
+				addLine("granted", m.Content, m.ExpiryTime, m.AcceptTime, m.HasDefaultTtl)
+			}
+		}
+	}
+	scanSorted(&s.transactions, func(t *Transaction) {
+		stored := proto.CloneOf(&t.Transaction)
+		stored.Cancellation, stored.DeadlockCheck, stored.DeadlineExtensions = nil, nil, nil
+		isCancelling := t.Cancellation.GetIsRequested() || containsItem(&s.timers, newTimer(0, timerImportedCancellation, 1, t.Number))
+		addLine(t.Number, stored, isCancelling, t.DeadlockCheck != nil, s.findDueTime(newTimer(0, timerDeadline, 0, t.Number)))
+		describeHolds(&t.local)
+	})
+	scanSorted(&s.participations, func(p *remoteParticipation) { describeHolds(&p.participation) })
+	scanSorted(&s.messages, func(m *storedMessage) {
+		if m.Listed {
+			describeMessage(m)
+		}
+	})
+	for index, container := range []hashedContainer{
+		&s.subscriptions, &s.idleSubscriptions, &s.scheduledStarts, &s.startReservations, &s.lockWaiters, &s.lockHolders,
+		&s.sourceRequests, &s.orphans, &s.heldIDs,
+	} {
+		addLine("container", index, container.GetHash())
+	}
+	for _, address := range slices.Sorted(maps.Keys(s.data.(mapData))) {
+		if value := s.data.Get([]byte(address)); len(value) > 0 {
+			addLine("value", address, value)
+		}
+	}
+	return append(lines, fmt.Sprint(s.subscribers.GetCount()))
+}
+
+func TestRandomStatesSurviveExportAndImport(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 3))}
+			runRandomSteps(t, generator, []int{1, defaultWorkBudget}[seed%2], func(c *cluster) {
+				if generator.IntN(10) == 0 {
+					c.requireLosslessConversion()
+				}
+			}).requireNoLeak()
+		})
+	}
+}
+
+func (c *cluster) requireLosslessConversion() {
+	for group, sealed := range c.convertStates(func(*exportpb.Batch) {}) {
+		actual := describeDurableState(c.states[group])
+		for index, expected := range describeDurableState(sealed) {
+			if actual[index] != expected {
+				c.Fatalf("the import of group %d has\n%s\nexpected\n%s", group, actual[index], expected)
+			}
+		}
+	}
+}
+
+func TestRestoreInProgressSurvivesExportAndImport(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startWithOperations("payment", &programpb.Operation{Kind: operationFetch, Endpoint: "bank"})
+	c.applyNext(0)
+	state, random := c.states[0], rand.New(rand.NewPCG(1, 1))
+	state.MarkRestored(&RestoreOptions{BackupID: "backup", BackupTime: c.time, OriginClusterID: "origin"})
+	state.root.Restoration.HeldEndpoints = []*enginepb.HeldEndpoint{{Name: "bank", BackupTime: 1}}
+	for _, set := range state.listRestoreSets() {
+		set.Insert(memory.Item{Key: random.Uint64(), Rank: random.Uint64(), Value: random.Uint64()})
+	}
+	for range 50 {
+		state = c.states[0]
+		state.root.Configuration = newRandomMessage(random, &enginepb.Configuration{})
+		state.root.PastActivations = []*enginepb.Activation{newRandomMessage(random, &enginepb.Activation{})}
+		number, _ := state.FindTransactionNumber("payment")
+		state.modifyOutsideLog([]uint64{number}, func(t *Transaction) {
+			t.Pending[0].Fetch = newRandomMessage(random, &enginepb.FetchState{})
+			t.Pending[0].Fetch.ClaimCount, t.Pending[0].Fetch.Claimant = 0, 0
+		})
+		c.requireLosslessConversion()
+	}
+}
+
+// A new field of the state needs a field of the same name in its row, or must be listed here as renamed or not durable.
+func TestRowsCoverEveryField(t *testing.T) {
+	for _, test := range []struct {
+		record, row proto.Message
+		exceptions  string
+	}{
+		{&enginepb.Root{}, &exportpb.Header{}, "backup_cut restoration upgrade output_hash first_awaited_mark next_timer_queue " +
+			"monotonic_timer_count deferred_walk_count overdue_transaction_count cancellation_count"},
+		{&enginepb.Deployment{}, &exportpb.Deployment{}, "paused open_transaction_count held_transaction_count"},
+		{&enginepb.Restoration{}, &exportpb.Restoration{}, "predecessors"},
+		{&enginepb.HeldEndpoint{}, &exportpb.HeldEndpoint{}, ""},
+		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending cancellation deadlock_check deadline_extensions"},
+		{&enginepb.PendingOperation{}, &exportpb.PendingOperation{}, "claimed monotonic_timeout_time"},
+		{&enginepb.StoredMessage{}, &exportpb.Message{}, "content listed origin_sequence sequence_offset waking is_prepared awaits_owner retention"},
+	} {
+		fields := test.record.ProtoReflect().Descriptor().Fields()
+		hasRowField := func(name protoreflect.Name) bool {
+			return test.row.ProtoReflect().Descriptor().Fields().ByName(name) != nil
+		}
+		for index := range fields.Len() {
+			if field := fields.Get(index); !hasRowField(field.Name()) && !slices.Contains(strings.Fields(test.exceptions), string(field.Name())) {
+				t.Errorf("export.proto lacks %s", field.FullName())
+			}
+		}
+	}
+}
+
+func TestDrainStopsStepsAndTimersUntilItsTimeout(t *testing.T) {
+	c := newPlacementCluster(t, 1)
+	id, state := c.runBody(0, newReceiverBody(keyspace.Channel, "key", time.Second, "timeout")), c.states[0]
+	c.next[0].PhaseChange = &enginepb.PhaseChange{Phase: PhaseDraining, Attempt: 1, Timeout: 10 * second}
+	c.advanceTime(9 * time.Second)
+	c.requireOutcome(id, "")
+	c.requireOutcome(c.runBody(0, newCreditBody(1, "key")), "")
+	c.advanceTime(2 * time.Second)
+	c.requireOutcome(id, "committed")
+	for index, step := range []struct {
+		phase     enginepb.UpgradePhase
+		attempt   uint64
+		isApplied bool
+	}{
+		{PhaseSealed, 1, false}, {PhaseDraining, 1, false}, {PhaseSealed, 2, false}, {PhaseDraining, 2, true}, {PhaseCommitted, 2, false},
+		{PhaseSealed, 2, true}, {PhaseServing, 1, false}, {PhaseCommitted, 2, true}, {PhaseServing, 2, false}, {PhaseDraining, 3, false},
+	} {
+		change := &enginepb.PhaseChange{Phase: step.phase, Attempt: step.attempt}
+		if isApplied := state.ApplyPhaseChange(&enginepb.Entry{PhaseChange: change}); isApplied != step.isApplied {
+			t.Fatalf("change %d has isApplied=%t, expected %t", index, isApplied, step.isApplied)
+		}
+	}
+}
