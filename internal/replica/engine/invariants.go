@@ -216,13 +216,13 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 			}
 			s.scans = scanState{remainingSeekCount: math.MaxInt}
 			m, _, _ := s.findMessage(p, h, &selected, 0)
-			if m == nil || (m.Number < h.position && s.hasExpired(m)) {
+			if m == nil || h.isScanning() || (m.Number < h.position && s.hasExpired(m)) {
 				continue // A monotonic timer may have ended the TTL before the wait began.
 			}
 			m, _, _ = s.findEarliestOnAddress(p, h, h.appendCases(nil), selected.address)
 			isDelayed := m.isFenceFor(p) || hasKey(&s.keyFlags, s.getCaseKey(&selected)) ||
 				(!m.isCopy() && s.findCompetitor(h, m) != 0)
-			c.requireCondition(s.wakeUps.GetCount() > 0 || h.isScanning() || isDelayed,
+			c.requireCondition(s.wakeUps.GetCount() > 0 || isDelayed,
 				"reference %#x waits although %s has a message for it", p.getReference(),
 				describeAddress(selected.address))
 		}
