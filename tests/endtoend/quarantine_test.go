@@ -1,0 +1,123 @@
+package endtoend
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
+)
+
+// orderAccess mirrors the input of testdata/orders.
+type orderAccess struct {
+	Key     string
+	Length  int
+	Padding []byte
+}
+
+// writeAndHoldOrder writes values of the given lengths, and returns the IDs of one suspended reader in each group.
+func (h conversionHarness) writeAndHoldOrder(key string, lengths ...int) (readerIDs []string) {
+	for _, length := range lengths {
+		h.startTransaction(fmt.Sprint(key, length), "access", orderAccess{Key: key, Length: length})
+		h.requireOutcome(fmt.Sprint(key, length), "")
+	}
+	groupCount := len(h.cluster.GetTopology().Groups)
+	for home := range groupCount {
+		id := "reader-" + key
+		for keyspace.GetHome(id, groupCount) != home {
+			id += "x"
+		}
+		h.startTransaction(id, "hold", orderAccess{Key: key})
+		h.waitUntil("the reader sleeps", func() bool {
+			description, err := h.client.DescribeTransaction(h.ctx, id)
+			return err == nil && slices.Contains(description.Summary.WaitsFor, reprisev1.WaitKind_WAIT_KIND_SLEEP)
+		})
+		readerIDs = append(readerIDs, id)
+	}
+	return readerIDs
+}
+
+func (h *harness) requireQuarantine(expectedNames ...string) {
+	h.Helper()
+	items, err := h.client.ListQuarantine(h.ctx)
+	h.requireNoError(err)
+	var names []string
+	for _, item := range items {
+		names = append(names, item.Key.GetKey()+item.TransactionId)
+	}
+	slices.Sort(names)
+	if !slices.Equal(names, slices.Sorted(slices.Values(expectedNames))) {
+		h.Fatalf("the quarantine has %q, expected %q", names, expectedNames)
+	}
+}
+
+func TestLostValuesOfFormat3GiveNoWrongResult(t *testing.T) {
+	t.Parallel()
+	config := localcluster.Config{GroupCount: 2}
+	config.Settings.SnapshotLogBytes = 256 << 10
+	h := startEarlierCluster(t, previousrelease.Version3, config, "orders")
+	earlier, nodes := upgradeHarness{harness: h.harness}, h.cluster.GetTopology().ListNodeIDs()
+
+	// That release loses a value that shrinks and grows again. A log proves the lost value, but a snapshot does not.
+	h.writeAndHoldOrder("intact", 200)
+	snapshotReaders := h.writeAndHoldOrder("in-snapshot", 300, 10, 200)
+	for slices.ContainsFunc(nodes, func(id platform.NodeID) bool { return earlier.getStatus(id).SnapshotIndex == 0 }) {
+		id, padding := rand.Text(), make([]byte, 16<<10)
+		_, _ = rand.Read(padding)
+		h.startTransaction(id, "access", orderAccess{Key: id, Padding: padding})
+		h.requireOutcome(id, "")
+	}
+	logReaders := h.writeAndHoldOrder("in-log", 300, 10, 200)
+	backupDirectory := earlier.createBackupWith(h.previousPath)
+
+	h.requireNoError(h.cluster.Restart(platform.NodeID{Slot: 4}))
+	h.waitUntil("the bridge refuses its peers", func() bool { return earlier.countLogText("runs the release of format version 3") > 0 })
+	for _, id := range nodes {
+		h.requireNoError(h.cluster.Kill(id))
+	}
+	h.requireNoError(h.cluster.Recover())
+	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
+	h.requireCommand(false, "paused for the upgrade", "cluster", "status")
+	h.requireCommand(true, "1 keys are quarantined, and 4 transactions are held", "cluster", "upgrade", "--to=5")
+	h.requireQuarantine(slices.Concat(snapshotReaders, logReaders, []string{"in-snapshot"})...)
+	h.requireCommand(false, "reprise quarantine list", "cluster", "status")
+	h.requireCommand(true, "Quarantined: 5", "quarantine", "list")
+	h.requireCommand(true, "reprise quarantine", "tx", "describe", logReaders[0])
+	h.requireCommand(true, strings.Repeat("x", 200), "tx", "read", "--map", "orders", "in-log")
+	_, err := h.client.Read(h.ctx, client.ReadKey{Map: "orders", Key: "in-snapshot"})
+	h.requireErrorCode(err, client.ErrDataLoss, "in-snapshot")
+
+	h.startTransaction("later", "access", orderAccess{Key: "in-snapshot"})
+	setValue := []string{"quarantine", "set", "--map=orders", "in-snapshot", `--value="right"`}
+	h.requireCommand(false, "holds its lock", setValue...)
+	h.requireCommand(false, "exactly one of value, delete and keep", append(setValue, "--keep")...)
+	for _, id := range snapshotReaders {
+		h.requireCommand(true, "", "tx", "terminate", id)
+		h.requireOutcome(id, abortcode.Terminated)
+	}
+	for _, id := range logReaders {
+		h.requireCommand(true, "has ended", "quarantine", "release", id)
+	}
+	h.requireCommand(true, "has ended", setValue...)
+	h.requireCommand(false, "is not quarantined", setValue...)
+	var readLength int
+	h.requireNoError(h.requireOutcome("later", "").Result.Decode(&readLength))
+	if readLength != len("right") {
+		t.Errorf("the waiting program has read %d bytes, expected the operator's value", readLength)
+	}
+	h.requireQuarantine()
+	h.cluster.Stop()
+
+	// The history of a backup proves both values.
+	restored, _ := startRestoredCluster(t, backupDirectory, config)
+	restored.requireQuarantine(slices.Concat(snapshotReaders, logReaders)...)
+	restored.requireCommand(true, strings.Repeat("x", 200), "tx", "read", "--map", "orders", "in-snapshot")
+}
