@@ -449,10 +449,8 @@ type ScanTransactionsResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions []*TransactionSummary  `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// The position of each transaction, and one more for the rest of the scan.
-	Positions    []*ScanPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	ScannedCount uint64          `protobuf:"varint,3,opt,name=scanned_count,json=scannedCount,proto3" json:"scanned_count,omitempty"`
-	// With TransactionFilter.has_wrong_read, the caller compares these reads of the transactions with their owners' values.
-	LockedReads   []*LockedRead `protobuf:"bytes,4,rep,name=locked_reads,json=lockedReads,proto3" json:"locked_reads,omitempty"`
+	Positions     []*ScanPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	ScannedCount  uint64          `protobuf:"varint,3,opt,name=scanned_count,json=scannedCount,proto3" json:"scanned_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,191 +506,6 @@ func (x *ScanTransactionsResponse) GetScannedCount() uint64 {
 	return 0
 }
 
-func (x *ScanTransactionsResponse) GetLockedReads() []*LockedRead {
-	if x != nil {
-		return x.LockedReads
-	}
-	return nil
-}
-
-// LockedRead is the choice of a granted lock.
-type LockedRead struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The transaction's number in its home group.
-	Number    uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Operation uint32 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
-	// The XXH3 hash of the recorded value.
-	ValueHash uint64 `protobuf:"varint,3,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
-	// An index of ScanTransactionsResponse.transactions.
-	TransactionIndex uint32 `protobuf:"varint,4,opt,name=transaction_index,json=transactionIndex,proto3" json:"transaction_index,omitempty"`
-	// The transaction's participants. The record does not name the owner among them.
-	Participants  []uint32 `protobuf:"varint,5,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LockedRead) Reset() {
-	*x = LockedRead{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LockedRead) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LockedRead) ProtoMessage() {}
-
-func (x *LockedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LockedRead.ProtoReflect.Descriptor instead.
-func (*LockedRead) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *LockedRead) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *LockedRead) GetOperation() uint32 {
-	if x != nil {
-		return x.Operation
-	}
-	return 0
-}
-
-func (x *LockedRead) GetValueHash() uint64 {
-	if x != nil {
-		return x.ValueHash
-	}
-	return 0
-}
-
-func (x *LockedRead) GetTransactionIndex() uint32 {
-	if x != nil {
-		return x.TransactionIndex
-	}
-	return 0
-}
-
-func (x *LockedRead) GetParticipants() []uint32 {
-	if x != nil {
-		return x.Participants
-	}
-	return nil
-}
-
-type CompareLockedReadsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HomeGroup     uint32                 `protobuf:"varint,1,opt,name=home_group,json=homeGroup,proto3" json:"home_group,omitempty"`
-	Reads         []*LockedRead          `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CompareLockedReadsRequest) Reset() {
-	*x = CompareLockedReadsRequest{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CompareLockedReadsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CompareLockedReadsRequest) ProtoMessage() {}
-
-func (x *CompareLockedReadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CompareLockedReadsRequest.ProtoReflect.Descriptor instead.
-func (*CompareLockedReadsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *CompareLockedReadsRequest) GetHomeGroup() uint32 {
-	if x != nil {
-		return x.HomeGroup
-	}
-	return 0
-}
-
-func (x *CompareLockedReadsRequest) GetReads() []*LockedRead {
-	if x != nil {
-		return x.Reads
-	}
-	return nil
-}
-
-type CompareLockedReadsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The transaction_index of each read whose value differs.
-	TransactionIndexes []uint32 `protobuf:"varint,1,rep,packed,name=transaction_indexes,json=transactionIndexes,proto3" json:"transaction_indexes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *CompareLockedReadsResponse) Reset() {
-	*x = CompareLockedReadsResponse{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CompareLockedReadsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CompareLockedReadsResponse) ProtoMessage() {}
-
-func (x *CompareLockedReadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CompareLockedReadsResponse.ProtoReflect.Descriptor instead.
-func (*CompareLockedReadsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *CompareLockedReadsResponse) GetTransactionIndexes() []uint32 {
-	if x != nil {
-		return x.TransactionIndexes
-	}
-	return nil
-}
-
 // TransactionListCursor is the content of the cursor of ListTransactions.
 type TransactionListCursor struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -708,7 +521,7 @@ type TransactionListCursor struct {
 
 func (x *TransactionListCursor) Reset() {
 	*x = TransactionListCursor{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[12]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +533,7 @@ func (x *TransactionListCursor) String() string {
 func (*TransactionListCursor) ProtoMessage() {}
 
 func (x *TransactionListCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[12]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +546,7 @@ func (x *TransactionListCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionListCursor.ProtoReflect.Descriptor instead.
 func (*TransactionListCursor) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransactionListCursor) GetVersion() uint32 {
@@ -782,7 +595,7 @@ type OpenExportRequest struct {
 
 func (x *OpenExportRequest) Reset() {
 	*x = OpenExportRequest{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[13]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +607,7 @@ func (x *OpenExportRequest) String() string {
 func (*OpenExportRequest) ProtoMessage() {}
 
 func (x *OpenExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[13]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +620,7 @@ func (x *OpenExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenExportRequest.ProtoReflect.Descriptor instead.
 func (*OpenExportRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenExportRequest) GetId() uint64 {
@@ -833,7 +646,7 @@ type OpenExportResponse struct {
 
 func (x *OpenExportResponse) Reset() {
 	*x = OpenExportResponse{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[14]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +658,7 @@ func (x *OpenExportResponse) String() string {
 func (*OpenExportResponse) ProtoMessage() {}
 
 func (x *OpenExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[14]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +671,7 @@ func (x *OpenExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenExportResponse.ProtoReflect.Descriptor instead.
 func (*OpenExportResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpenExportResponse) GetClock() int64 {
@@ -880,7 +693,7 @@ type ReadExportRequest struct {
 
 func (x *ReadExportRequest) Reset() {
 	*x = ReadExportRequest{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[15]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +705,7 @@ func (x *ReadExportRequest) String() string {
 func (*ReadExportRequest) ProtoMessage() {}
 
 func (x *ReadExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[15]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +718,7 @@ func (x *ReadExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadExportRequest.ProtoReflect.Descriptor instead.
 func (*ReadExportRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadExportRequest) GetId() uint64 {
@@ -942,7 +755,7 @@ type ReadExportResponse struct {
 
 func (x *ReadExportResponse) Reset() {
 	*x = ReadExportResponse{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[16]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +767,7 @@ func (x *ReadExportResponse) String() string {
 func (*ReadExportResponse) ProtoMessage() {}
 
 func (x *ReadExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[16]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +780,7 @@ func (x *ReadExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadExportResponse.ProtoReflect.Descriptor instead.
 func (*ReadExportResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadExportResponse) GetValues() []*CounterValue {
@@ -1000,7 +813,7 @@ type CloseExportRequest struct {
 
 func (x *CloseExportRequest) Reset() {
 	*x = CloseExportRequest{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[17]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +825,7 @@ func (x *CloseExportRequest) String() string {
 func (*CloseExportRequest) ProtoMessage() {}
 
 func (x *CloseExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[17]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +838,7 @@ func (x *CloseExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseExportRequest.ProtoReflect.Descriptor instead.
 func (*CloseExportRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloseExportRequest) GetId() uint64 {
@@ -1043,7 +856,7 @@ type CloseExportResponse struct {
 
 func (x *CloseExportResponse) Reset() {
 	*x = CloseExportResponse{}
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[18]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +868,7 @@ func (x *CloseExportResponse) String() string {
 func (*CloseExportResponse) ProtoMessage() {}
 
 func (x *CloseExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_group_inspection_proto_msgTypes[18]
+	mi := &file_reprise_v1_group_inspection_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +881,7 @@ func (x *CloseExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseExportResponse.ProtoReflect.Descriptor instead.
 func (*CloseExportResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_group_inspection_proto_rawDescGZIP(), []int{15}
 }
 
 var File_reprise_v1_group_inspection_proto protoreflect.FileDescriptor
@@ -1101,26 +914,11 @@ const file_reprise_v1_group_inspection_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x1d.reprise.v1.TransactionFilterR\x06filter\x12\x1a\n" +
 	"\bfinished\x18\x02 \x01(\bR\bfinished\x124\n" +
 	"\bposition\x18\x03 \x01(\v2\x18.reprise.v1.ScanPositionR\bposition\x12\x1b\n" +
-	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"\xf6\x01\n" +
+	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"\xbb\x01\n" +
 	"\x18ScanTransactionsResponse\x12B\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1e.reprise.v1.TransactionSummaryR\ftransactions\x126\n" +
 	"\tpositions\x18\x02 \x03(\v2\x18.reprise.v1.ScanPositionR\tpositions\x12#\n" +
-	"\rscanned_count\x18\x03 \x01(\x04R\fscannedCount\x129\n" +
-	"\flocked_reads\x18\x04 \x03(\v2\x16.reprise.v1.LockedReadR\vlockedReads\"\xb2\x01\n" +
-	"\n" +
-	"LockedRead\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\rR\toperation\x12\x1d\n" +
-	"\n" +
-	"value_hash\x18\x03 \x01(\x04R\tvalueHash\x12+\n" +
-	"\x11transaction_index\x18\x04 \x01(\rR\x10transactionIndex\x12\"\n" +
-	"\fparticipants\x18\x05 \x03(\rR\fparticipants\"h\n" +
-	"\x19CompareLockedReadsRequest\x12\x1d\n" +
-	"\n" +
-	"home_group\x18\x01 \x01(\rR\thomeGroup\x12,\n" +
-	"\x05reads\x18\x02 \x03(\v2\x16.reprise.v1.LockedReadR\x05reads\"M\n" +
-	"\x1aCompareLockedReadsResponse\x12/\n" +
-	"\x13transaction_indexes\x18\x01 \x03(\rR\x12transactionIndexes\"\xd5\x01\n" +
+	"\rscanned_count\x18\x03 \x01(\x04R\fscannedCount\"\xd5\x01\n" +
 	"\x15TransactionListCursor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vfilter_hash\x18\x02 \x01(\x04R\n" +
@@ -1172,7 +970,7 @@ func file_reprise_v1_group_inspection_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_group_inspection_proto_rawDescData
 }
 
-var file_reprise_v1_group_inspection_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_reprise_v1_group_inspection_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_reprise_v1_group_inspection_proto_goTypes = []any{
 	(*InspectHomeResponse)(nil),         // 0: reprise.v1.InspectHomeResponse
 	(*ReplayWaitsResponse)(nil),         // 1: reprise.v1.ReplayWaitsResponse
@@ -1183,62 +981,57 @@ var file_reprise_v1_group_inspection_proto_goTypes = []any{
 	(*ScanPosition)(nil),                // 6: reprise.v1.ScanPosition
 	(*ScanTransactionsRequest)(nil),     // 7: reprise.v1.ScanTransactionsRequest
 	(*ScanTransactionsResponse)(nil),    // 8: reprise.v1.ScanTransactionsResponse
-	(*LockedRead)(nil),                  // 9: reprise.v1.LockedRead
-	(*CompareLockedReadsRequest)(nil),   // 10: reprise.v1.CompareLockedReadsRequest
-	(*CompareLockedReadsResponse)(nil),  // 11: reprise.v1.CompareLockedReadsResponse
-	(*TransactionListCursor)(nil),       // 12: reprise.v1.TransactionListCursor
-	(*OpenExportRequest)(nil),           // 13: reprise.v1.OpenExportRequest
-	(*OpenExportResponse)(nil),          // 14: reprise.v1.OpenExportResponse
-	(*ReadExportRequest)(nil),           // 15: reprise.v1.ReadExportRequest
-	(*ReadExportResponse)(nil),          // 16: reprise.v1.ReadExportResponse
-	(*CloseExportRequest)(nil),          // 17: reprise.v1.CloseExportRequest
-	(*CloseExportResponse)(nil),         // 18: reprise.v1.CloseExportResponse
-	(*TransactionDescription)(nil),      // 19: reprise.v1.TransactionDescription
-	(*TransactionWait)(nil),             // 20: reprise.v1.TransactionWait
-	(*ParticipantDescription)(nil),      // 21: reprise.v1.ParticipantDescription
-	(*TransactionFilter)(nil),           // 22: reprise.v1.TransactionFilter
-	(*TransactionSummary)(nil),          // 23: reprise.v1.TransactionSummary
-	(*CounterValue)(nil),                // 24: reprise.v1.CounterValue
-	(*DescribeTransactionRequest)(nil),  // 25: reprise.v1.DescribeTransactionRequest
-	(*ListReservationsRequest)(nil),     // 26: reprise.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),    // 27: reprise.v1.ListReservationsResponse
+	(*TransactionListCursor)(nil),       // 9: reprise.v1.TransactionListCursor
+	(*OpenExportRequest)(nil),           // 10: reprise.v1.OpenExportRequest
+	(*OpenExportResponse)(nil),          // 11: reprise.v1.OpenExportResponse
+	(*ReadExportRequest)(nil),           // 12: reprise.v1.ReadExportRequest
+	(*ReadExportResponse)(nil),          // 13: reprise.v1.ReadExportResponse
+	(*CloseExportRequest)(nil),          // 14: reprise.v1.CloseExportRequest
+	(*CloseExportResponse)(nil),         // 15: reprise.v1.CloseExportResponse
+	(*TransactionDescription)(nil),      // 16: reprise.v1.TransactionDescription
+	(*TransactionWait)(nil),             // 17: reprise.v1.TransactionWait
+	(*ParticipantDescription)(nil),      // 18: reprise.v1.ParticipantDescription
+	(*TransactionFilter)(nil),           // 19: reprise.v1.TransactionFilter
+	(*TransactionSummary)(nil),          // 20: reprise.v1.TransactionSummary
+	(*CounterValue)(nil),                // 21: reprise.v1.CounterValue
+	(*DescribeTransactionRequest)(nil),  // 22: reprise.v1.DescribeTransactionRequest
+	(*ListReservationsRequest)(nil),     // 23: reprise.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),    // 24: reprise.v1.ListReservationsResponse
 }
 var file_reprise_v1_group_inspection_proto_depIdxs = []int32{
-	19, // 0: reprise.v1.InspectHomeResponse.description:type_name -> reprise.v1.TransactionDescription
-	20, // 1: reprise.v1.ReplayWaitsResponse.waits:type_name -> reprise.v1.TransactionWait
-	21, // 2: reprise.v1.InspectParticipantResponse.participant:type_name -> reprise.v1.ParticipantDescription
-	20, // 3: reprise.v1.InspectParticipantResponse.waits:type_name -> reprise.v1.TransactionWait
-	22, // 4: reprise.v1.ScanTransactionsRequest.filter:type_name -> reprise.v1.TransactionFilter
+	16, // 0: reprise.v1.InspectHomeResponse.description:type_name -> reprise.v1.TransactionDescription
+	17, // 1: reprise.v1.ReplayWaitsResponse.waits:type_name -> reprise.v1.TransactionWait
+	18, // 2: reprise.v1.InspectParticipantResponse.participant:type_name -> reprise.v1.ParticipantDescription
+	17, // 3: reprise.v1.InspectParticipantResponse.waits:type_name -> reprise.v1.TransactionWait
+	19, // 4: reprise.v1.ScanTransactionsRequest.filter:type_name -> reprise.v1.TransactionFilter
 	6,  // 5: reprise.v1.ScanTransactionsRequest.position:type_name -> reprise.v1.ScanPosition
-	23, // 6: reprise.v1.ScanTransactionsResponse.transactions:type_name -> reprise.v1.TransactionSummary
+	20, // 6: reprise.v1.ScanTransactionsResponse.transactions:type_name -> reprise.v1.TransactionSummary
 	6,  // 7: reprise.v1.ScanTransactionsResponse.positions:type_name -> reprise.v1.ScanPosition
-	9,  // 8: reprise.v1.ScanTransactionsResponse.locked_reads:type_name -> reprise.v1.LockedRead
-	9,  // 9: reprise.v1.CompareLockedReadsRequest.reads:type_name -> reprise.v1.LockedRead
-	6,  // 10: reprise.v1.TransactionListCursor.positions:type_name -> reprise.v1.ScanPosition
-	24, // 11: reprise.v1.ReadExportResponse.values:type_name -> reprise.v1.CounterValue
-	25, // 12: reprise.v1.GroupInspectionService.InspectHome:input_type -> reprise.v1.DescribeTransactionRequest
-	25, // 13: reprise.v1.GroupInspectionService.ReplayWaits:input_type -> reprise.v1.DescribeTransactionRequest
-	2,  // 14: reprise.v1.GroupInspectionService.InspectParticipant:input_type -> reprise.v1.InspectParticipantRequest
-	4,  // 15: reprise.v1.GroupInspectionService.ResolveTransactions:input_type -> reprise.v1.ResolveTransactionsRequest
-	7,  // 16: reprise.v1.GroupInspectionService.ScanTransactions:input_type -> reprise.v1.ScanTransactionsRequest
-	26, // 17: reprise.v1.GroupInspectionService.ScanReservations:input_type -> reprise.v1.ListReservationsRequest
-	13, // 18: reprise.v1.GroupInspectionService.OpenExport:input_type -> reprise.v1.OpenExportRequest
-	15, // 19: reprise.v1.GroupInspectionService.ReadExport:input_type -> reprise.v1.ReadExportRequest
-	17, // 20: reprise.v1.GroupInspectionService.CloseExport:input_type -> reprise.v1.CloseExportRequest
-	0,  // 21: reprise.v1.GroupInspectionService.InspectHome:output_type -> reprise.v1.InspectHomeResponse
-	1,  // 22: reprise.v1.GroupInspectionService.ReplayWaits:output_type -> reprise.v1.ReplayWaitsResponse
-	3,  // 23: reprise.v1.GroupInspectionService.InspectParticipant:output_type -> reprise.v1.InspectParticipantResponse
-	5,  // 24: reprise.v1.GroupInspectionService.ResolveTransactions:output_type -> reprise.v1.ResolveTransactionsResponse
-	8,  // 25: reprise.v1.GroupInspectionService.ScanTransactions:output_type -> reprise.v1.ScanTransactionsResponse
-	27, // 26: reprise.v1.GroupInspectionService.ScanReservations:output_type -> reprise.v1.ListReservationsResponse
-	14, // 27: reprise.v1.GroupInspectionService.OpenExport:output_type -> reprise.v1.OpenExportResponse
-	16, // 28: reprise.v1.GroupInspectionService.ReadExport:output_type -> reprise.v1.ReadExportResponse
-	18, // 29: reprise.v1.GroupInspectionService.CloseExport:output_type -> reprise.v1.CloseExportResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 8: reprise.v1.TransactionListCursor.positions:type_name -> reprise.v1.ScanPosition
+	21, // 9: reprise.v1.ReadExportResponse.values:type_name -> reprise.v1.CounterValue
+	22, // 10: reprise.v1.GroupInspectionService.InspectHome:input_type -> reprise.v1.DescribeTransactionRequest
+	22, // 11: reprise.v1.GroupInspectionService.ReplayWaits:input_type -> reprise.v1.DescribeTransactionRequest
+	2,  // 12: reprise.v1.GroupInspectionService.InspectParticipant:input_type -> reprise.v1.InspectParticipantRequest
+	4,  // 13: reprise.v1.GroupInspectionService.ResolveTransactions:input_type -> reprise.v1.ResolveTransactionsRequest
+	7,  // 14: reprise.v1.GroupInspectionService.ScanTransactions:input_type -> reprise.v1.ScanTransactionsRequest
+	23, // 15: reprise.v1.GroupInspectionService.ScanReservations:input_type -> reprise.v1.ListReservationsRequest
+	10, // 16: reprise.v1.GroupInspectionService.OpenExport:input_type -> reprise.v1.OpenExportRequest
+	12, // 17: reprise.v1.GroupInspectionService.ReadExport:input_type -> reprise.v1.ReadExportRequest
+	14, // 18: reprise.v1.GroupInspectionService.CloseExport:input_type -> reprise.v1.CloseExportRequest
+	0,  // 19: reprise.v1.GroupInspectionService.InspectHome:output_type -> reprise.v1.InspectHomeResponse
+	1,  // 20: reprise.v1.GroupInspectionService.ReplayWaits:output_type -> reprise.v1.ReplayWaitsResponse
+	3,  // 21: reprise.v1.GroupInspectionService.InspectParticipant:output_type -> reprise.v1.InspectParticipantResponse
+	5,  // 22: reprise.v1.GroupInspectionService.ResolveTransactions:output_type -> reprise.v1.ResolveTransactionsResponse
+	8,  // 23: reprise.v1.GroupInspectionService.ScanTransactions:output_type -> reprise.v1.ScanTransactionsResponse
+	24, // 24: reprise.v1.GroupInspectionService.ScanReservations:output_type -> reprise.v1.ListReservationsResponse
+	11, // 25: reprise.v1.GroupInspectionService.OpenExport:output_type -> reprise.v1.OpenExportResponse
+	13, // 26: reprise.v1.GroupInspectionService.ReadExport:output_type -> reprise.v1.ReadExportResponse
+	15, // 27: reprise.v1.GroupInspectionService.CloseExport:output_type -> reprise.v1.CloseExportResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_group_inspection_proto_init() }
@@ -1253,7 +1046,7 @@ func file_reprise_v1_group_inspection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_group_inspection_proto_rawDesc), len(file_reprise_v1_group_inspection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

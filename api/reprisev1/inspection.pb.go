@@ -1634,10 +1634,7 @@ type TransactionFilter struct {
 	// Home groups.
 	Groups []uint32 `protobuf:"varint,9,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// Transactions that are open after their deadline.
-	Overdue bool `protobuf:"varint,20,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// Open transactions from before format version 4 that hold the lock of a map entry, and have read another value
-	// than its committed one. Every group must have format version 4, because earlier releases ignore this field.
-	HasWrongRead  bool `protobuf:"varint,10,opt,name=has_wrong_read,json=hasWrongRead,proto3" json:"has_wrong_read,omitempty"`
+	Overdue       bool `protobuf:"varint,20,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1738,13 +1735,6 @@ func (x *TransactionFilter) GetGroups() []uint32 {
 func (x *TransactionFilter) GetOverdue() bool {
 	if x != nil {
 		return x.Overdue
-	}
-	return false
-}
-
-func (x *TransactionFilter) GetHasWrongRead() bool {
-	if x != nil {
-		return x.HasWrongRead
 	}
 	return false
 }
@@ -2443,7 +2433,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1f\n" +
 	"\vtime_micros\x18\x03 \x01(\x03R\n" +
 	"timeMicros\x12\x1c\n" +
-	"\tscheduled\x18\x04 \x01(\bR\tscheduled\"\xb4\x03\n" +
+	"\tscheduled\x18\x04 \x01(\bR\tscheduled\"\x94\x03\n" +
 	"\x11TransactionFilter\x128\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1c.reprise.v1.TransactionStateR\bstatuses\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2457,9 +2447,8 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x15started_before_micros\x18\a \x01(\x03R\x13startedBeforeMicros\x121\n" +
 	"\twaits_for\x18\b \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\x12\x16\n" +
 	"\x06groups\x18\t \x03(\rR\x06groups\x12\x18\n" +
-	"\aoverdue\x18\x14 \x01(\bR\aoverdue\x12$\n" +
-	"\x0ehas_wrong_read\x18\n" +
-	" \x01(\bR\fhasWrongRead\"\x85\x01\n" +
+	"\aoverdue\x18\x14 \x01(\bR\aoverdueJ\x04\b\n" +
+	"\x10\v\"\x85\x01\n" +
 	"\x17ListTransactionsRequest\x125\n" +
 	"\x06filter\x18\x01 \x01(\v2\x1d.reprise.v1.TransactionFilterR\x06filter\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x16\n" +

@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
+	"github.com/gendry-freight/reprise/internal/format/exportfile"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
@@ -46,11 +47,16 @@ type conversionHeader struct{ Attempt, StateHash uint64 }
 // ErrNeedsBridge means that the data directory, or the cluster that it has to join, has an earlier format version.
 var ErrNeedsBridge = errors.New("the data has an earlier format version")
 
-// ConvertState stores the state of the exportfile rows in directory, and returns its hash.
+// ConvertState stores the state of the exportfile rows in a subdirectory of a data directory, and returns its hash.
 func ConvertState(rows io.Reader, group, groupCount int, directory string) (stateHash uint64, err error) {
+	clusterID, err := consensus.ReadClusterID(disk.OS{}, filepath.Dir(directory))
+	if err != nil {
+		return 0, err
+	}
 	return replica.ImportState(replica.Config{
-		Self: platform.NodeID{Group: group}, GroupCount: groupCount, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,
-	}, rows, filepath.Join(directory, convertedStateName))
+		ClusterID: clusterID,
+		Self:      platform.NodeID{Group: group}, GroupCount: groupCount, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,
+	}, exportfile.BindSource(rows), filepath.Join(directory, convertedStateName))
 }
 
 // readUpgradeCommit returns nil if dataDirectory has no intact commitFile. The bridge then asks the cluster again.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -34,8 +33,7 @@ func TestPeerStatusExpires(t *testing.T) {
 	env, loop := newTestEnvironment()
 	statuses := newPeerStatuses(env)
 	statuses.recordStatus(0, &peerpb.Status{
-		MaxFormatVersion: formatversion.Latest,
-		Voter:            true, EchoedMonotonicTime: int64(loop.now - 5*time.Millisecond), EchoDelay: int64(time.Millisecond),
+		Voter: true, EchoedMonotonicTime: int64(loop.now - 5*time.Millisecond), EchoDelay: int64(time.Millisecond),
 	}, 0)
 	loop.now += statusTimeout
 	if member := statuses.describeMember(0); member != (attestation.Member{RoundTrip: 4 * time.Millisecond}) {

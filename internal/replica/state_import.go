@@ -2,24 +2,31 @@ package replica
 
 import (
 	"errors"
-	"io"
 	"path/filepath"
 
-	"github.com/gendry-freight/reprise/internal/format/exportfile"
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
-// ImportState converts an export file into the files of a snapshot, which it stores durably in stateDirectory. The state
-// depends only on rows. It uses config as LoadCheckpoint does.
-func ImportState(config Config, rows io.Reader, stateDirectory string) (stateHash uint64, err error) {
+// ImportState converts the batches of an export into the files of a snapshot, which it stores durably in stateDirectory. The state
+// depends only on them and on config.ClusterID. Otherwise it uses config as LoadCheckpoint does.
+func ImportState(config Config, readBatches func(add func(*exportpb.Batch) error) error, stateDirectory string) (stateHash uint64, err error) {
 	loader := newStateLoader(config)
 	machine, err := loader.loadState("")
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, loader.shutDownStores()) }()
-	err = machine.state.Import(func(add func(*exportpb.Batch) error) error { return exportfile.ReadBatches(rows, add) })
+	err = machine.state.Import(func(add func(*exportpb.Batch) error) error {
+		return readBatches(func(batch *exportpb.Batch) error {
+			// The first entry may abort a transaction, and list its idempotency keys. Earlier formats lack their input.
+			if configuration := batch.Header.GetConfiguration(); configuration != nil && configuration.ClusterId == "" {
+				configuration.ClusterId = clusterid.GetOrigin(config.ClusterID)
+			}
+			return add(batch)
+		})
+	})
 	if err != nil {
 		return 0, err
 	}

@@ -18,6 +18,7 @@ import (
 
 const (
 	frameHeaderBytes = 8
+	readAheadCount   = 4
 	// maxPreallocatedBytes limits what a damaged length can allocate.
 	maxPreallocatedBytes = 16 << 20
 )
@@ -47,8 +48,37 @@ func WriteBatches(destination io.Writer, produce func(add func(*exportpb.Batch) 
 	return err
 }
 
-// ReadBatches passes each batch of a file to visit, which may keep it.
+// ReadBatches passes each batch of a file to visit, which may keep it. Another goroutine decodes the following batches
+// meanwhile. After an error of visit, it may still read a few frames.
 func ReadBatches(source io.Reader, visit func(*exportpb.Batch) error) error {
+	batches, stopped := make(chan *exportpb.Batch, readAheadCount), make(chan struct{})
+	defer close(stopped)
+	var decodeErr error
+	go func() {
+		defer close(batches)
+		decodeErr = decodeBatches(source, func(batch *exportpb.Batch) error {
+			select {
+			case batches <- batch:
+				return nil
+			case <-stopped:
+				return io.ErrClosedPipe
+			}
+		})
+	}()
+	for batch := range batches {
+		if err := visit(batch); err != nil {
+			return err
+		}
+	}
+	return decodeErr
+}
+
+// BindSource returns ReadBatches with its first argument.
+func BindSource(source io.Reader) func(visit func(*exportpb.Batch) error) error {
+	return func(visit func(*exportpb.Batch) error) error { return ReadBatches(source, visit) }
+}
+
+func decodeBatches(source io.Reader, visit func(*exportpb.Batch) error) error {
 	for index := 0; ; index++ {
 		content, err := readFrame(source)
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

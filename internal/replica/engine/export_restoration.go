@@ -1,12 +1,18 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 func (s *State) exportRestorations() (rows []*exportpb.Restoration) {
-	for _, r := range s.ListRestorations() {
+	latest := s.root.Restoration
+	if latest == nil {
+		return nil
+	}
+	for _, r := range append(slices.Clip(latest.Predecessors), latest) {
 		row := &exportpb.Restoration{
 			BackupId: r.BackupId, BackupTime: r.BackupTime, HistorySequence: r.HistorySequence,
 			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId),

@@ -12,7 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -151,8 +153,9 @@ func TestRestoreInProgressSurvivesExportAndImport(t *testing.T) {
 	c := newCluster(t, 1)
 	c.startWithOperations("payment", &programpb.Operation{Kind: operationFetch, Endpoint: "bank"})
 	c.applyNext(0)
+	c.next[0].Reset() // The request stays unsent.
 	state, random := c.states[0], rand.New(rand.NewPCG(1, 1))
-	state.MarkRestored(&RestoreOptions{BackupID: "backup", BackupTime: c.time, OriginClusterID: "origin"})
+	state.MarkRestored(RestoreOptions{BackupID: "backup", BackupTime: c.time, OriginClusterID: "origin"})
 	state.root.Restoration.HeldEndpoints = []*enginepb.HeldEndpoint{{Name: "bank", BackupTime: 1}}
 	for _, set := range state.listRestoreSets() {
 		set.Insert(memory.Item{Key: random.Uint64(), Rank: random.Uint64(), Value: random.Uint64()})
@@ -168,6 +171,25 @@ func TestRestoreInProgressSurvivesExportAndImport(t *testing.T) {
 		})
 		c.requireLosslessConversion()
 	}
+}
+
+// Format version 2 has stored only the expiry time of a message. The bridge marks each TTL that may be the default.
+func TestMessageOfFormat2IsKeptForItsRecipientAndPrecedesLaterWaits(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		id := c.runBody(home, func(tx *reprise.Tx) error {
+			tx.Sleep(2 * limits.DefaultMessageTTL)
+			return newReceiverBody(keyspace.Channel, tx.ID(), 0, "sender")(tx)
+		})
+		c.sendMessage(keyspace.NewAddress(keyspace.Channel, "orders", id), "sender", limits.DefaultMessageTTL.Microseconds())
+		c.runUntilIdle()
+		c.convertStates(func(rows *exportpb.Batch) {
+			for _, row := range rows.Messages {
+				row.AcceptTime, row.HasDefaultTtl = 0, true
+			}
+		})
+		c.advanceTime(3 * limits.DefaultMessageTTL)
+		c.requireOutcome(id, "committed")
+	})
 }
 
 // A new field of the state needs a field of the same name in its row, or must be listed here as renamed or not durable.

@@ -123,6 +123,7 @@ func (s *State) importRows(batch *exportpb.Batch, formatVersion uint32) error {
 	applyEach(s, batch.Subscriptions, s.importSubscription)
 	applyEach(s, batch.Subscribers, s.importSubscriber)
 	applyEach(s, batch.ScheduledStarts, s.importScheduledStart)
+	applyEach(s, batch.RestoreItems, s.importRestoreItem)
 	s.endEntry()
 	return nil
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 func (s *State) importRestorations(rows []*exportpb.Restoration) {
@@ -10,11 +11,16 @@ func (s *State) importRestorations(rows []*exportpb.Restoration) {
 		s.root.Restoration = &enginepb.Restoration{
 			BackupId: row.BackupId, BackupTime: row.BackupTime, HistorySequence: row.HistorySequence, Predecessors: s.ListRestorations(),
 		}
-		if !row.HoldsTimers {
+		if restoration := s.root.Restoration; row.OriginClusterId != nil {
+			restoration.ResumptionTime, restoration.OriginClusterId = row.ResumptionTime, *row.OriginClusterId
+			for _, held := range row.HeldEndpoints {
+				restoration.HeldEndpoints = append(restoration.HeldEndpoints, &enginepb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime})
+			}
+		} else if !row.HoldsTimers {
 			s.root.Restoration.ResumptionTime = row.BackupTime // The timers of format versions 2 to 4 never lag once they run.
 		}
 	}
-	if s.AreTimersStopped() {
+	if len(rows) > 0 && rows[len(rows)-1].HoldsTimers {
 		s.holdNewEndpoints(nil, s.root.Configuration)
 	}
 }
@@ -31,4 +37,8 @@ func (s *State) importRestoreHolds(t *Transaction, row *exportpb.Transaction) {
 			s.holdSourceRequest(t, pending)
 		}
 	}
+}
+
+func (s *State) importRestoreItem(row *exportpb.RestoreItem) {
+	s.listRestoreSets()[row.Kind].Insert(memory.Item{Key: row.HighHash, Rank: row.LowHash, Value: row.BodyHash})
 }

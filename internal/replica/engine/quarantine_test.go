@@ -102,6 +102,7 @@ func TestQuarantinedTransactionSendsNothingAndOutlastsItsDeadline(t *testing.T) 
 	c.startWithOperations("payment", &programpb.Operation{Kind: operationFetch, Endpoint: "bank"})
 	c.completeWith()
 	c.applyNext(0)
+	c.next[0].Reset() // The request stays unsent.
 	c.importWithQuarantine(keyspace.NewAddress(keyspace.Map, "documents", "key"), "payment")
 	number, _ := c.states[0].FindTransactionNumber("payment")
 	tryClaim := func() bool {

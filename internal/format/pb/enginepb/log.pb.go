@@ -256,6 +256,7 @@ type Entry struct {
 	FormatVersion     uint32             `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	SchemaFingerprint uint32             `protobuf:"fixed32,200,opt,name=schema_fingerprint,json=schemaFingerprint,proto3" json:"schema_fingerprint,omitempty"`
 	QuarantineRelease *QuarantineRelease `protobuf:"bytes,201,opt,name=quarantine_release,json=quarantineRelease,proto3" json:"quarantine_release,omitempty"`
+	PhaseChange       *PhaseChange       `protobuf:"bytes,202,opt,name=phase_change,json=phaseChange,proto3" json:"phase_change,omitempty"`
 	Time              int64              `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// Set if time may lag: the latest that the true time can be. The deadlines, timeouts and TTLs that the entry
 	// sets count from it.
@@ -307,8 +308,6 @@ type Entry struct {
 	FetchAttesters uint32 `protobuf:"varint,35,opt,name=fetch_attesters,json=fetchAttesters,proto3" json:"fetch_attesters,omitempty"`
 	// The groups that are sent a barrier, unless one is unanswered. From format version 4.
 	BarrierGroups []uint32 `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
-	// From format version 4.
-	MessageRepair *MessageRepair `protobuf:"bytes,71,opt,name=message_repair,json=messageRepair,proto3" json:"message_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +359,13 @@ func (x *Entry) GetSchemaFingerprint() uint32 {
 func (x *Entry) GetQuarantineRelease() *QuarantineRelease {
 	if x != nil {
 		return x.QuarantineRelease
+	}
+	return nil
+}
+
+func (x *Entry) GetPhaseChange() *PhaseChange {
+	if x != nil {
+		return x.PhaseChange
 	}
 	return nil
 }
@@ -616,76 +622,6 @@ func (x *Entry) GetBarrierGroups() []uint32 {
 	return nil
 }
 
-func (x *Entry) GetMessageRepair() *MessageRepair {
-	if x != nil {
-		return x.MessageRepair
-	}
-	return nil
-}
-
-// MessageRepair gives stored messages of format version 2 the times at which the history has their receipts.
-type MessageRepair struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Sequences []uint64               `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	// Parallel to sequences.
-	AcceptTimes []int64 `protobuf:"varint,2,rep,packed,name=accept_times,json=acceptTimes,proto3" json:"accept_times,omitempty"`
-	// The leader has visited all such messages.
-	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MessageRepair) Reset() {
-	*x = MessageRepair{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MessageRepair) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MessageRepair) ProtoMessage() {}
-
-func (x *MessageRepair) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MessageRepair.ProtoReflect.Descriptor instead.
-func (*MessageRepair) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *MessageRepair) GetSequences() []uint64 {
-	if x != nil {
-		return x.Sequences
-	}
-	return nil
-}
-
-func (x *MessageRepair) GetAcceptTimes() []int64 {
-	if x != nil {
-		return x.AcceptTimes
-	}
-	return nil
-}
-
-func (x *MessageRepair) GetIsComplete() bool {
-	if x != nil {
-		return x.IsComplete
-	}
-	return false
-}
-
 // BackupCut makes the state before its entry the group's part of a backup. It is void unless epoch is above
 // the group's.
 type BackupCut struct {
@@ -699,7 +635,7 @@ type BackupCut struct {
 
 func (x *BackupCut) Reset() {
 	*x = BackupCut{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +647,7 @@ func (x *BackupCut) String() string {
 func (*BackupCut) ProtoMessage() {}
 
 func (x *BackupCut) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +660,7 @@ func (x *BackupCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCut.ProtoReflect.Descriptor instead.
 func (*BackupCut) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BackupCut) GetEpoch() uint64 {
@@ -755,7 +691,7 @@ type DeploymentChange struct {
 
 func (x *DeploymentChange) Reset() {
 	*x = DeploymentChange{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +703,7 @@ func (x *DeploymentChange) String() string {
 func (*DeploymentChange) ProtoMessage() {}
 
 func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +716,7 @@ func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentChange.ProtoReflect.Descriptor instead.
 func (*DeploymentChange) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DeploymentChange) GetDigest() []byte {
@@ -829,7 +765,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +777,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +790,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Migration) GetTransaction() uint64 {
@@ -919,7 +855,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +867,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +880,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Exclusion) GetSlot() uint32 {
@@ -979,7 +915,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +927,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +940,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Acknowledgment) GetGroup() uint32 {
@@ -1039,7 +975,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +987,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1000,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Start) GetId() string {
@@ -1134,7 +1070,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1082,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1095,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Message) GetContent() *MessageContent {
@@ -1217,7 +1153,7 @@ type MessageContent struct {
 
 func (x *MessageContent) Reset() {
 	*x = MessageContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1165,7 @@ func (x *MessageContent) String() string {
 func (*MessageContent) ProtoMessage() {}
 
 func (x *MessageContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1178,7 @@ func (x *MessageContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageContent.ProtoReflect.Descriptor instead.
 func (*MessageContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MessageContent) GetAddress() []byte {
@@ -1288,16 +1224,14 @@ type Chunk struct {
 	// Counts from 1 for each pair of groups.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// An encoded ChunkContent.
-	Content []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
-	// Frame.chunks_may_repeat, copied by the receiving leader.
-	MayRepeat     bool `protobuf:"varint,4,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	Content       []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1243,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1256,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetGroup() uint32 {
@@ -1346,13 +1280,6 @@ func (x *Chunk) GetContent() []byte {
 	return nil
 }
 
-func (x *Chunk) GetMayRepeat() bool {
-	if x != nil {
-		return x.MayRepeat
-	}
-	return false
-}
-
 type ChunkContent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's hybrid logical clock.
@@ -1364,7 +1291,7 @@ type ChunkContent struct {
 
 func (x *ChunkContent) Reset() {
 	*x = ChunkContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1303,7 @@ func (x *ChunkContent) String() string {
 func (*ChunkContent) ProtoMessage() {}
 
 func (x *ChunkContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1316,7 @@ func (x *ChunkContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkContent.ProtoReflect.Descriptor instead.
 func (*ChunkContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkContent) GetClock() int64 {
@@ -1452,7 +1379,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1391,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1404,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupMessage) GetKind() GroupMessageKind {
@@ -1615,7 +1542,7 @@ type DeadlockProbe struct {
 
 func (x *DeadlockProbe) Reset() {
 	*x = DeadlockProbe{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1554,7 @@ func (x *DeadlockProbe) String() string {
 func (*DeadlockProbe) ProtoMessage() {}
 
 func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1567,7 @@ func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockProbe.ProtoReflect.Descriptor instead.
 func (*DeadlockProbe) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeadlockProbe) GetWaits() []*LockWait {
@@ -1696,7 +1623,7 @@ type DeadlockWalk struct {
 
 func (x *DeadlockWalk) Reset() {
 	*x = DeadlockWalk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1635,7 @@ func (x *DeadlockWalk) String() string {
 func (*DeadlockWalk) ProtoMessage() {}
 
 func (x *DeadlockWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1648,7 @@ func (x *DeadlockWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockWalk.ProtoReflect.Descriptor instead.
 func (*DeadlockWalk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeadlockWalk) GetSeed() uint64 {
@@ -1807,7 +1734,7 @@ type LockWait struct {
 
 func (x *LockWait) Reset() {
 	*x = LockWait{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1746,7 @@ func (x *LockWait) String() string {
 func (*LockWait) ProtoMessage() {}
 
 func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1759,7 @@ func (x *LockWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
 func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockWait) GetHome() uint32 {
@@ -1883,7 +1810,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1822,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1835,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecipientQuery) GetMessage() uint64 {
@@ -1984,7 +1911,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +1923,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +1936,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -2093,7 +2020,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2032,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2045,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Failure) GetCode() string {
@@ -2145,7 +2072,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2084,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2097,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -2200,7 +2127,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2139,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2152,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -2270,7 +2197,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2209,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2222,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -2363,7 +2290,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2302,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2315,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Decision) GetTransaction() uint64 {
@@ -2423,11 +2350,12 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a reprise/program/v1/program.proto\"\x91\x10\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x8c\x10\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
-	"\x12quarantine_release\x18\xc9\x01 \x01(\v2$.reprise.engine.v1.QuarantineReleaseR\x11quarantineRelease\x12\x12\n" +
+	"\x12quarantine_release\x18\xc9\x01 \x01(\v2$.reprise.engine.v1.QuarantineReleaseR\x11quarantineRelease\x12B\n" +
+	"\fphase_change\x18\xca\x01 \x01(\v2\x1e.reprise.engine.v1.PhaseChangeR\vphaseChange\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vlatest_time\x18( \x01(\x03R\n" +
 	"latestTime\x12!\n" +
@@ -2472,13 +2400,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\vaudited_ids\x18\x1c \x03(\tR\n" +
 	"auditedIds\x12'\n" +
 	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\x12%\n" +
-	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x12G\n" +
-	"\x0emessage_repair\x18G \x01(\v2 .reprise.engine.v1.MessageRepairR\rmessageRepair\"q\n" +
-	"\rMessageRepair\x12\x1c\n" +
-	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12!\n" +
-	"\faccept_times\x18\x02 \x03(\x03R\vacceptTimes\x12\x1f\n" +
-	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"5\n" +
+	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xbd\x01\n" +
@@ -2528,13 +2450,11 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12=\n" +
 	"\n" +
 	"attributes\x18\x05 \x03(\v2\x1d.reprise.program.v1.AttributeR\n" +
-	"attributes\"r\n" +
+	"attributes\"S\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent\x12\x1d\n" +
-	"\n" +
-	"may_repeat\x18\x04 \x01(\bR\tmayRepeat\"a\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x91\x06\n" +
@@ -2697,34 +2617,34 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(DeploymentAction)(0),       // 0: reprise.engine.v1.DeploymentAction
 	(GroupMessageKind)(0),       // 1: reprise.engine.v1.GroupMessageKind
 	(*Entry)(nil),               // 2: reprise.engine.v1.Entry
-	(*MessageRepair)(nil),       // 3: reprise.engine.v1.MessageRepair
-	(*BackupCut)(nil),           // 4: reprise.engine.v1.BackupCut
-	(*DeploymentChange)(nil),    // 5: reprise.engine.v1.DeploymentChange
-	(*Migration)(nil),           // 6: reprise.engine.v1.Migration
-	(*Exclusion)(nil),           // 7: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),      // 8: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),               // 9: reprise.engine.v1.Start
-	(*Message)(nil),             // 10: reprise.engine.v1.Message
-	(*MessageContent)(nil),      // 11: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),               // 12: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),        // 13: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),        // 14: reprise.engine.v1.GroupMessage
-	(*DeadlockProbe)(nil),       // 15: reprise.engine.v1.DeadlockProbe
-	(*DeadlockWalk)(nil),        // 16: reprise.engine.v1.DeadlockWalk
-	(*LockWait)(nil),            // 17: reprise.engine.v1.LockWait
-	(*RecipientQuery)(nil),      // 18: reprise.engine.v1.RecipientQuery
-	(*TopicMessage)(nil),        // 19: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 20: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 21: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 22: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 23: reprise.engine.v1.Step
-	(*Decision)(nil),            // 24: reprise.engine.v1.Decision
-	(*QuarantineRelease)(nil),   // 25: reprise.engine.v1.QuarantineRelease
+	(*BackupCut)(nil),           // 3: reprise.engine.v1.BackupCut
+	(*DeploymentChange)(nil),    // 4: reprise.engine.v1.DeploymentChange
+	(*Migration)(nil),           // 5: reprise.engine.v1.Migration
+	(*Exclusion)(nil),           // 6: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),      // 7: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),               // 8: reprise.engine.v1.Start
+	(*Message)(nil),             // 9: reprise.engine.v1.Message
+	(*MessageContent)(nil),      // 10: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),               // 11: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),        // 12: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),        // 13: reprise.engine.v1.GroupMessage
+	(*DeadlockProbe)(nil),       // 14: reprise.engine.v1.DeadlockProbe
+	(*DeadlockWalk)(nil),        // 15: reprise.engine.v1.DeadlockWalk
+	(*LockWait)(nil),            // 16: reprise.engine.v1.LockWait
+	(*RecipientQuery)(nil),      // 17: reprise.engine.v1.RecipientQuery
+	(*TopicMessage)(nil),        // 18: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 19: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 20: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 21: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 22: reprise.engine.v1.Step
+	(*Decision)(nil),            // 23: reprise.engine.v1.Decision
+	(*QuarantineRelease)(nil),   // 24: reprise.engine.v1.QuarantineRelease
+	(*PhaseChange)(nil),         // 25: reprise.engine.v1.PhaseChange
 	(*FetchResolution)(nil),     // 26: reprise.engine.v1.FetchResolution
 	(*RestoreUpdate)(nil),       // 27: reprise.engine.v1.RestoreUpdate
 	(*ShardMap)(nil),            // 28: reprise.engine.v1.ShardMap
@@ -2739,47 +2659,47 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*WaitCheck)(nil),           // 37: reprise.engine.v1.WaitCheck
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	25, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
-	5,  // 1: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
-	7,  // 2: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
-	8,  // 3: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
-	9,  // 4: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
-	10, // 5: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
-	12, // 6: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	26, // 7: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
-	21, // 8: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	23, // 9: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
-	6,  // 10: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	22, // 11: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	24, // 12: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
-	4,  // 13: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	27, // 14: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
-	28, // 15: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	29, // 16: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	30, // 17: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	31, // 18: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	3,  // 19: reprise.engine.v1.Entry.message_repair:type_name -> reprise.engine.v1.MessageRepair
+	24, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
+	25, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
+	4,  // 2: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
+	6,  // 3: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
+	7,  // 4: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
+	8,  // 5: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
+	9,  // 6: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
+	11, // 7: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
+	26, // 8: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
+	20, // 9: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	22, // 10: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	5,  // 11: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
+	21, // 12: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	23, // 13: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	3,  // 14: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	27, // 15: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
+	28, // 16: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	29, // 17: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	30, // 18: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	31, // 19: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
 	32, // 20: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 21: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	23, // 22: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	11, // 23: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	22, // 22: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	10, // 23: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
 	33, // 24: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	14, // 25: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	13, // 25: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
 	1,  // 26: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
 	34, // 27: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
 	35, // 28: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
 	36, // 29: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
 	37, // 30: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	20, // 31: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	19, // 32: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	15, // 33: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	18, // 34: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	17, // 35: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	16, // 36: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
-	17, // 37: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
-	11, // 38: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	19, // 31: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	18, // 32: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	14, // 33: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	17, // 34: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	16, // 35: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	15, // 36: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
+	16, // 37: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
+	10, // 38: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
 	36, // 39: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	20, // 40: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	19, // 40: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
 	41, // [41:41] is the sub-list for method output_type
 	41, // [41:41] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
@@ -2798,14 +2718,15 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_restore_proto_init()
 	file_reprise_engine_v1_start_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()
-	file_reprise_engine_v1_log_proto_msgTypes[22].OneofWrappers = []any{}
+	file_reprise_engine_v1_upgrade_proto_init()
+	file_reprise_engine_v1_log_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -172,16 +172,12 @@ type Root struct {
 	LastDeploymentNumber uint32 `protobuf:"varint,12,opt,name=last_deployment_number,json=lastDeploymentNumber,proto3" json:"last_deployment_number,omitempty"`
 	// Counts the applied deployment changes.
 	DeploymentRevision uint64 `protobuf:"varint,13,opt,name=deployment_revision,json=deploymentRevision,proto3" json:"deployment_revision,omitempty"`
-	// Zero before the first entry.
-	FormatVersion uint32 `protobuf:"varint,14,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The latest one.
 	BackupCut *BackupCut `protobuf:"bytes,15,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
 	// Set if the group was restored from a backup.
 	Restoration   *Restoration   `protobuf:"bytes,16,opt,name=restoration,proto3" json:"restoration,omitempty"`
 	ShardMap      *ShardMap      `protobuf:"bytes,17,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,18,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	// The value of sequence when the format version reached 3. Holds up to this position may lack their timeout_time.
-	LastVersion2Sequence uint64 `protobuf:"varint,19,opt,name=last_version2_sequence,json=lastVersion2Sequence,proto3" json:"last_version2_sequence,omitempty"`
 	// A hash chain over the results of entries that the other fields and the attested containers do not retain.
 	OutputHash uint64 `protobuf:"fixed64,20,opt,name=output_hash,json=outputHash,proto3" json:"output_hash,omitempty"`
 	// The fields that the stored values of each map may have. See mapschema.AddFields.
@@ -192,12 +188,9 @@ type Root struct {
 	LastVersion2HistorySequence uint64 `protobuf:"varint,21,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
 	// The sequence of the last publication that this group has accepted under format version 3.
 	PublicationSequence uint64 `protobuf:"varint,30,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
-	// The deadline at which the scan for the lock waits of format version 2 continues.
-	ConvertedScanDeadline uint64 `protobuf:"varint,70,opt,name=converted_scan_deadline,json=convertedScanDeadline,proto3" json:"converted_scan_deadline,omitempty"`
-	// Set from the raise of a converted group to format version 4 until a MessageRepair with is_complete.
-	NeedsMessageRepair bool `protobuf:"varint,71,opt,name=needs_message_repair,json=needsMessageRepair,proto3" json:"needs_message_repair,omitempty"`
 	// A new reservation waits for no undecided transaction with a lower sequence. From format version 4.
-	FirstAwaitedMark uint64 `protobuf:"varint,96,opt,name=first_awaited_mark,json=firstAwaitedMark,proto3" json:"first_awaited_mark,omitempty"`
+	FirstAwaitedMark uint64        `protobuf:"varint,96,opt,name=first_awaited_mark,json=firstAwaitedMark,proto3" json:"first_awaited_mark,omitempty"`
+	Upgrade          *UpgradeState `protobuf:"bytes,200,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -344,13 +337,6 @@ func (x *Root) GetDeploymentRevision() uint64 {
 	return 0
 }
 
-func (x *Root) GetFormatVersion() uint32 {
-	if x != nil {
-		return x.FormatVersion
-	}
-	return 0
-}
-
 func (x *Root) GetBackupCut() *BackupCut {
 	if x != nil {
 		return x.BackupCut
@@ -377,13 +363,6 @@ func (x *Root) GetConfiguration() *Configuration {
 		return x.Configuration
 	}
 	return nil
-}
-
-func (x *Root) GetLastVersion2Sequence() uint64 {
-	if x != nil {
-		return x.LastVersion2Sequence
-	}
-	return 0
 }
 
 func (x *Root) GetOutputHash() uint64 {
@@ -421,25 +400,18 @@ func (x *Root) GetPublicationSequence() uint64 {
 	return 0
 }
 
-func (x *Root) GetConvertedScanDeadline() uint64 {
-	if x != nil {
-		return x.ConvertedScanDeadline
-	}
-	return 0
-}
-
-func (x *Root) GetNeedsMessageRepair() bool {
-	if x != nil {
-		return x.NeedsMessageRepair
-	}
-	return false
-}
-
 func (x *Root) GetFirstAwaitedMark() uint64 {
 	if x != nil {
 		return x.FirstAwaitedMark
 	}
 	return 0
+}
+
+func (x *Root) GetUpgrade() *UpgradeState {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
 }
 
 // Stream is the position of the chunk streams to and from one group.
@@ -454,12 +426,8 @@ type Stream struct {
 	// above passed_barrier_clock.
 	PendingBarrierClock int64 `protobuf:"varint,20,opt,name=pending_barrier_clock,json=pendingBarrierClock,proto3" json:"pending_barrier_clock,omitempty"`
 	PassedBarrierClock  int64 `protobuf:"varint,21,opt,name=passed_barrier_clock,json=passedBarrierClock,proto3" json:"passed_barrier_clock,omitempty"`
-	// The group has sent a message with a start_time.
-	HasVersion4 bool `protobuf:"varint,22,opt,name=has_version4,json=hasVersion4,proto3" json:"has_version4,omitempty"`
-	// last_sent at the raise to format version 4, or zero if the outbox was empty.
-	LastVersion3Sequence uint64 `protobuf:"varint,60,opt,name=last_version3_sequence,json=lastVersion3Sequence,proto3" json:"last_version3_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -530,20 +498,6 @@ func (x *Stream) GetPendingBarrierClock() int64 {
 func (x *Stream) GetPassedBarrierClock() int64 {
 	if x != nil {
 		return x.PassedBarrierClock
-	}
-	return 0
-}
-
-func (x *Stream) GetHasVersion4() bool {
-	if x != nil {
-		return x.HasVersion4
-	}
-	return false
-}
-
-func (x *Stream) GetLastVersion3Sequence() uint64 {
-	if x != nil {
-		return x.LastVersion3Sequence
 	}
 	return 0
 }
@@ -2364,7 +2318,8 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a reprise/program/v1/program.proto\"\xec\v\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xe1\n" +
+	"\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2381,33 +2336,28 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\vdeployments\x18\a \x03(\v2\x1d.reprise.engine.v1.DeploymentR\vdeployments\x12:\n" +
 	"\texclusion\x18\b \x01(\v2\x1c.reprise.engine.v1.ExclusionR\texclusion\x124\n" +
 	"\x16last_deployment_number\x18\f \x01(\rR\x14lastDeploymentNumber\x12/\n" +
-	"\x13deployment_revision\x18\r \x01(\x04R\x12deploymentRevision\x12%\n" +
-	"\x0eformat_version\x18\x0e \x01(\rR\rformatVersion\x12;\n" +
+	"\x13deployment_revision\x18\r \x01(\x04R\x12deploymentRevision\x12;\n" +
 	"\n" +
 	"backup_cut\x18\x0f \x01(\v2\x1c.reprise.engine.v1.BackupCutR\tbackupCut\x12@\n" +
 	"\vrestoration\x18\x10 \x01(\v2\x1e.reprise.engine.v1.RestorationR\vrestoration\x128\n" +
 	"\tshard_map\x18\x11 \x01(\v2\x1b.reprise.engine.v1.ShardMapR\bshardMap\x12F\n" +
-	"\rconfiguration\x18\x12 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x124\n" +
-	"\x16last_version2_sequence\x18\x13 \x01(\x04R\x14lastVersion2Sequence\x12\x1f\n" +
+	"\rconfiguration\x18\x12 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x12\x1f\n" +
 	"\voutput_hash\x18\x14 \x01(\x06R\n" +
 	"outputHash\x12=\n" +
 	"\n" +
 	"map_fields\x18\x8c\x01 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\tmapFields\x12I\n" +
 	"\x10past_activations\x18\x8d\x01 \x03(\v2\x1d.reprise.engine.v1.ActivationR\x0fpastActivations\x12C\n" +
 	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\x121\n" +
-	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x126\n" +
-	"\x17converted_scan_deadline\x18F \x01(\x04R\x15convertedScanDeadline\x120\n" +
-	"\x14needs_message_repair\x18G \x01(\bR\x12needsMessageRepair\x12,\n" +
-	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\"\xe9\x02\n" +
+	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x12,\n" +
+	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\x12:\n" +
+	"\aupgrade\x18\xc8\x01 \x01(\v2\x1f.reprise.engine.v1.UpgradeStateR\aupgrade\"\x90\x02\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
 	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\x121\n" +
 	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\x122\n" +
 	"\x15pending_barrier_clock\x18\x14 \x01(\x03R\x13pendingBarrierClock\x120\n" +
-	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12!\n" +
-	"\fhas_version4\x18\x16 \x01(\bR\vhasVersion4\x124\n" +
-	"\x16last_version3_sequence\x18< \x01(\x04R\x14lastVersion3Sequence\"p\n" +
+	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\"p\n" +
 	"\n" +
 	"Activation\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2650,19 +2600,20 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*ShardMap)(nil),              // 24: reprise.engine.v1.ShardMap
 	(*Configuration)(nil),         // 25: reprise.engine.v1.Configuration
 	(*programpb.MapSchema)(nil),   // 26: reprise.program.v1.MapSchema
-	(*programpb.Manifest)(nil),    // 27: reprise.program.v1.Manifest
-	(*programpb.SentRequest)(nil), // 28: reprise.program.v1.SentRequest
-	(*Cancellation)(nil),          // 29: reprise.engine.v1.Cancellation
-	(*Start)(nil),                 // 30: reprise.engine.v1.Start
-	(*programpb.SelectCase)(nil),  // 31: reprise.program.v1.SelectCase
-	(*programpb.Choice)(nil),      // 32: reprise.program.v1.Choice
-	(*QuarantinedRequest)(nil),    // 33: reprise.engine.v1.QuarantinedRequest
-	(*Failure)(nil),               // 34: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),  // 35: reprise.program.v1.OperationKind
-	(*FetchState)(nil),            // 36: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),      // 37: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),   // 38: reprise.program.v1.Operation
-	(*MessageContent)(nil),        // 39: reprise.engine.v1.MessageContent
+	(*UpgradeState)(nil),          // 27: reprise.engine.v1.UpgradeState
+	(*programpb.Manifest)(nil),    // 28: reprise.program.v1.Manifest
+	(*programpb.SentRequest)(nil), // 29: reprise.program.v1.SentRequest
+	(*Cancellation)(nil),          // 30: reprise.engine.v1.Cancellation
+	(*Start)(nil),                 // 31: reprise.engine.v1.Start
+	(*programpb.SelectCase)(nil),  // 32: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),      // 33: reprise.program.v1.Choice
+	(*QuarantinedRequest)(nil),    // 34: reprise.engine.v1.QuarantinedRequest
+	(*Failure)(nil),               // 35: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),  // 36: reprise.program.v1.OperationKind
+	(*FetchState)(nil),            // 37: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),      // 38: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),   // 39: reprise.program.v1.Operation
+	(*MessageContent)(nil),        // 40: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2674,37 +2625,38 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	25, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
 	26, // 7: reprise.engine.v1.Root.map_fields:type_name -> reprise.program.v1.MapSchema
 	4,  // 8: reprise.engine.v1.Root.past_activations:type_name -> reprise.engine.v1.Activation
-	27, // 9: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 10: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	12, // 11: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	28, // 12: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
-	29, // 13: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
-	30, // 14: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
-	11, // 15: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	9,  // 16: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	31, // 17: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	32, // 18: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
-	10, // 19: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	12, // 20: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	8,  // 21: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	7,  // 22: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	33, // 23: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
-	34, // 24: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	34, // 25: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
-	35, // 26: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	36, // 27: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	14, // 28: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	37, // 29: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	38, // 30: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	39, // 31: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	17, // 32: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
-	1,  // 33: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
-	20, // 34: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	27, // 9: reprise.engine.v1.Root.upgrade:type_name -> reprise.engine.v1.UpgradeState
+	28, // 10: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 11: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	12, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	29, // 13: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
+	30, // 14: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
+	31, // 15: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
+	11, // 16: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	9,  // 17: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	32, // 18: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	33, // 19: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	10, // 20: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	12, // 21: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 22: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	7,  // 23: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	34, // 24: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
+	35, // 25: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	35, // 26: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	36, // 27: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	37, // 28: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	14, // 29: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	38, // 30: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	39, // 31: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	40, // 32: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	17, // 33: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
+	1,  // 34: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
+	20, // 35: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2718,6 +2670,7 @@ func file_reprise_engine_v1_state_proto_init() {
 	file_reprise_engine_v1_log_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()
 	file_reprise_engine_v1_restore_proto_init()
+	file_reprise_engine_v1_upgrade_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -43,10 +43,10 @@ type Frame struct {
 	Attestations []*Attestation `protobuf:"bytes,5,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// To the leader: the sender's attested state hash after the last entry that it has applied.
 	Confirmation *StateHash `protobuf:"bytes,15,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
-	// From the leader, since format version 3: fetches to attest, in order of operation within a transaction.
+	// From the leader: fetches to attest, in order of operation within a transaction.
 	FetchReplayRequests []*FetchReference   `protobuf:"bytes,16,rep,name=fetch_replay_requests,json=fetchReplayRequests,proto3" json:"fetch_replay_requests,omitempty"`
 	FetchAttestations   []*FetchAttestation `protobuf:"bytes,17,rep,name=fetch_attestations,json=fetchAttestations,proto3" json:"fetch_attestations,omitempty"`
-	// From the leader: tasks that have failed on it. A node whose max_format_version is below 4 ignores them.
+	// From the leader: tasks that have failed on it.
 	TaskChecks       []*TaskCheck       `protobuf:"bytes,30,rep,name=task_checks,json=taskChecks,proto3" json:"task_checks,omitempty"`
 	TaskCheckResults []*TaskCheckResult `protobuf:"bytes,31,rep,name=task_check_results,json=taskCheckResults,proto3" json:"task_check_results,omitempty"`
 	// From the leader to an earlier one, and the answers.
@@ -54,17 +54,11 @@ type Frame struct {
 	AttemptReports []*AttemptReport    `protobuf:"bytes,71,rep,name=attempt_reports,json=attemptReports,proto3" json:"attempt_reports,omitempty"`
 	// Between the leaders of two groups.
 	Chunks []*enginepb.Chunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	// The release of format version 3 may have sent some messages of the chunks before, under lower numbers.
-	ChunksMayRepeat bool `protobuf:"varint,60,opt,name=chunks_may_repeat,json=chunksMayRepeat,proto3" json:"chunks_may_repeat,omitempty"`
-	// Replaces chunks if chunks_may_repeat is set and the sender has lost map values. That release ignores this field. It
-	// would apply a repeated message twice.
-	RepairedChunks []*enginepb.Chunk `protobuf:"bytes,61,rep,name=repaired_chunks,json=repairedChunks,proto3" json:"repaired_chunks,omitempty"`
 	// The last chunk from the receiver's group that the sender has applied.
 	AcknowledgedSequence uint64 `protobuf:"varint,7,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// The sender's backup epoch. The receiver logs its own cut for it before the chunks and the acknowledgment.
 	BackupEpoch uint64 `protobuf:"varint,10,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	// Counts, from 1, how often the sender has started its stream in its term. An earlier release omits it, and reports
-	// no gap.
+	// Counts, from 1, how often the sender has started its stream in its term.
 	Transmission uint64 `protobuf:"varint,50,opt,name=transmission,proto3" json:"transmission,omitempty"`
 	// Asks whether the receiver has all chunks up to this one, which the sender has sent before this frame.
 	SentSequence uint64 `protobuf:"varint,51,opt,name=sent_sequence,json=sentSequence,proto3" json:"sent_sequence,omitempty"`
@@ -73,7 +67,7 @@ type Frame struct {
 	// Between the coordinator of a read and leaders.
 	ReadRequests []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	ReadReplies  []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
-	// A frame with a packet has no other field than shard_map_digest. An earlier release ignores it.
+	// A frame with a packet has no other field than shard_map_digest.
 	Packet        *Packet `protobuf:"bytes,53,opt,name=packet,proto3" json:"packet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -210,20 +204,6 @@ func (x *Frame) GetAttemptReports() []*AttemptReport {
 func (x *Frame) GetChunks() []*enginepb.Chunk {
 	if x != nil {
 		return x.Chunks
-	}
-	return nil
-}
-
-func (x *Frame) GetChunksMayRepeat() bool {
-	if x != nil {
-		return x.ChunksMayRepeat
-	}
-	return false
-}
-
-func (x *Frame) GetRepairedChunks() []*enginepb.Chunk {
-	if x != nil {
-		return x.RepairedChunks
 	}
 	return nil
 }
@@ -426,8 +406,6 @@ type Status struct {
 	LeaderDeploymentRevision uint64 `protobuf:"varint,12,opt,name=leader_deployment_revision,json=leaderDeploymentRevision,proto3" json:"leader_deployment_revision,omitempty"`
 	// The share of the CPU time that the sender's machine recently needed and its hypervisor withheld.
 	StealPercent uint32 `protobuf:"varint,13,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
-	// The highest format version that the sender's executable supports.
-	MaxFormatVersion uint32 `protobuf:"varint,14,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
 	// The fastest of the last eight writes of the sender's log, in nanoseconds, or zero if it is not known.
 	ShortestWriteDuration int64 `protobuf:"varint,15,opt,name=shortest_write_duration,json=shortestWriteDuration,proto3" json:"shortest_write_duration,omitempty"`
 	// The same for the slower of the last two writes.
@@ -436,8 +414,6 @@ type Status struct {
 	EchoDelay int64 `protobuf:"varint,30,opt,name=echo_delay,json=echoDelay,proto3" json:"echo_delay,omitempty"`
 	// The last log entry that the sender has applied.
 	AppliedIndex *uint64 `protobuf:"varint,31,opt,name=applied_index,json=appliedIndex,proto3,oneof" json:"applied_index,omitempty"`
-	// The sender's attested state hash after the last entry with commands that it has applied.
-	AppliedHash *StateHash `protobuf:"bytes,70,opt,name=applied_hash,json=appliedHash,proto3" json:"applied_hash,omitempty"`
 	// The sender has a snapshot that waits for an entry with full_audit.
 	AwaitsFullAudit bool `protobuf:"varint,32,opt,name=awaits_full_audit,json=awaitsFullAudit,proto3" json:"awaits_full_audit,omitempty"`
 	// The digest of the configuration in the sender's topology file, and its content unless the sender has applied it.
@@ -562,13 +538,6 @@ func (x *Status) GetStealPercent() uint32 {
 	return 0
 }
 
-func (x *Status) GetMaxFormatVersion() uint32 {
-	if x != nil {
-		return x.MaxFormatVersion
-	}
-	return 0
-}
-
 func (x *Status) GetShortestWriteDuration() int64 {
 	if x != nil {
 		return x.ShortestWriteDuration
@@ -595,13 +564,6 @@ func (x *Status) GetAppliedIndex() uint64 {
 		return *x.AppliedIndex
 	}
 	return 0
-}
-
-func (x *Status) GetAppliedHash() *StateHash {
-	if x != nil {
-		return x.AppliedHash
-	}
-	return nil
 }
 
 func (x *Status) GetAwaitsFullAudit() bool {
@@ -1434,7 +1396,8 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\x9d\v\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xae\n" +
+	"\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1452,9 +1415,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x12task_check_results\x18\x1f \x03(\v2 .reprise.peer.v1.TaskCheckResultR\x10taskCheckResults\x12J\n" +
 	"\x0fattempt_queries\x18F \x03(\v2!.reprise.peer.v1.AttemptReferenceR\x0eattemptQueries\x12G\n" +
 	"\x0fattempt_reports\x18G \x03(\v2\x1e.reprise.peer.v1.AttemptReportR\x0eattemptReports\x120\n" +
-	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x12*\n" +
-	"\x11chunks_may_repeat\x18< \x01(\bR\x0fchunksMayRepeat\x12A\n" +
-	"\x0frepaired_chunks\x18= \x03(\v2\x18.reprise.engine.v1.ChunkR\x0erepairedChunks\x123\n" +
+	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
 	"\fbackup_epoch\x18\n" +
 	" \x01(\x04R\vbackupEpoch\x12\"\n" +
@@ -1480,7 +1441,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x0ffragment_offset\x18\t \x01(\x04R\x0efragmentOffset\x12*\n" +
 	"\x0eframe_checksum\x18\n" +
 	" \x01(\x06H\x00R\rframeChecksum\x88\x01\x01B\x11\n" +
-	"\x0f_frame_checksum\"\xf3\b\n" +
+	"\x0f_frame_checksum\"\x86\b\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1492,14 +1453,12 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\bdiverged\x18\a \x01(\bR\bdiverged\x12\x14\n" +
 	"\x05voter\x18\b \x01(\bR\x05voter\x12<\n" +
 	"\x1aleader_deployment_revision\x18\f \x01(\x04R\x18leaderDeploymentRevision\x12#\n" +
-	"\rsteal_percent\x18\r \x01(\rR\fstealPercent\x12,\n" +
-	"\x12max_format_version\x18\x0e \x01(\rR\x10maxFormatVersion\x126\n" +
+	"\rsteal_percent\x18\r \x01(\rR\fstealPercent\x126\n" +
 	"\x17shortest_write_duration\x18\x0f \x01(\x03R\x15shortestWriteDuration\x122\n" +
 	"\x15latest_write_duration\x18\x10 \x01(\x03R\x13latestWriteDuration\x12\x1d\n" +
 	"\n" +
 	"echo_delay\x18\x1e \x01(\x03R\techoDelay\x12(\n" +
-	"\rapplied_index\x18\x1f \x01(\x04H\x00R\fappliedIndex\x88\x01\x01\x12=\n" +
-	"\fapplied_hash\x18F \x01(\v2\x1a.reprise.peer.v1.StateHashR\vappliedHash\x12*\n" +
+	"\rapplied_index\x18\x1f \x01(\x04H\x00R\fappliedIndex\x88\x01\x01\x12*\n" +
 	"\x11awaits_full_audit\x18  \x01(\bR\x0fawaitsFullAudit\x12:\n" +
 	"\x19file_configuration_digest\x182 \x01(\x06R\x17fileConfigurationDigest\x12O\n" +
 	"\x12file_configuration\x183 \x01(\v2 .reprise.engine.v1.ConfigurationR\x11fileConfiguration\x120\n" +
@@ -1621,20 +1580,18 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	12, // 7: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
 	13, // 8: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
 	14, // 9: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	14, // 10: reprise.peer.v1.Frame.repaired_chunks:type_name -> reprise.engine.v1.Chunk
-	10, // 11: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	11, // 12: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	1,  // 13: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	3,  // 14: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	3,  // 15: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
-	15, // 16: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	9,  // 17: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	12, // 18: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 10: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 11: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	1,  // 12: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	3,  // 13: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	15, // 14: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	9,  // 15: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	12, // 16: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
