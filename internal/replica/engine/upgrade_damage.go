@@ -154,3 +154,8 @@ func (s *State) ListReaders(groups []Damage) (numbers []uint64) {
 
 // OwnsAddress reports whether address belongs to this group.
 func (s *State) OwnsAddress(address []byte) bool { return s.getOwner(address) == s.group }
+
+// HasQuarantinedKeys reports whether a value of this group is unproven.
+func (s *State) HasQuarantinedKeys() bool {
+	return slices.ContainsFunc(s.root.Upgrade.GetSuspectKeys(), (*enginepb.SuspectKey).GetIsQuarantined)
+}

@@ -126,7 +126,8 @@ func New(c Config) *Leader {
 	l.outputs = attestation.NewOutputGate(maxUnappliedEntries, c.Data.GetHash)
 	l.reads = read.NewServer(read.ServerConfig{
 		Self: c.Self, GroupCount: c.GroupCount, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers,
-		ReadIndex: l.confirmRead, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
+		ReadIndex: c.ReadIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
+		IsDamaged: c.State.HasQuarantinedKeys,
 	})
 	l.migrator = newMigrator(migratorConfig{
 		group: c.Self.Group, state: c.State, tasks: c.Tasks, proposeMigration: l.proposeMigration,

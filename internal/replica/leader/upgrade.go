@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -29,14 +28,4 @@ func (l *Leader) ProposeUpgrade(change *enginepb.PhaseChange, hold *enginepb.Upg
 		}
 		s.proposals.sealEntry()
 	}, done)
-}
-
-// confirmRead is Config.ReadIndex, but fails while the group has a value that it cannot prove.
-func (l *Leader) confirmRead(done func(error)) {
-	l.config.ReadIndex(func(err error) {
-		if slices.ContainsFunc(l.config.State.GetUpgrade().GetSuspectKeys(), (*enginepb.SuspectKey).GetIsQuarantined) {
-			err = errors.New("the group has damaged keys; run 'reprise cluster upgrade --to 5'")
-		}
-		done(err)
-	})
 }

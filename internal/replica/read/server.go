@@ -39,6 +39,8 @@ type State interface {
 
 // ServerConfig holds the dependencies of a Server.
 type ServerConfig struct {
+	// IsDamaged, unless nil, reports whether a value of the group is unproven.
+	IsDamaged  func() bool
 	Self       platform.NodeID
 	GroupCount int
 	Loop       platform.Loop
@@ -167,6 +169,10 @@ func (s *Server) openSession(session *readSession) {
 	s.addressCount += len(session.addresses)
 	s.config.ReadIndex(func(err error) {
 		if session.phase == readClosed {
+			return
+		}
+		if s.config.IsDamaged != nil && s.config.IsDamaged() {
+			s.failSession(session, "the group has damaged keys; run 'reprise cluster upgrade --to 5'")
 			return
 		}
 		if err != nil {
