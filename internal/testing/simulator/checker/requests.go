@@ -35,6 +35,7 @@ func (c *Checker) isFetchReplay(t *transaction, task *programpb.Task) bool {
 	// t.record lacks the rejection markers of the last step.
 	state := c.groups[t.home].state
 	number, isOpen := state.FindTransactionNumber(t.id)
-	return bytes.HasPrefix(t.record, task.Record) ||
-		(isOpen && bytes.HasPrefix(state.FindTransaction(number).Record, task.Record))
+	hasTaskPrefix := func(record []byte) bool { return bytes.HasPrefix(record, task.Record) }
+	return hasTaskPrefix(t.record) || slices.ContainsFunc(t.retractedRecords, hasTaskPrefix) ||
+		isOpen && hasTaskPrefix(state.FindTransaction(number).Record)
 }

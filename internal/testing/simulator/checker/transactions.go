@@ -48,6 +48,8 @@ type transaction struct {
 	choices    []*programpb.Choice
 	// markerBytes is the size of the rejection markers that end record. The step that made them ran without them.
 	markerBytes int
+	// retractedRecords were committed until the program rejected one of their messages. A lagging replica can have one.
+	retractedRecords [][]byte
 	// isFinished is set once the program has ended, and outcome once the history has the transaction.
 	isFinished bool
 	outcome    *historypb.Outcome
@@ -188,6 +190,9 @@ func (g *groupLog) resolveMigrations(migrating []*transaction) {
 
 // extendRecord checks the choices that have been added to the committed record.
 func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
+	if !bytes.HasPrefix(record, t.record) {
+		t.retractedRecords = append(t.retractedRecords, bytes.Clone(t.record))
+	}
 	c.retractRejectedMessages(t, record)
 	if !bytes.HasPrefix(record, t.record) || (t.isFinished && len(record) > len(t.record)) {
 		Fail(CheckReplay, "the committed record of transaction %q has changed after %d choices", t.id, len(t.choices))
