@@ -13,7 +13,7 @@ func TestRequestEncoderKnowsEveryField(t *testing.T) {
 	fieldCount := (&programpb.Operation{}).ProtoReflect().Descriptor().Fields().Len() +
 		(&programpb.SelectCase{}).ProtoReflect().Descriptor().Fields().Len() +
 		(&programpb.Attribute{}).ProtoReflect().Descriptor().Fields().Len()
-	if expected := 15 + 5 + 2; fieldCount != expected {
+	if expected := 14 + 5 + 2; fieldCount != expected {
 		t.Errorf("the messages have %d fields, but appendRequest was written for %d", fieldCount, expected)
 	}
 }
