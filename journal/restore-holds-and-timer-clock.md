@@ -32,3 +32,15 @@ ledger disagreed by design.
 - **A held request is not blocked for `Cancel`.** The cancellation would abort a transaction that the source has paid.
 - **A reassigned orphan's key is spent for every body.** Two jobs can have equal bodies, and an idempotent bank would drop the second.
 - `restore plan` waits for nothing, because there is no archive to seal. It prints the interval that the lists must cover.
+
+## What the random disasters found
+
+The study's model assumes a perfect operator. Running the real release procedure with interruptions found three mistakes:
+
+| First version | Failure | Fix |
+|---|---|---|
+| A hold moved the deadline a week ahead, and back at its end | 30 of 60 seeds: scans rely on deadlines that only grow | It moves by the remaining time, in growing steps. After an hour's hold it can be about 85 s late. |
+| A reassigned key that any group had recorded counted as done | 1 of 60: after an interruption another group lacked it, and sent a second body under that key | Every round records it again. |
+| A dismissed orphan counted as accounted for | 17 of 3,000: after a further restore the operator did not see it, and paid again | It is an orphan until it is booked. |
+
+3,000 seeds then passed, and each of 14 planted bugs is caught, eight of them by the first 60 seeds.

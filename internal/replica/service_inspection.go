@@ -52,24 +52,22 @@ func (s *InspectionService) GetInspector(confirmsLeadership bool, done func(*Ins
 // DeploymentCopy is what an inspection shows of a deployment.
 type DeploymentCopy struct {
 	Digest []byte
-	// Paused is the deployment's own pause. TakesNoSteps also covers the pause after a restore.
-	Paused, TakesNoSteps bool
+	Paused bool
 }
 
 // copyDeployments returns the deployments by number.
 func (i *Inspector) copyDeployments() map[uint32]DeploymentCopy {
 	copies := map[uint32]DeploymentCopy{}
 	for _, deployment := range i.machine.getDeployments() {
-		takesNoSteps := i.machine.state.IsPaused(deployment.Number)
-		copies[deployment.Number] = DeploymentCopy{slices.Clone(deployment.Digest), deployment.Paused, takesNoSteps}
+		copies[deployment.Number] = DeploymentCopy{slices.Clone(deployment.Digest), deployment.Paused}
 	}
 	return copies
 }
 
 // HomeCopy is a transaction in its home group.
 type HomeCopy struct {
-	// Time is the time of the last entry.
-	Time int64
+	// Time is the time of the last entry. The timer clock is behind it by TimerLag.
+	Time, TimerLag int64
 	// Open is nil unless the transaction is open. Fetches is keyed by operation.
 	Open       *enginepb.Transaction
 	Number     uint64
@@ -93,7 +91,7 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 		return
 	}
 	done = holdAnswer(i.leadership, request.NotLeader, done)
-	home, serving := &HomeCopy{Time: i.machine.state.GetTime()}, i.leadership.leader
+	home, serving := &HomeCopy{Time: i.machine.state.GetTime(), TimerLag: i.machine.state.GetTimerLag()}, i.leadership.leader
 	if number, isOpen := i.machine.state.FindTransactionNumber(id); isOpen {
 		home.Open, home.Number = i.machine.state.CopyTransaction(number), number
 		home.Deployment = i.copyDeployments()[home.Open.Deployment]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -39,7 +40,7 @@ func (c Coordinator) DescribeTransaction(ctx context.Context, request *reprisev1
 	d.addRejectionReasons()
 	for _, wait := range d.Waits {
 		wait.UnconfirmedGroups = d.listUnconfirmedGroups(wait)
-		completeWaitDescription(wait)
+		d.completeWaitDescription(wait)
 	}
 	d.Timeline = buildTimeline(d.TransactionDescription)
 	return d.TransactionDescription, nil
@@ -70,7 +71,7 @@ func (d *description) askParticipants(ctx context.Context, number uint64) {
 // listUnconfirmedGroups returns the owners of the keys of wait once its timeout has passed in the home group. That group
 // is listed only if no other remains.
 func (d *description) listUnconfirmedGroups(wait *reprisev1.TransactionWait) []uint32 {
-	if wait.Operation == nil || wait.TimeoutTimeMicros == 0 || wait.TimeoutTimeMicros > d.ObservationTimeMicros {
+	if wait.Operation == nil || wait.TimeoutTimeMicros == 0 || wait.TimeoutTimeMicros > d.ObservationTimeMicros-d.GetTimerLagMicros() {
 		return nil
 	}
 	groups := slices.Clone(wait.Groups)
@@ -172,7 +173,7 @@ func (d *description) addRejectionReasons() {
 	}
 }
 
-func completeWaitDescription(wait *reprisev1.TransactionWait) {
+func (d *description) completeWaitDescription(wait *reprisev1.TransactionWait) {
 	var blockers []string
 	for _, blocker := range wait.Blockers {
 		if blocker.Id != "" {
@@ -198,5 +199,17 @@ func completeWaitDescription(wait *reprisev1.TransactionWait) {
 			programtext.FormatTime(wait.TimeoutTimeMicros), programtext.FormatGroups(wait.UnconfirmedGroups))
 	} else if wait.TimeoutTimeMicros != 0 {
 		wait.Description += "; until " + programtext.FormatTime(wait.TimeoutTimeMicros)
+		if wait.Operation != nil {
+			wait.Description += describeTimerLag(d.TransactionDescription)
+		}
 	}
+}
+
+// describeTimerLag returns the suffix for the time of a timer, which is empty unless a restore delays it.
+func describeTimerLag(description *reprisev1.TransactionDescription) string {
+	if description.TimerLagMicros == nil {
+		return ""
+	}
+	lag := time.Duration(*description.TimerLagMicros) * time.Microsecond
+	return fmt.Sprintf(", by the timer clock, which is %v behind after a restore", lag.Round(time.Second))
 }

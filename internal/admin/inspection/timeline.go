@@ -52,11 +52,11 @@ func buildTimeline(d *reprisev1.TransactionDescription) (events []*reprisev1.Tim
 	pastCount := len(events)
 	for _, wait := range d.Waits {
 		if wait.TimeoutTimeMicros != 0 && len(wait.UnconfirmedGroups) == 0 {
-			addEvent("timeout", wait.TimeoutTimeMicros, "the %s wait times out", programtext.FormatEnum(wait.Kind))
+			addEvent("timeout", wait.TimeoutTimeMicros, "the %s wait times out%s", programtext.FormatEnum(wait.Kind), describeTimerLag(d))
 		}
 	}
 	if summary.DeadlineMicros != 0 && !slices.Contains(summary.WaitsFor, reprisev1.WaitKind_WAIT_KIND_RELEASE) {
-		addEvent("deadline", summary.DeadlineMicros, "the deadline aborts the transaction")
+		addEvent("deadline", summary.DeadlineMicros, "the deadline aborts the transaction%s", describeTimerLag(d))
 	}
 	for _, event := range events[pastCount:] {
 		event.Scheduled = true

@@ -24,12 +24,15 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 	var input, record, completion []byte
 	switch t, outcome, audit := home.Open, home.Finished.Outcome, home.Finished.Audit; {
 	case t != nil:
-		description.Summary = summarizeOpen(group, t, hex.EncodeToString(home.Deployment.Digest), home.Deployment.TakesNoSteps)
+		description.Summary = summarizeOpen(group, t, hex.EncodeToString(home.Deployment.Digest), home.Deployment.Paused)
 		description.DeploymentPaused, description.CancellationDisabled = home.Deployment.Paused, t.CancellationDisabled
 		addAbortState(description, home)
+		if home.TimerLag > 0 {
+			description.TimerLagMicros = &home.TimerLag
+		}
 		description.Diagnostic, description.ErrorMessage = toValidText(t.Ending.GetDiagnostic()), toValidText(t.Ending.GetFailure().GetMessage())
 		description.Result = apipayload.New(t.Ending.GetResult())
-		visitWaits(t, home.Deployment.TakesNoSteps, func(kind reprisev1.WaitKind, pending *enginepb.PendingOperation) {
+		visitWaits(t, home.Deployment.Paused, func(kind reprisev1.WaitKind, pending *enginepb.PendingOperation) {
 			description.Waits = append(description.Waits, describeHomeWait(home, kind, pending))
 		})
 		for _, participant := range t.Participants {
@@ -178,10 +181,7 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	case reprisev1.WaitKind_WAIT_KIND_PREPARE:
 		wait.Description, wait.Groups = "the prepare of "+programtext.FormatGroups(ending.Awaited), ending.Awaited
 	case reprisev1.WaitKind_WAIT_KIND_PAUSE:
-		wait.Description = "the end of the pause after the cluster's restore"
-		if home.Deployment.Paused {
-			wait.Description = fmt.Sprintf("the end of the pause of deployment %.6x", home.Deployment.Digest)
-		}
+		wait.Description = fmt.Sprintf("the end of the pause of deployment %.6x", home.Deployment.Digest)
 	case reprisev1.WaitKind_WAIT_KIND_STEP:
 		wait.Description = "a worker to execute its next step"
 	case reprisev1.WaitKind_WAIT_KIND_SLEEP:

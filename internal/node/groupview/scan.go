@@ -150,7 +150,7 @@ func (s *Scan) AddOpen(slice replica.OpenSlice) error {
 		if err := t.UnmarshalVTUnsafe(scanned.Encoded); err != nil {
 			return reprisev1.NewError(rpc.Internal, "open transaction %d does not decode: %v", scanned.Timer.Value, err)
 		}
-		summary := summarizeOpen(s.group, &t, deploymentIDs[t.Deployment], slice.Deployments[t.Deployment].TakesNoSteps)
+		summary := summarizeOpen(s.group, &t, deploymentIDs[t.Deployment], slice.Deployments[t.Deployment].Paused)
 		if s.matchesSummary(summary) {
 			s.addMatch(summary, newPosition(scanned.Timer))
 		}

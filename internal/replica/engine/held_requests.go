@@ -73,6 +73,13 @@ func (s *State) updateHolds(previous *enginepb.Configuration) {
 	if previous == nil || s.AreTimersStopped() {
 		s.holdNewEndpoints(previous, s.root.Configuration)
 	}
+	s.releaseReadOnlyEndpoints()
+	if previous == nil && len(s.root.Restoration.HeldEndpoints) == 0 {
+		s.sourceRequests = memory.Set{} // No release follows that would delete it.
+	}
+}
+
+func (s *State) releaseReadOnlyEndpoints() {
 	restoration := s.root.Restoration
 	isReadOnly := func(endpoint *enginepb.HeldEndpoint) bool { return s.isReadOnly(endpoint.Name) }
 	if !slices.ContainsFunc(restoration.HeldEndpoints, isReadOnly) {

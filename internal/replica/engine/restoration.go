@@ -42,9 +42,7 @@ func (s *State) MarkRestored(options RestoreOptions) {
 	s.root.BackupCut, s.root.Exclusion, s.root.Configuration = nil, nil, nil
 	s.visitPendingFetches(s.holdSourceRequest)
 	s.flushRecords()
-	if len(s.root.Restoration.HeldEndpoints) > 0 {
-		s.recordAnsweredKeys(options.AnsweredKeys)
-	}
+	s.recordAnsweredKeys(options.AnsweredKeys)
 }
 
 // ListRestorations returns the restores from which the group descends, oldest first, without their holds.

@@ -37,10 +37,12 @@ func listBodyHashes(set *memory.Set, key string) (bodyHashes []uint64) {
 }
 
 // ListAnsweredKeys returns the idempotency keys of the requests in an encoded record that a service may have processed.
+// It omits those with KeyHasDigest, nearly all of which are read-only.
 func ListAnsweredKeys(clusterID, transactionID string, record []byte) (keys []string) {
 	for reader := wire.NewReader(record); reader.Next(); {
 		// A retry after a failure without a status has the same key.
-		if choice := decodeChoice(&reader); choice.Kind == operationFetch && (choice.Status != fetchFailed || choice.Number != 0) {
+		if choice := decodeChoice(&reader); choice.Kind == operationFetch && !choice.KeyHasDigest &&
+			(choice.Status != fetchFailed || choice.Number != 0) {
 			keys = append(keys, GetChoiceKey(clusterID, transactionID, choice))
 		}
 	}

@@ -19,6 +19,9 @@ const (
 // getTimerTime returns the present time of the timer clock.
 func (s *State) getTimerTime() int64 { return s.convertLogTime(s.root.Time) }
 
+// GetTimerLag returns how far the timer clock is behind the log time.
+func (s *State) GetTimerLag() int64 { return s.root.Time - s.getTimerTime() }
+
 // convertLogTime returns what the timer clock shows at logTime.
 func (s *State) convertLogTime(logTime int64) int64 {
 	restoration := s.root.Restoration

@@ -29,8 +29,3 @@ func (h *heldRequests) removeRequest(key stateview.FetchKey) {
 
 // getLostReplyCount counts the requests that are held for a lost or unusable reply.
 func (h *heldRequests) getLostReplyCount() int { return len(h.isFromRestore) - h.restoredCount }
-
-// CountHeldRequests is Report.HeldRequestCount after all applied entries.
-func (l *Leader) CountHeldRequests(done func(count int)) {
-	callScheduler(l, func(s *scheduler, answer func(int)) { answer(s.fetches.held.restoredCount) }, done)
-}

@@ -18,7 +18,7 @@ type Report struct {
 	SkippedReplicas                  []attestation.SkippedReplica
 	// EndpointFaults has, for each fault, one text for each endpoint that has it.
 	EndpointFaults [EndpointFaultCount][]string
-	// HeldRequestCount counts the requests with an uncertain idempotency key that wait for the operator.
+	// HeldRequestCount counts the requests that a restore holds.
 	HeldRequestCount int
 	// ExecutorFailure is taskqueue.Queue.GetFailure for the steps.
 	ExecutorFailure error

@@ -8,7 +8,7 @@ type BacklogSlice struct {
 	// Runnable holds transaction numbers.
 	Runnable  []uint64
 	Undecided []UndecidedTransaction
-	// Fetches holds partial copies. It is empty during the pause after a restore.
+	// Fetches holds partial copies.
 	Fetches []Fetch
 	// NextNumber is the first transaction number of the next slice, or zero after the last slice.
 	NextNumber uint64

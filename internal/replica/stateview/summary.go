@@ -36,8 +36,7 @@ type StreamPosition struct {
 type Deployment struct {
 	Digest                  []byte
 	Number, ProtocolVersion uint32
-	// IsPaused also covers the pause after a restore.
-	IsPaused bool
+	IsPaused                bool
 }
 
 type route struct {

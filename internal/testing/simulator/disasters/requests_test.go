@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -121,6 +122,17 @@ func TestReadOnlyRequestBeforeTheFirstConfigurationIsNotHeld(t *testing.T) {
 	if endpoint := c.listHeld()[0].Endpoint; endpoint != bankName {
 		t.Errorf("a request to %s is held, expected only one to %s", endpoint, bankName)
 	}
+}
+
+// A backup of format version 2 names no endpoint either.
+func TestRequestThatWasAnsweredBeforeABackupWithoutEndpointsIsNoOrphan(t *testing.T) {
+	c := newCluster(t, newPaymentRuntime(), newBank(false))
+	c.startSeries("t", "a", "b")
+	for _, g := range c.groups {
+		g.next.Configuration = &enginepb.Configuration{ClusterId: clusterID}
+	}
+	c.runUntilIdle()
+	newOperator(c.restoreCluster()).requireOrphanCount(0)
 }
 
 // The service has processed the request before its list begins.

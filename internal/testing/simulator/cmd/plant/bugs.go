@@ -6,7 +6,7 @@ type bug struct{ name, path, original, replacement string }
 // scriptedTest is a test in a package under internal/.
 type scriptedTest struct{ packagePath, name string }
 
-const schedules = "testing/simulator/schedules"
+const schedules, disasters = "testing/simulator/schedules", "testing/simulator/disasters"
 
 // testKit has the scenarios with releases of different types, which the simulated programs lack.
 const testKit = "../reprisetest"
@@ -67,6 +67,20 @@ var scriptedTests = map[string]scriptedTest{
 	"unverified-record-index":           {schedules, "TestDamagedIndexOfTheLeaderHidesNoRecord"},
 	"unverified-cache-index":            {schedules, "TestDamagedIndexOfTheDataCacheHidesNoValue"},
 	"skip-colliding-publication":        {"replica/engine", "TestEqualAddressHashesHideNoPublication"},
+	"send-new-request-after-restore":    {disasters, "TestRandomDisastersPayEachJobOnce"},
+	"send-restored-request":             {disasters, "TestRandomDisastersPayEachJobOnce"},
+	"ignore-held-id":                    {disasters, "TestRandomDisastersPayEachJobOnce"},
+	"reuse-orphan-key":                  {disasters, "TestRandomDisastersPayEachJobOnce"},
+	"read-only-key-without-body":        {disasters, "TestRandomDisastersPayEachJobOnce"},
+	"release-despite-orphans":           {disasters, "TestRandomDisastersPayEachJobOnce"},
+	"book-by-key-alone":                 {disasters, "TestRandomDisastersPayEachJobOnce"},
+	"deadline-passes-during-hold":       {disasters, "TestRandomDisastersPayEachJobOnce"},
+	"send-request-in-doubt":             {disasters, "TestRequestOfTheBackupIsRepeatedOnlyIfItIsIdempotent"},
+	"cancel-held-request":               {disasters, "TestCancellationOfAHeldRequestWaitsForTheRelease"},
+	"early-timer-after-restore":         {disasters, "TestTimersFollowTheTimerClock"},
+	"unequal-timer-clocks":              {disasters, "TestOneResumptionStartsTheTimersOfAllGroups"},
+	"timer-clock-jumps":                 {disasters, "TestGroupThatIsCutOffAtTheResumptionGetsNoLateLockAndNoEarlyTimer"},
+	"resume-from-earlier-restore":       {disasters, "TestResumptionInTheOutboxOfABackupStartsNoTimer"},
 	"drop-refused-proposal":             {"consensus", "TestProposalsThatMeetAFailedTransferLeaveNoGap"},
 	"unverified-request":                {schedules, "TestDamagedRequestIsNotRetried"},
 	"unverified-record":                 {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},
@@ -240,6 +254,20 @@ var bugs = []bug{
 		"if visitCount == visitLimit {", "if visitCount == visitLimit {\nbreak\n} else if false {"},
 	{"restore-waiter-without-selectors", "replica/engine/indexes.go", "x.waiters.restoreWaiter(p.getReference(), h)",
 		"x.waiters.restoreWaiter(p.getReference(), &hold{request: h.request, position: h.position})"},
+	{"send-new-request-after-restore", "replica/engine/held_requests.go", "s.IsEndpointHeld(pending.Endpoint) || s.isIDHeld(t.Id)", "s.isIDHeld(t.Id)"},
+	{"send-restored-request", "replica/engine/restoration.go", "s.visitPendingFetches(s.holdSourceRequest)", ""},
+	{"ignore-held-id", "replica/engine/held_requests.go", " || s.isIDHeld(t.Id)", ""},
+	{"reuse-orphan-key", "replica/engine/held_requests.go", "pending.Fetch.KeyHasDigest = true", ""},
+	{"read-only-key-without-body", "replica/engine/fetch.go", "pending.Fetch.KeyHasDigest = pending.Fetch.IsReadOnly", ""},
+	{"release-despite-orphans", "admin/reconcile/release.go", "if len(r.Orphans) > 0 {", "if false {"},
+	{"book-by-key-alone", "admin/reconcile/match.go", " && signing.HashBody(sameKey.Body) == listed.bodyHash", ""},
+	{"deadline-passes-during-hold", "replica/engine/abort_rules.go", "if s.suspendDeadline(t) {", "if false {"},
+	{"send-request-in-doubt", "admin/reconcile/release.go", "request.IsInDoubt || ", ""},
+	{"cancel-held-request", "replica/engine/cancellation.go", "isHeldByRestore(pending), ", ""},
+	{"early-timer-after-restore", "replica/engine/timer_clock.go", "s.getTimerTime()+catchUpRate*duration", "s.getTimerTime()+duration"},
+	{"unequal-timer-clocks", "replica/engine/timer_clock.go", "max(message.timestamp, s.root.Time)", "s.root.Time"},
+	{"timer-clock-jumps", "replica/engine/timer_clock.go", "max(message.timestamp, s.root.Time)", "message.timestamp"},
+	{"resume-from-earlier-restore", "replica/engine/timer_clock.go", " && int(message.operationID) == len(restoration.Predecessors)", ""},
 	{"ignore-backup-epoch", "replica/leader/scheduler.go", "s.backups.observeEpoch(frame.BackupEpoch)", ""},
 	{"acknowledge-without-backup-epoch", "replica/leader/scheduler.go", "s.backups.observeEpoch(frame.BackupEpoch)",
 		"if len(frame.Chunks) > 0 {\ns.backups.observeEpoch(frame.BackupEpoch)\n}"},
