@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
-	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 const restorePollInterval = 200 * time.Millisecond
@@ -70,13 +68,6 @@ type restoredCluster struct{ *Client }
 
 type restoreService = reprisev1connect.RestoreServiceClient
 
-func (c restoredCluster) GetStatuses(ctx context.Context) ([]*reprisev1.RestoreStatus, error) {
-	return routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewRestoreServiceClient,
-		func(ctx context.Context, service restoreService) (*reprisev1.RestoreStatus, error) {
-			return service.GetRestoreStatus(ctx, &reprisev1.GetRestoreStatusRequest{})
-		})
-}
-
 func (c restoredCluster) ListHeldRequests(ctx context.Context) (requests []*reprisev1.UnresolvedRequest, _ error) {
 	err := c.visitUnresolvedRequests(ctx, func(request *reprisev1.UnresolvedRequest) bool {
 		if request.IsFromRestore {
@@ -100,30 +91,28 @@ func (c restoredCluster) ResolveRequests(ctx context.Context, messages []*repris
 	return nil
 }
 
-func (c restoredCluster) FindSourceRequests(ctx context.Context, keys []string) ([]*reprisev1.SourceRequest, error) {
-	byGroup, err := routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewRestoreServiceClient,
-		func(ctx context.Context, service restoreService) ([]*reprisev1.SourceRequest, error) {
-			response, err := service.FindSourceRequests(ctx, &reprisev1.FindSourceRequestsRequest{IdempotencyKeys: keys})
-			return response.GetRequests(), err
-		})
-	return slices.Concat(byGroup...), err
+func (c restoredCluster) GetStatuses(ctx context.Context) ([]*reprisev1.RestoreStatus, error) {
+	return callAllLeaders(ctx, c.Client, reprisev1connect.NewRestoreServiceClient, restoreService.GetRestoreStatus, &reprisev1.GetRestoreStatusRequest{})
+}
+
+func (c restoredCluster) FindSourceRequests(ctx context.Context, keys []string) (requests []*reprisev1.SourceRequest, _ error) {
+	responses, err := callAllLeaders(ctx, c.Client, reprisev1connect.NewRestoreServiceClient, restoreService.FindSourceRequests,
+		&reprisev1.FindSourceRequestsRequest{IdempotencyKeys: keys})
+	for _, response := range responses {
+		requests = append(requests, response.Requests...)
+	}
+	return requests, err
 }
 
 func (c restoredCluster) UpdateGroups(ctx context.Context, update *reprisev1.UpdateRestoreRequest) error {
-	_, err := routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewRestoreServiceClient, newUpdateCall(update))
+	_, err := callAllLeaders(ctx, c.Client, reprisev1connect.NewRestoreServiceClient, restoreService.UpdateRestore, update)
 	return err
 }
 
 func (c restoredCluster) ResumeTimers(ctx context.Context) error {
-	_, err := routing.CallLeader(ctx, c.router, 0, 0, reprisev1connect.NewRestoreServiceClient,
-		newUpdateCall(&reprisev1.UpdateRestoreRequest{ResumesTimers: true}))
+	_, err := callLeaderService(ctx, c.Client, 0, reprisev1connect.NewRestoreServiceClient, restoreService.UpdateRestore,
+		&reprisev1.UpdateRestoreRequest{ResumesTimers: true})
 	return err
-}
-
-func newUpdateCall(update *reprisev1.UpdateRestoreRequest) func(context.Context, restoreService) (*reprisev1.UpdateRestoreResponse, error) {
-	return func(ctx context.Context, service restoreService) (*reprisev1.UpdateRestoreResponse, error) {
-		return service.UpdateRestore(ctx, update)
-	}
 }
 
 func (restoredCluster) WaitForProgress(ctx context.Context) error {

@@ -443,10 +443,12 @@ type TransactionDescription struct {
 	// One per replica of the home group, once the program has ended.
 	Attestations []*ReplicaAttestation `protobuf:"bytes,16,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// The hash that the replicas attest, in hexadecimal, once the program has ended.
-	Hash          string           `protobuf:"bytes,17,opt,name=hash,proto3" json:"hash,omitempty"`
-	Timeline      []*TimelineEvent `protobuf:"bytes,18,rep,name=timeline,proto3" json:"timeline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hash     string           `protobuf:"bytes,17,opt,name=hash,proto3" json:"hash,omitempty"`
+	Timeline []*TimelineEvent `protobuf:"bytes,18,rep,name=timeline,proto3" json:"timeline,omitempty"`
+	// After a restore: how far the clock of the deadline and of the timeouts is behind observation_time_micros.
+	TimerLagMicros *int64 `protobuf:"varint,60,opt,name=timer_lag_micros,json=timerLagMicros,proto3,oneof" json:"timer_lag_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransactionDescription) Reset() {
@@ -645,6 +647,13 @@ func (x *TransactionDescription) GetTimeline() []*TimelineEvent {
 		return x.Timeline
 	}
 	return nil
+}
+
+func (x *TransactionDescription) GetTimerLagMicros() int64 {
+	if x != nil && x.TimerLagMicros != nil {
+		return *x.TimerLagMicros
+	}
+	return 0
 }
 
 // ObjectKey names a key of a counter, map, channel or topic, with a receiver's filters.
@@ -2313,7 +2322,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	" \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\x12\x1d\n" +
 	"\aoverdue\x18\x14 \x01(\bH\x00R\aoverdue\x88\x01\x01B\n" +
 	"\n" +
-	"\b_overdue\"\xe7\b\n" +
+	"\b_overdue\"\xab\t\n" +
 	"\x16TransactionDescription\x128\n" +
 	"\asummary\x18\x01 \x01(\v2\x1e.reprise.v1.TransactionSummaryR\asummary\x126\n" +
 	"\x17observation_time_micros\x18\x02 \x01(\x03R\x15observationTimeMicros\x12+\n" +
@@ -2343,7 +2352,9 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\fparticipants\x18\x0f \x03(\v2\".reprise.v1.ParticipantDescriptionR\fparticipants\x12B\n" +
 	"\fattestations\x18\x10 \x03(\v2\x1e.reprise.v1.ReplicaAttestationR\fattestations\x12\x12\n" +
 	"\x04hash\x18\x11 \x01(\tR\x04hash\x125\n" +
-	"\btimeline\x18\x12 \x03(\v2\x19.reprise.v1.TimelineEventR\btimeline\"\x9b\x01\n" +
+	"\btimeline\x18\x12 \x03(\v2\x19.reprise.v1.TimelineEventR\btimeline\x12-\n" +
+	"\x10timer_lag_micros\x18< \x01(\x03H\x00R\x0etimerLagMicros\x88\x01\x01B\x13\n" +
+	"\x11_timer_lag_micros\"\x9b\x01\n" +
 	"\tObjectKey\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -2616,6 +2627,7 @@ func file_reprise_v1_inspection_proto_init() {
 	}
 	file_reprise_v1_api_proto_init()
 	file_reprise_v1_inspection_proto_msgTypes[1].OneofWrappers = []any{}
+	file_reprise_v1_inspection_proto_msgTypes[2].OneofWrappers = []any{}
 	file_reprise_v1_inspection_proto_msgTypes[5].OneofWrappers = []any{}
 	file_reprise_v1_inspection_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

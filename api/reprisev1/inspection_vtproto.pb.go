@@ -208,6 +208,13 @@ func (m *TransactionDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimerLagMicros != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TimerLagMicros))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.FollowUpId) > 0 {
 		i -= len(m.FollowUpId)
 		copy(dAtA[i:], m.FollowUpId)
@@ -2137,6 +2144,9 @@ func (m *TransactionDescription) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TimerLagMicros != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TimerLagMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3932,6 +3942,26 @@ func (m *TransactionDescription) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FollowUpId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLagMicros", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TimerLagMicros = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9318,6 +9348,26 @@ func (m *TransactionDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FollowUpId = stringValue
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLagMicros", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TimerLagMicros = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // A restored group holds each request with effects whose endpoint or transaction ID is held. The request counts as
