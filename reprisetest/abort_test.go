@@ -95,7 +95,6 @@ func TestCancelAfterPaymentNeedsPermission(t *testing.T) {
 	if err := protected.TryCancel(); err == nil || !strings.Contains(err.Error(), "does not allow an abort") {
 		t.Fatalf("TryCancel returned %v, expected a refusal", err)
 	}
-	c.SkipTime(3 * limits.DefaultDeadline)
 	reprisetest.Send(c, payoutSignals.Key("protected"), "go")
 	protected.RequireCommit("paid")
 }
@@ -204,4 +203,15 @@ func TestCancellationFollowsMessageAndItsQuote(t *testing.T) {
 		t.Error("the cancellation succeeded although the message was acknowledged first")
 	}
 	transaction.RequireCommit(2)
+}
+
+// The IDs differ so that some transactions wait on a key of another group.
+func TestWaitAfterPaymentOutlastsDefaultDeadline(t *testing.T) {
+	c, _ := newPayoutCluster(t)
+	for _, id := range []string{"a", "b", "c", "d"} {
+		x := c.Start(id, "payout", payoutPlan{Then: "wait"})
+		c.SkipTime(3 * limits.DefaultDeadline)
+		reprisetest.Send(c, payoutSignals.Key(id), "go")
+		x.RequireCommit("paid")
+	}
 }

@@ -73,6 +73,7 @@ func newStandardWorkload(b *testing.B, groupCount int) *standardWorkload {
 	for _, state := range c.states {
 		state.AttachData(&tableData{})
 	}
+	c.declareReadOnlyFeed()
 	fundedCount := min(shipperCount, *benchmarkSuspendedCount*3/10)
 	w := &standardWorkload{
 		cluster: c, random: random,

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -81,9 +80,7 @@ func TestRetainedPublicationServesLaterWaiter(t *testing.T) {
 
 func TestNoCommitWithoutDecisionAndDeadlineReleasesFunds(t *testing.T) {
 	runWithGroupCounts(t, func(c *cluster) {
-		for _, entry := range c.next {
-			entry.Configuration = &enginepb.Configuration{Endpoints: []*enginepb.EndpointDeclaration{{Name: "fuel-price", ReadOnly: true}}}
-		}
+		c.declareReadOnlyFeed()
 		c.depositFunds("shipper", 100)
 		c.withholdDecisions = true
 		c.startContract("unattested", "shipper", "", second)

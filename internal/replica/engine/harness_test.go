@@ -69,6 +69,12 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 	return c
 }
 
+func (c *cluster) declareReadOnlyFeed() {
+	for _, entry := range c.next {
+		entry.Configuration = &enginepb.Configuration{Endpoints: []*enginepb.EndpointDeclaration{{Name: "fuel-price", ReadOnly: true}}}
+	}
+}
+
 func (c *cluster) startTransaction(id, program string, input any, duration int64) {
 	encoded, err := payload.Marshal(input)
 	if err != nil {
