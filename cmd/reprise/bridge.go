@@ -41,14 +41,15 @@ func executeBridge(command *cobra.Command) error {
 
 // newConvertStateCommand returns the command that the bridge runs. Its commit fixes the arguments and the output.
 func newConvertStateCommand() *cobra.Command {
-	var group, groupCount int
+	var group int
+	var topologyPath string
 	command := &cobra.Command{
-		Use:    "convert-state DIRECTORY --group G --groups N",
+		Use:    "convert-state DIRECTORY --group G --topology FILE",
 		Short:  "Store the exported state on standard input in DIRECTORY, and print its hash",
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			stateHash, err := node.ConvertState(bufio.NewReader(command.InOrStdin()), group, groupCount, arguments[0])
+			stateHash, err := node.ConvertState(bufio.NewReader(command.InOrStdin()), group, topologyPath, arguments[0])
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "%016x\n", stateHash)
 			}
@@ -56,6 +57,6 @@ func newConvertStateCommand() *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&group, "group", 0, "the group of the state")
-	command.Flags().IntVar(&groupCount, "groups", 1, "the number of groups in the cluster")
+	command.Flags().StringVar(&topologyPath, "topology", "", "the cluster's topology `FILE`")
 	return command
 }

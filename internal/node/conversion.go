@@ -23,6 +23,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // What the bridge leaves in a data directory. Its commit fixes these names and formats.
@@ -55,7 +56,7 @@ func ConvertState(rows io.Reader, group, groupCount int, directory string) (stat
 	}
 	return replica.ImportState(replica.Config{
 		ClusterID: clusterID,
-		Self:      platform.NodeID{Group: group}, GroupCount: groupCount, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,
+		Self:      platform.NodeID{Group: group}, GroupCount: len(cluster.Groups), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,
 	}, exportfile.BindSource(rows), filepath.Join(directory, convertedStateName))
 }
 

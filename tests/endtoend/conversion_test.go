@@ -106,7 +106,6 @@ func TestConversionUnderLoadSurvivesAbortAndAbsentNodes(t *testing.T) {
 	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
 		h.requireNoError(h.cluster.Reload(id))
 	}
-	h.waitUntil("every node has reloaded", func() bool { return h.countLogText("reloaded the endpoints") == 2*platform.GroupSize })
 	h.requireNoError(h.cluster.Kill(absent))
 	load.waitForCommits(100)
 

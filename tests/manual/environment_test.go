@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -50,7 +51,8 @@ func createRepository(t *testing.T) string {
 		git --work-tree="$SOURCE" add --all
 		git -c user.name=Test -c user.email=test@example.com commit --quiet --message=Release
 		git tag "$VERSION"
-		git reset --quiet --hard`)
+		git reset --quiet --hard
+		git fetch --quiet "$SOURCE" ` + buildinfo.BridgeCommit + `:refs/heads/bridge`)
 	return directory
 }
 

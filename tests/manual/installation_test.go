@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -23,13 +24,14 @@ func (s *shell) requireWorkingInstallation() {
 			s.runScript(name + " " + argument + "\n# " + name + " version " + releaseVersion + " go... linux/" + runtime.GOARCH)
 		}
 	}
+	s.runScript(buildinfo.BridgeName + " export-backup --help\n# Write the state of each group")
 	// The demo exits with 0 only if its check passes.
 	s.runSections(installationPage, "Checking the installation")
 }
 
 func TestInstallationFromGitRunsTheDemoAndTheTutorial(t *testing.T) {
 	skipWithoutCommands(t, "git", "curl")
-	s := startShell(t, t.TempDir(), append(getPrivateModuleEnvironment(t), "REPOSITORY=file://"+createRepository(t))...)
+	s := startShell(t, t.TempDir(), append(getPrivateModuleEnvironment(t), "REPOSITORY=file://"+createRepository(t), "BRIDGE_COMMIT="+buildinfo.BridgeCommit)...)
 	s.runSections(installationPage, "From a git repository")
 	s.requireWorkingInstallation()
 
@@ -69,7 +71,7 @@ func TestReleaseArchives(t *testing.T) {
 					if [ -e "../$path" ]; then diff -r "../$path" "$TARGET/$path"; fi
 				done
 				test -s "$TARGET/licenses/go.etcd.io/raft/v3/LICENSE"`)
-			for _, name := range []string{"reprise", "freight"} {
+			for _, name := range []string{"reprise", "freight", buildinfo.BridgeName} {
 				executable, err := elf.Open(filepath.Join(directory, "bin", name))
 				testkit.RequireNoError(t, err)
 				if interpreter := executable.Section(".interp"); executable.Machine != expectedMachine || interpreter != nil {

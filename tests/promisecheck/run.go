@@ -100,14 +100,19 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 	if err := buildExecutable("/tests/promisecheck/program", programPath); err != nil {
 		return nil, err
 	}
+	hasUpgrade := slices.ContainsFunc(options.scenarios, func(s scenario) bool { return s.name == upgradeScenario })
 	if options.binary == "" {
 		options.binary = filepath.Join(options.directory, "reprise")
 		if err := buildExecutable("/cmd/reprise", options.binary); err != nil {
 			return nil, err
 		}
+		if hasUpgrade {
+			if err := previousrelease.BuildBridge(ctx, options.directory); err != nil {
+				return nil, err
+			}
+		}
 	}
 	nodeBinary, firstProgramPath := options.binary, programPath
-	hasUpgrade := slices.ContainsFunc(options.scenarios, func(s scenario) bool { return s.name == upgradeScenario })
 	if hasUpgrade {
 		firstProgramPath = filepath.Join(options.directory, "program-previous")
 		if err := previousrelease.Version2.Build(ctx, firstProgramPath, "tests/promisecheck/program"); err != nil {

@@ -44,6 +44,8 @@ type Cluster struct {
 	OnProgress func(string)
 
 	attempt uint64
+	// runningCount is the number of nodes that have answered before the commit.
+	runningCount int
 }
 
 func (c *Cluster) reportProgress(format string, arguments ...any) {
@@ -214,7 +216,7 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, minorityTimeout)
 	defer cancel()
 	for err == nil && ctx.Err() == nil {
-		if nodes, _ := c.queryNodes(ctx); !nodes.containsStatus(isBridge) {
+		if nodes, _ := c.queryNodes(ctx); !nodes.containsStatus(isBridge) && nodes.countAnswers() >= c.runningCount {
 			break
 		}
 		contexttime.Sleep(ctx, pollInterval)

@@ -42,6 +42,13 @@ func (n nodeStatuses) containsStatus(matches func(*reprisev1.UpgradeStatus) bool
 	})
 }
 
+func (n nodeStatuses) countAnswers() (count int) {
+	for _, group := range n {
+		count += len(slices.DeleteFunc(group[:], func(status *reprisev1.UpgradeStatus) bool { return status == nil }))
+	}
+	return count
+}
+
 func (n nodeStatuses) isCommitted() bool { return n.containsStatus(isCommitted) }
 
 // findLatestAttempt returns the most advanced status of group 0. Within an attempt, phaseServing is the last phase.
@@ -111,6 +118,8 @@ func (n nodeStatuses) describePreparation(reportsFailures bool) (awaited string,
 		preparedCount := 0
 		for slot, status := range statuses {
 			switch id := (platform.NodeID{Group: group, Slot: slot}); {
+			case len(status.GetEndpointsWithoutReadOnly()) > 0 && !reportsFailures:
+				awaited = "values of read_only" // The node may be reloading its topology.
 			case len(status.GetEndpointsWithoutReadOnly()) > 0:
 				return "", reprisev1.NewError(rpc.FailedPrecondition, "the topology of node %v has no value of read_only for the idempotent "+
 					"endpoints %q; set it to true if a request has no effect and to false otherwise, and send SIGHUP to every node",
@@ -164,6 +173,7 @@ func (c *Cluster) waitUntilConverted(ctx context.Context) ([]uint64, error) {
 		}
 		isConverting := func(s *reprisev1.UpgradeStatus) bool { return isBridge(s) && s.ConvertedHash == 0 && s.Failure == "" }
 		if awaitedGroup < 0 && (!nodes.containsStatus(isConverting) || time.Now().After(endTime)) {
+			c.runningCount = nodes.countAnswers()
 			return hashes, nil
 		}
 		if !contexttime.Sleep(ctx, pollInterval) {

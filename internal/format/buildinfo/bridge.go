@@ -5,5 +5,5 @@ const (
 	BridgeName    = "reprise-format4"
 	BridgePackage = "github.com/gendry-freight/reprise/cmd/" + BridgeName
 	// BridgeCommit is the ancestor of this source tree that has BridgePackage.
-	BridgeCommit = "965f4b93542ed67f928ca45bdadf3aa9b468c61f"
+	BridgeCommit = "09416bb52c16b53722c2c283cb81e29786309834"
 )

@@ -1,0 +1,50 @@
+package endtoend
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
+)
+
+func TestConversionHoldsReadersOfLostValues(t *testing.T) {
+	type access struct {
+		Key    string
+		Length int
+	}
+	config := localcluster.Config{GroupCount: 2}
+	h := startEarlierCluster(t, previousrelease.Version3, config, "orders")
+	for key, lengths := range map[string][]int{"lost": {300, 10, 200}, "intact": {200}} {
+		for _, length := range lengths {
+			h.startTransaction(fmt.Sprint(key, length), "access", access{key, length})
+			h.requireOutcome(fmt.Sprint(key, length), "")
+		}
+		for home := range config.GroupCount {
+			id := "reader-" + key
+			for keyspace.GetHome(id, config.GroupCount) != home {
+				id += "x"
+			}
+			h.startTransaction(id, "hold", access{Key: key})
+			h.waitUntil("the reader sleeps", func() bool {
+				description, err := h.client.DescribeTransaction(h.ctx, id)
+				return err == nil && slices.Contains(description.Summary.WaitsFor, reprisev1.WaitKind_WAIT_KIND_SLEEP)
+			})
+		}
+	}
+	h.requireNoError(h.cluster.Restart(platform.NodeID{Slot: 4}))
+	h.waitUntil("the bridge refuses its peers", func() bool { return h.countLogText("runs the release of format version 3") > 0 })
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		h.requireNoError(h.cluster.Kill(id))
+	}
+	h.requireNoError(h.cluster.Recover())
+	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
+	h.requireCommand(false, "paused for the upgrade", "cluster", "status")
+	h.requireCommand(true, "0 keys are quarantined, and 2 transactions are held", "cluster", "upgrade", "--to=5")
+	h.requireCommand(true, strings.Repeat("x", 200), "tx", "read", "--map", "orders", "lost")
+}
