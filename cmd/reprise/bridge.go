@@ -9,12 +9,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gendry-freight/reprise/internal/admin/restore"
 	"github.com/gendry-freight/reprise/internal/admin/upgrade"
 	"github.com/gendry-freight/reprise/internal/node"
 )
 
-// successorVariable names the executable that the bridge runs for the conversion, and that replaces it after the commit.
-const successorVariable = "REPRISE_SUCCESSOR"
+// Each variable names the executable that a bridge runs for the conversion, and that replaces it after the commit.
+// This release sets the first. The next format's release sets the second, which makes this one its bridge.
+const (
+	successorVariable     = "REPRISE_SUCCESSOR"
+	nextSuccessorVariable = "REPRISE_FORMAT5_SUCCESSOR"
+)
 
 // executeBridge replaces this process by the bridge, with the same arguments. The bridge ignores the fields of the
 // topology that it does not know.
@@ -30,6 +35,10 @@ func executeBridge(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	return replaceProcess(command, path)
+}
+
+func replaceProcess(command *cobra.Command, path string) error {
 	// A signal must neither be lost with this process nor, if it asks for a reload, end the next one.
 	signal.Ignore(syscall.SIGHUP)
 	signal.Reset(syscall.SIGINT, syscall.SIGTERM)
@@ -59,4 +68,21 @@ func newConvertStateCommand() *cobra.Command {
 	command.Flags().IntVar(&group, "group", 0, "the group of the state")
 	command.Flags().StringVar(&topologyPath, "topology", "", "the cluster's topology `FILE`")
 	return command
+}
+
+// newExportBackupCommand returns the command for upgrade.ExportBackup of the next format's release.
+func newExportBackupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "export-backup BACKUP DIRECTORY",
+		Short:  "Write the state of each group of a backup as rows",
+		Hidden: true,
+		Args:   cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			source, err := restore.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			return source.Export(command.Context(), arguments[1])
+		},
+	}
 }

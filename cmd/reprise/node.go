@@ -48,11 +48,16 @@ majority of the group has loaded them. SIGTERM hands over leadership and stops t
 			output.reportLoss = func(lineCount int) {
 				config.Logger.Warn("dropped log lines while the output was blocked", "line_count", lineCount)
 			}
-			if err := node.Run(command.Context(), config); !errors.Is(err, node.ErrNeedsBridge) {
+			config.Successor = os.Getenv(nextSuccessorVariable)
+			err = node.Run(command.Context(), config)
+			if !errors.Is(err, node.ErrNeedsBridge) && !errors.Is(err, node.ErrUpgradeCommitted) {
 				return err
 			}
 			output.waitUntilDrained(logFlushTimeout)
-			return executeBridge(command)
+			if errors.Is(err, node.ErrNeedsBridge) {
+				return executeBridge(command)
+			}
+			return replaceProcess(command, config.Successor)
 		},
 	}
 	shared := command.PersistentFlags()

@@ -114,3 +114,8 @@ func (c *Client) installSnapshot(loaded loadedSnapshot, position logPosition, me
 	loaded.install()
 	c.reportReadiness()
 }
+
+// GetAppliedPosition returns the log position and the membership of a snapshot of the present state.
+func (c *Client) GetAppliedPosition() *snapshot.Manifest {
+	return &snapshot.Manifest{Index: c.applied.index, Term: c.applied.term, Membership: c.membership}
+}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
 	"github.com/gendry-freight/reprise/internal/consensus/wal"
-	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
@@ -56,16 +55,6 @@ func HasEarlierFormat(fileSystem platform.FileSystem, directory string) bool {
 func IsMember(fileSystem platform.FileSystem, directory, clusterID string, self platform.NodeID) bool {
 	identity, _ := readIdentity(fileSystem, directory, clusterID, self)
 	return identity.GetRaftId() != raft.None
-}
-
-// ReadClusterID returns the ID of the cluster to which the replica in directory belongs.
-func ReadClusterID(fileSystem platform.FileSystem, directory string) (string, error) {
-	identity := &consensuspb.Identity{}
-	payload, _, err := disk.ReadChecksummedFile(fileSystem, path.Join(directory, identityPath), identityVersion)
-	if err == nil {
-		err = identity.UnmarshalVT(payload)
-	}
-	return identity.ClusterId, err
 }
 
 // MarkEarlierFormat lets the bridge open a directory for which IsMember is false.

@@ -48,14 +48,18 @@ type conversionHeader struct{ Attempt, StateHash uint64 }
 // ErrNeedsBridge means that the data directory, or the cluster that it has to join, has an earlier format version.
 var ErrNeedsBridge = errors.New("the data has an earlier format version")
 
-// ConvertState stores the state of the exportfile rows in a subdirectory of a data directory, and returns its hash.
-func ConvertState(rows io.Reader, group, groupCount int, directory string) (stateHash uint64, err error) {
-	clusterID, err := consensus.ReadClusterID(disk.OS{}, filepath.Dir(directory))
+// ConvertState stores the state of the exportfile rows in directory, and returns its hash. It fails if a node could not
+// start with topologyPath, which the bridge checks less strictly.
+func ConvertState(rows io.Reader, group int, topologyPath, directory string) (stateHash uint64, err error) {
+	cluster, err := topology.Load(topologyPath)
+	if err == nil {
+		err = topology.CheckSecrets(cluster.Endpoints)
+	}
 	if err != nil {
 		return 0, err
 	}
 	return replica.ImportState(replica.Config{
-		ClusterID: clusterID,
+		ClusterID: cluster.ClusterID,
 		Self:      platform.NodeID{Group: group}, GroupCount: len(cluster.Groups), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,
 	}, exportfile.BindSource(rows), filepath.Join(directory, convertedStateName))
 }

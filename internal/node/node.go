@@ -49,6 +49,8 @@ type Config struct {
 	// AllowInsecureNetwork allows addresses other than loopback without credentials.
 	AllowInsecureNetwork bool
 	Logger               *slog.Logger
+	// Successor, unless empty, is the executable of the next format version that has started this one as its bridge.
+	Successor string
 }
 
 // node outlives its replica instances: a replica is replaced when its disk fails or it is rebuilt.
@@ -63,6 +65,8 @@ type node struct {
 	addresses     topology.Node
 	configuration atomic.Pointer[configuration]
 	writes        writeGate
+	// upgrade is the progress towards Config.Successor.
+	upgrade upgradeProgress
 	// upgradeCommit is nil unless this data directory has seen an upgrade.
 	upgradeCommit *reprisev1.UpgradeCommit
 	// pendingLookupIDs is the argument of limitLookup.
@@ -185,6 +189,12 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	})()
 	group.Go(func() error { return n.runInstances(groupContext) })
 	group.Go(func() error { return n.watchForBridge(groupContext) })
+	group.Go(func() error {
+		if config.Successor != "" && n.followUpgrade(serveContext) {
+			stopServing()
+		}
+		return nil
+	})
 	group.Go(func() error { return n.followAddresses(groupContext, api, addressesChanged) })
 	group.Go(func() error {
 		defer stop()
@@ -204,10 +214,14 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 			return nil
 		})
 	}
-	if err := errors.Join(group.Wait(), n.transport.Close()); !errors.Is(err, ErrNeedsBridge) {
+	switch err := errors.Join(group.Wait(), n.transport.Close()); {
+	case errors.Is(err, ErrNeedsBridge):
+		return prepareForBridge(config)
+	case n.upgrade.commit.Load() != nil:
+		return ErrUpgradeCommitted
+	default:
 		return err
 	}
-	return prepareForBridge(config)
 }
 
 func (n *node) addRoutes(routes *server.Routes) {

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/replica"
@@ -36,14 +37,27 @@ func (s upgradeService) GetNodeVersion(context.Context, *reprisev1.GetNodeVersio
 	}, nil
 }
 
-func (s upgradeService) GetUpgradeStatus(context.Context, *reprisev1.GetUpgradeStatusRequest) (*reprisev1.UpgradeStatus, error) {
-	return &reprisev1.UpgradeStatus{MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: s.getActiveFormatVersion(), Commit: s.upgradeCommit}, nil
+func (s upgradeService) GetUpgradeStatus(ctx context.Context, _ *reprisev1.GetUpgradeStatusRequest) (*reprisev1.UpgradeStatus, error) {
+	if s.config.Successor == "" {
+		return &reprisev1.UpgradeStatus{MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: s.getActiveFormatVersion(), Commit: s.upgradeCommit}, nil
+	}
+	if converted := s.upgrade.conversion.Load(); converted != nil && converted.status != nil {
+		return s.describeUpgrade(*converted.status), nil
+	}
+	status, err := queryReplica(ctx, s.node, (*replica.Replica).GetUpgradeStatus)
+	return server.EncodeResult(s.describeUpgrade(status), err)
 }
 
-// AdvanceUpgrade changes nothing, because the upgrade is complete once this node serves.
-func (s upgradeService) AdvanceUpgrade(ctx context.Context, _ *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error) {
-	status, _ := s.GetUpgradeStatus(ctx, nil)
-	return server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.UpgradeStatus, *reprisev1.Error)) {
-		done(status, rpc.ToAPIError(r.CheckServing()))
-	}))
+// AdvanceUpgrade changes nothing without a successor, and then answers only once this node serves.
+func (s upgradeService) AdvanceUpgrade(ctx context.Context, request *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error) {
+	if s.config.Successor == "" {
+		status, _ := s.GetUpgradeStatus(ctx, nil)
+		return server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.UpgradeStatus, *reprisev1.Error)) {
+			done(status, rpc.ToAPIError(r.CheckServing()))
+		}))
+	}
+	status, err := s.advanceUpgrade(ctx, &enginepb.PhaseChange{
+		Phase: enginepb.UpgradePhase(request.Phase), Attempt: request.Attempt, Timeout: request.TimeoutMicros, ConvertedHashes: request.ConvertedHashes,
+	})
+	return server.EncodeResult(s.describeUpgrade(status), err)
 }

@@ -41,6 +41,11 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 		r.stopForReplacement(err)
 		return
 	}
+	if r.isSealed() {
+		r.machine.state.ApplyPhaseChange(entry)
+		r.followSeal(entry)
+		return
+	}
 	// The cut precedes the entry, whose chunks may already belong to the next backup epoch.
 	if r.machine.state.BeginsBackupEpoch(entry) {
 		r.checkpoints.handleCut(index-1, entry, r.configuration.getConfiguration().GetRetention(), r.estimateTime())
@@ -57,6 +62,7 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 	r.handleOwnershipError(index, result.OwnershipError)
 	if !r.isStopped {
 		r.distributeResult(index, entry, result)
+		r.followSeal(entry)
 	}
 }
 

@@ -82,6 +82,7 @@ type Replica struct {
 	checkpoints   *checkpointer
 
 	isHeartbeatScheduled bool
+	directProposal       *directProposal
 }
 
 // Open starts a replica from its directory. It is called on the loop.

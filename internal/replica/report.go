@@ -138,6 +138,7 @@ func (r *Replica) listAlarms() (list alarmList) {
 			"replica %d/%d was repeatedly the only dissenter and is excluded from attesting %d deployments",
 			r.config.Self.Group, exclusion.Slot, len(exclusion.Deployments)))
 	}
+	list.addCause(alarmPaused, r.findUpgradeFault())
 	list.addCause(alarmShardMap, r.shardMap.findFault(status.Role))
 	// The state of a halted replica has no configuration, or an outdated one.
 	if !status.IsHalted && !r.divergence.hasApplyFailed() {

@@ -32,6 +32,7 @@ func (r *Replica) updateLeadership() {
 	}
 	status, l := r.consensus.GetStatus(), r.leadership
 	r.peers.SetOwnLeader(status.Term, status.LeaderSlot)
+	r.abandonProposal(status)
 	if status.Role != consensus.RoleLeader || status.Term != l.term {
 		l.stopLeading()
 	}
@@ -43,7 +44,7 @@ func (r *Replica) updateLeadership() {
 		l.electedTerm, l.electedTime = status.Term, now
 		r.shardMap.requestVotes()
 	}
-	if len(r.shardMap.listAwaitedGroups()) > 0 {
+	if len(r.shardMap.listAwaitedGroups()) > 0 || r.isSealed() || r.directProposal != nil {
 		return
 	}
 	isSampled, agrees := r.clock.GetQuality()

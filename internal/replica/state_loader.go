@@ -120,6 +120,8 @@ type LoadedCheckpoint struct {
 	loader    *stateLoader
 	machine   stateMachine
 	directory string
+	// historyBlocks are those that SealCheckpoints has added.
+	historyBlocks [][]byte
 }
 
 // LoadCheckpoint loads the state files in directory and verifies the state hash. It uses the fields Self,
@@ -130,7 +132,7 @@ func LoadCheckpoint(config Config, directory string) (*LoadedCheckpoint, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &LoadedCheckpoint{loader, machine, directory}, nil
+	return &LoadedCheckpoint{loader: loader, machine: machine, directory: directory}, nil
 }
 
 // DescribeCheckpoint returns what the replica that wrote the checkpoint reported, without the files and the retention.

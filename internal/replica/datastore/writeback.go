@@ -133,7 +133,7 @@ func (s *Store) startWrite() {
 	}
 	w.isBusy = true
 	next := w.sealed[0]
-	needsCheckpoint := next.onCheckpoint != nil
+	needsCheckpoint := next.onCheckpoint != nil && next.checkpointDirectory != ""
 	s.config.Loop.Submit(platform.QueueData, func() func() {
 		if err := writeBatch(s.database, next); err != nil {
 			return func() { s.handleWriteError(fmt.Errorf("write committed data: %w", err)) }
@@ -192,4 +192,21 @@ func (s *Store) failCheckpoints(err error) {
 			s.config.Loop.After(0, func() { done(err) })
 		}
 	}
+}
+
+// WriteBack calls done once ScanWritten sees the present contents.
+func (s *Store) WriteBack(done func(error)) { s.Checkpoint("", done) }
+
+// WriteBackWithoutLoop is the blocking variant of WriteBack.
+func (s *Store) WriteBackWithoutLoop() error {
+	s.sealBatch()
+	return cmp.Or(s.err, s.writeSealedBatches())
+}
+
+// ScanWritten blocks while it passes each item of the database to visit.
+func (s *Store) ScanWritten(visit func(address, value []byte)) error {
+	return s.database.Scan(nil, nil, func(key, value []byte) bool {
+		visit(key[keyPrefixBytes:], value)
+		return true
+	})
 }

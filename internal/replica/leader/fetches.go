@@ -330,6 +330,9 @@ func (f *fetchScheduler) startQueuedFetches() {
 func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 	endpoint := f.getEndpoint(queue.name)
 	f.startClaimedJobs(queue, &endpoint)
+	if f.state.IsQuiesced {
+		return
+	}
 	// A request is claimed only for a free slot, because a claim delays a cancellation, and a crash makes its outcome unknown.
 	maxStartedCount := endpoint.MaxConcurrency
 	if f.isClaimingPaused && !endpoint.ReadOnly {

@@ -223,6 +223,10 @@ func (s *scheduler) measureLoad(backlog writeBacklog) overloadStatus {
 }
 
 func (s *scheduler) submitRequest(r *Request, done func([]request.WriteResult, *request.Error)) {
+	if s.state.IsQuiesced {
+		done(nil, request.NewError(request.Unavailable, "group %d is paused for an upgrade; see 'reprise cluster upgrade --help'", s.self.Group))
+		return
+	}
 	s.admission.admitRequest(r, func(results []request.WriteResult) {
 		s.outputs.AwaitConfirmation(func(isConfirmed bool) {
 			if isConfirmed {
@@ -257,6 +261,9 @@ func (s *scheduler) flushOutputs() {
 
 func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	index, stateHash := applied.Index, applied.StateHash
+	if s.state.IsQuiesced && !applied.Summary.IsQuiesced {
+		s.resumer.scan = &resumptionScan{}
+	}
 	*s.state = applied.Summary
 	s.clock.ObserveEntry(s.state.Time)
 	// The fetches are revoked before any answer can tell that they have ended.

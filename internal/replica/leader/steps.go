@@ -118,7 +118,7 @@ func (s *stepScheduler) removeRun(run *stepRun) {
 // scheduleStep makes sure that a step runs on the record of t, which is runnable in the present state.
 func (s *stepScheduler) scheduleStep(t *stateview.Transaction, class taskqueue.Class) {
 	delete(s.slowNumbers, t.Number)
-	if s.isBlocked(t) || s.state.GetDeployment(t.Deployment).IsPaused {
+	if s.isBlocked(t) || s.state.GetDeployment(t.Deployment).IsPaused || s.state.IsQuiesced {
 		return
 	}
 	if run := s.findRun(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment && !t.IsPartial {
@@ -150,7 +150,7 @@ func (s *stepScheduler) deferStep(number uint64) { s.deferred.Push(number) }
 // predictStep runs a step on t, which has a predicted record, and returns nil if it does not.
 // An unconfirmed run must be passed to confirmRun or discardRun.
 func (s *stepScheduler) predictStep(t *stateview.Transaction, isConfirmed bool) *stepRun {
-	if t.IsPartial || s.findRun(t.Number) != nil || !s.hasCapacity(t) || s.state.GetDeployment(t.Deployment).IsPaused {
+	if t.IsPartial || s.findRun(t.Number) != nil || !s.hasCapacity(t) || s.state.GetDeployment(t.Deployment).IsPaused || s.state.IsQuiesced {
 		return nil
 	}
 	return s.executeStep(t, taskqueue.ClassStep, isConfirmed)

@@ -78,6 +78,7 @@ func (c *Copier) GetSummary() Summary { return c.summary }
 func (c *Copier) updateSummary(groupCount int) {
 	s, state := &c.summary, c.state
 	s.Time, s.Usage, s.HasWakeUps = state.GetTime(), state.GetUsage(), state.HasWakeUps()
+	s.IsQuiesced = state.IsQuiesced()
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
 	// Apply replaces the configuration instead of modifying it.
 	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()

@@ -19,7 +19,9 @@ type Summary struct {
 	BackupEpoch   uint64
 	Configuration *enginepb.Configuration
 	Exclusion     *enginepb.Exclusion
-	HasWakeUps    bool
+	// IsQuiesced is the result of engine.State.IsQuiesced.
+	IsQuiesced bool
+	HasWakeUps bool
 
 	nextTimerTime, monotonicTimerDelay int64
 	deployments                        []Deployment

@@ -61,11 +61,14 @@ type groupPosition struct {
 	number uint64
 }
 
-// checkStateHashes requires that nodes report the same state hash for the same applied index.
+// checkStateHashes requires that nodes report the same state hash for the same applied index. During a conversion, one
+// index has a hash in each format.
 func checkStateHashes(x *index, e *Evaluation) {
 	firstStatuses := map[groupPosition]*record.Status{}
+	conversions := x.getCommands(record.RaiseVersion)
 	for _, status := range x.Statuses {
-		if status.AppliedIndex == 0 || status.StateHash == "" {
+		isConverting := len(conversions) > 0 && status.Received >= conversions[0].Began && status.Sent <= x.upgraded
+		if status.AppliedIndex == 0 || status.StateHash == "" || isConverting {
 			continue
 		}
 		position := groupPosition{status.Node.Group, status.AppliedIndex}
