@@ -39,7 +39,7 @@ func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 		decodesReply: new(!isEmptyStruct(reflect.TypeFor[Reply]())),
 	}
 	execution.DeclareReplyType(name, reflect.TypeFor[Reply](), func(body []byte) error {
-		return endpoint.decodeReply(new(payload.StringArena), &programpb.Choice{Value: body, StrictBody: true}, new(Reply))
+		return endpoint.decodeReply(new(payload.StringArena), &programpb.Choice{Value: body, StrictBody: true, RefusesNullNumbers: true}, new(Reply))
 	})
 	return endpoint
 }

@@ -39,6 +39,7 @@ func TestOperatorResolvesRequestsWithoutAUsableReply(t *testing.T) {
 		"job":        {newReply(202, `{"job":1}`, "Location", "/jobs/1")},
 		"wrong type": {newReply(200, `{"price":"7"}`)},
 		"wrong text": {newReply(200, "{\"price\":7,\"name\":\"M\xf6we\"}")},
+		"null":       {newReply(200, `{"price":null}`)},
 		"declined":   newReplies(502),
 		"resent":     newReplies(503, 200),
 	}
@@ -59,17 +60,18 @@ func TestOperatorResolvesRequestsWithoutAUsableReply(t *testing.T) {
 	path, lines := filepath.Join(t.TempDir(), "answers.jsonl"), []string{"\uFEFF"}
 	for id, answer := range map[string]string{
 		"job": `"reply","reply":{"price":9}`, "wrong type": `"Unknown"`, "wrong text": `"failed"`,
-		"declined": `"reply","status":402,"reply":{"error":"funds"}`, "resent": `"send"`,
+		"declined": `"reply","status":402,"reply":{"error":"funds"}`, "resent": `"send"`, "null": `"unknown"`,
 	} {
 		lines = append(lines, fmt.Sprintf(`{"transaction":%q,"key":%q,"action":%s}`, id, keys[id], answer))
 	}
 	content := strings.Join(lines, "\r\n")
 	testkit.RequireNoError(t, os.WriteFile(path, []byte(content+"\n"+`{"transaction":"lost","key":"k"}`), 0o600))
-	c.requireCommand(false, "line 7", "tx", "resolve", "--file", path)
+	c.requireCommand(false, "line 8", "tx", "resolve", "--file", path)
 	testkit.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-	c.requireCommand(true, "Resolved 5 of 5", "tx", "resolve", "--file", path)
+	c.requireCommand(true, "Resolved 6 of 6", "tx", "resolve", "--file", path)
 	for id, expected := range map[string]string{
 		"job": "price 9", "wrong type": "outcome_unknown", "wrong text": "fetch_failed", "declined": "fetch_failed 402", "resent": "price 7",
+		"null": "outcome_unknown",
 	} {
 		c.checkFetchResult(id, expected)
 		if count := len(service.getRequestTimes(id)); count != len(scripts[id]) {
