@@ -3,6 +3,7 @@ package payload
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"reflect"
 	"slices"
 )
@@ -12,7 +13,12 @@ import (
 type UnknownFields struct {
 	// Each is empty, or the object for one part of the payload. Strings keep the struct comparable, and its copies independent.
 	json, cbor string
+	// isProtocol1 means that the members need that encoding, because their names and forms in JSON depend on their Go types.
+	isProtocol1 bool
 }
+
+// ErrMixedEncodings means that no encoding represents both the unknown fields of a value and the rest of it.
+var ErrMixedEncodings = errors.New("it keeps unknown fields of worker protocol 1, whose encoding would change another field")
 
 func isUnknownFields(field reflect.StructField) bool {
 	return field.Anonymous && field.Type == reflect.TypeFor[UnknownFields]()
@@ -25,12 +31,16 @@ func AttachUnknownFields(data []byte, target any) {
 	}
 	parts := Split(data)
 	for _, isCBOR := range []bool{false, true} {
+		if !isCBOR && parts.Encoding == EncodingProtocol1 {
+			continue
+		}
 		walker := structWalker{modifiesValues: true, usesCBORTags: isCBOR || parts.Encoding != EncodingJSON}
 		walker.visitStruct = func(object item, layout *structLayout, unknown *UnknownFields) item {
 			switch members := walker.selectUndeclared(object, layout); {
 			case len(members) == 0:
 			case isCBOR:
 				unknown.cbor = string(newContainer(majorMap, len(members)/2, members).encoded)
+				unknown.isProtocol1 = parts.Encoding == EncodingProtocol1
 			default:
 				unknown.json = string(appendJSON(nil, item{head: object.head, children: members}))
 			}
@@ -54,14 +64,17 @@ func InsertUnknownFields(data []byte, source any) ([]byte, error) {
 	if !getTraits(reflect.TypeOf(source)).hasUnknownFields {
 		return data, nil
 	}
-	isChanged := false
+	var isChanged, needsProtocol1, needsJSON bool
 	insertMembers := func(isCBOR bool) item {
 		walker := structWalker{usesCBORTags: isCBOR}
 		walker.visitStruct = func(object item, layout *structLayout, unknown *UnknownFields) item {
-			if unknown.json != "" {
-				kept := Parts{JSON: []byte(unknown.json), CBOR: []byte(unknown.cbor)}.parsePart(isCBOR)
-				object.children, isChanged = slices.Concat(object.children, walker.selectUndeclared(kept, layout)), true
+			if *unknown == (UnknownFields{}) {
+				return object
 			}
+			kept := Parts{Encoding: EncodingJSON, JSON: []byte(unknown.json), CBOR: []byte(unknown.cbor)}
+			object.children, isChanged = slices.Concat(object.children, walker.selectUndeclared(kept.parsePart(isCBOR), layout)), true
+			needsProtocol1 = needsProtocol1 || unknown.isProtocol1
+			needsJSON = needsJSON || isCBOR && needsProtocol1 && !haveEqualValues(kept.Join(), kept.CBOR, ShortestFloats)
 			return object
 		}
 		return walker.walkValue(Split(data).parsePart(isCBOR), reflect.ValueOf(source))
@@ -71,7 +84,24 @@ func InsertUnknownFields(data []byte, source any) ([]byte, error) {
 		return data, nil
 	}
 	parts := newParts(appendJSON(nil, encodeItem(root)), encodeItem(insertMembers(true)).encoded)
+	if needsProtocol1 {
+		if needsJSON || !isExactInProtocol1(data, source) {
+			return nil, ErrMixedEncodings
+		}
+		parts = Parts{CBOR: parts.CBOR}
+	}
 	return parts.Join(), parts.Validate()
+}
+
+// isExactInProtocol1 reports whether the CBOR part of data, the encoding of *source, decodes to *source or as data does.
+func isExactInProtocol1(data []byte, source any) bool {
+	valueType := reflect.TypeOf(source).Elem()
+	expected, actual := reflect.New(valueType).Interface(), reflect.New(valueType).Interface()
+	if errors.Join(Unmarshal(data, expected), Unmarshal(Split(data).CBOR, actual)) != nil {
+		return false
+	}
+	goFields := MarshalGoFields(actual)
+	return bytes.Equal(goFields, MarshalGoFields(expected)) || bytes.Equal(goFields, MarshalGoFields(source))
 }
 
 // encodeItem returns value, whose children have changed, with sorted members and its encoding.

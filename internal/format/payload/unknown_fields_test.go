@@ -88,3 +88,41 @@ func TestUnknownFieldsKeepBothPartsOfAPayload(t *testing.T) {
 		t.Errorf("the payload is %q, expected %q", actual, expected)
 	}
 }
+
+func TestUnknownFieldsOfProtocol1KeepTheirValues(t *testing.T) {
+	type olderValue struct {
+		Due  time.Time
+		Legs []keepingLeg
+		UnknownFields
+	}
+	type newerValue struct {
+		Due   time.Time
+		Legs  []leg
+		Limit int64 `json:"limit,string"`
+		Rank  int   `json:"rank" cbor:"r"`
+		Key   [2]byte
+	}
+	require := requireBytes(t)
+	readValue := func(stored []byte) (value olderValue) {
+		require(nil, Unmarshal(stored, &value))
+		AttachUnknownFields(stored, &value)
+		return value
+	}
+	expected := newerValue{Limit: 7, Rank: 3, Key: [2]byte{1, 2}}
+	value := readValue(Split(require(Marshal(expected))).CBOR)
+	require(nil, json.Unmarshal([]byte(`{"Due":"2027-01-02T03:04:05Z","Legs":[{"carrier":"a","weight":5}]}`), &expected))
+	value.Due, value.Legs = expected.Due, readValue(require(Marshal(expected))).Legs
+	var actual newerValue
+	if err := Unmarshal(require(InsertUnknownFields(require(Marshal(value)), &value)), &actual); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the stored value is %+v, %v; expected %+v", actual, err, expected)
+	}
+
+	withOffset, withDecimal := value, value
+	withOffset.Due = value.Due.In(time.FixedZone("", 3600))
+	withDecimal.Legs = readValue(require(FromJSON([]byte(`{"Legs":[{"rate":0.12345678901234567890}]}`)))).Legs
+	for _, inexact := range []olderValue{withOffset, withDecimal} {
+		if _, err := InsertUnknownFields(require(Marshal(inexact)), &inexact); err != ErrMixedEncodings {
+			t.Errorf("the error for %+v is %v, expected ErrMixedEncodings", inexact, err)
+		}
+	}
+}

@@ -163,6 +163,9 @@ func (c Codec[T]) EncodeDecodablePayload(e *Execution, field string, value *T) [
 // EncodeMapValue is like EncodeDecodablePayload, but includes the unknown fields that DecodeUnvalidated has kept.
 func (c Codec[T]) EncodeMapValue(e *Execution, value *T) []byte {
 	data, err := payload.InsertUnknownFields(c.EncodeDecodablePayload(e, "map value", value), value)
+	if err == payload.ErrMixedEncodings {
+		e.HoldForMigration(fmt.Sprintf("a Set that cannot store its %T: %v; declare the unknown fields, and migrate", *value, err))
+	}
 	if err != nil {
 		e.RequireNoError(Errorf(abortcode.InvalidArgument, "cannot encode the map value: %w", err))
 	}
