@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -29,39 +30,57 @@ func (c *Client) Activate(ctx context.Context, id string, options ActivateOption
 func (c *Client) activateAndMigrate(
 	ctx context.Context, list *reprisev1.ListDeploymentsResponse, target *reprisev1.DeploymentStatus, options MigrateOptions,
 ) (report MigrationReport, err error) {
-	blockingIDs, refusal := deploy.CheckMapFields(list, target)
+	blocking, refusal := deploy.CheckMapFields(list, target)
 	switch {
 	case options.Activation.AllowFieldLoss:
-		blockingIDs = nil
-	case refusal != nil && len(blockingIDs) == 0:
+		blocking = nil
+	case refusal != nil && len(blocking) == 0:
 		return report, newError(refusal, nil)
 	}
 	if options.DryRun {
 		return c.migrateTransactions(ctx, target.Id, options)
 	}
-	for _, id := range blockingIDs {
-		defer func() { err = errors.Join(err, c.endPause(ctx, id)) }()
-		if _, err := c.PauseDeployment(ctx, id); err != nil {
+	for _, other := range blocking {
+		defer func() { err = errors.Join(err, c.endPause(ctx, other.Id)) }()
+		if _, err := c.PauseDeployment(ctx, other.Id); err != nil {
 			return report, err
 		}
 	}
-	if len(blockingIDs) > 0 {
-		dryRun := options
-		dryRun.DryRun = true
-		checked, err := c.migrateTransactions(ctx, target.Id, dryRun)
-		if err != nil {
+	if len(blocking) > 0 {
+		if err := c.checkCompleteMigration(ctx, blocking, target, options); err != nil {
 			return report, err
-		}
-		if checked.FailedCount > 0 {
-			first := checked.Failures[0]
-			return report, newError(reprisev1.NewError(refusal.Code, "%d open transactions do not replay (%q: %s), and %s",
-				checked.FailedCount, first.TransactionId, first.Reason, refusal.Message), nil)
 		}
 	}
 	if _, err := c.Activate(ctx, target.Id, *options.Activation); err != nil {
 		return report, err
 	}
 	return c.migrateTransactions(ctx, target.Id, options)
+}
+
+// checkCompleteMigration returns an error if a migration to target could leave a transaction on one of blocking.
+func (c *Client) checkCompleteMigration(
+	ctx context.Context, blocking []*reprisev1.DeploymentStatus, target *reprisev1.DeploymentStatus, options MigrateOptions,
+) error {
+	options.DryRun = true
+	report, err := c.migrateTransactions(ctx, target.Id, options)
+	if err != nil {
+		return err
+	}
+	isNotInTarget := func(program string) bool { return !slices.Contains(target.Programs, program) }
+	for _, other := range blocking {
+		var cause string
+		switch {
+		case report.FailedCount > 0:
+			first := report.Failures[0]
+			cause = fmt.Sprintf("%d open transactions do not replay (%q: %s)", report.FailedCount, first.TransactionId, first.Reason)
+		case report.OtherProgramCount > 0 && slices.ContainsFunc(other.Programs, isNotInTarget):
+			cause = fmt.Sprintf("%d open transactions have programs that the new deployment lacks", report.OtherProgramCount)
+		default:
+			continue
+		}
+		return newError(deploy.CheckLoss(other, target.MapSchemas, cause+", so first migrate its transactions to a release with reprise.UnknownFields"), nil)
+	}
+	return nil
 }
 
 func (c *Client) endPause(ctx context.Context, id string) error {

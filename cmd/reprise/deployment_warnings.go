@@ -12,16 +12,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
-// warnAboutDeployments names what keeps the transactions of the deployment with the complete ID id from running: a
-// pause, and endpoints that the topology lacks. An empty id selects every deployment with a route or an open
-// transaction. The caller's operation does not depend on the query, so its failure is only a warning too.
+// warnAboutDeployments names what keeps transactions from running: a pause, and endpoints that the topology lacks. It
+// covers every deployment with a route or an open transaction, and the one with the complete ID id, which may be
+// empty. The caller's operation does not depend on the query, so its failure is only a warning too.
 func warnAboutDeployments(ctx context.Context, command *cobra.Command, cluster *client.Client, id string) {
 	deployments, err := cluster.ListDeployments(ctx)
 	if err != nil {
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: cannot check for paused deployments and missing endpoints: %v\n", err)
 	}
 	for _, status := range deployments {
-		if status.Id != id && (id != "" || !slices.ContainsFunc(status.Groups, runsTransactions)) {
+		if status.Id != id && !slices.ContainsFunc(status.Groups, runsTransactions) {
 			continue
 		}
 		if deploy.IsPausedInAnyGroup(status) {

@@ -63,6 +63,22 @@ func TestReleasesLoseNoFieldOfAMap(t *testing.T) {
 	requireCustomer("read", `{"Count":3,"IsBlocked":true}`)
 }
 
+func TestDeployWithMigrationLeavesNoTransactionThatDropsAField(t *testing.T) {
+	t.Parallel()
+	build := buildTestProgram(t, "customers", "")
+	first, blocking, keeping := selectProgram(t, build, "call"), selectProgram(t, build, "blocking"), selectProgram(t, build, "keepingcall")
+	c := startProgramCluster(t, first.path, localcluster.Config{GroupCount: 1})
+	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
+	h.startTransaction("open", "call", json.RawMessage(`{"update":{"count":2}}`))
+	h.requireCommand(true, keeping.id, "deploy", keeping.path)
+	h.requireCommand(false, "1 open transactions have programs that the new deployment lacks", "deploy", blocking.path, "--migrate")
+	h.requireDeployment(first, "draining, 1 open, 0 held")
+
+	// This is the state after a killed 'deploy --migrate'.
+	h.requireCommand(true, "Paused", "deployment", "pause", first.id)
+	h.requireCommand(true, "reprise deployment resume "+first.id[:12], "deploy", blocking.path, "--migrate")
+}
+
 func TestNullForANumberIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startProgramCluster(t, buildTestProgram(t, "customers", "").path, localcluster.Config{GroupCount: 1})

@@ -19,13 +19,13 @@ func ConvertMapSchemas(schemas []*programpb.MapSchema) (converted []*reprisev1.M
 }
 
 // CheckMapFields returns an error if, after the activation of target, a deployment would run that drops a field of a
-// map. blockingIDs is set if the only such deployments are ones whose transactions could migrate to target.
+// map. If a migration to target could prevent that, blocking lists the deployments to pause meanwhile. It includes an idle
+// one that still gets starts, which causes no error.
 func CheckMapFields(
 	list *reprisev1.ListDeploymentsResponse, target *reprisev1.DeploymentStatus,
-) (blockingIDs []string, refusal *reprisev1.Error) {
-	const format = "nothing was activated, because deployment %.12s would drop the field %q of the map %q; %s, or pass --allow-field-loss"
-	if name, path := mapschema.FindLoss(target.MapSchemas, slices.Concat(list.MapFields, target.MapSchemas)); path != "" {
-		return nil, reprisev1.NewError(failedPrecondition, format, target.Id, path, name, "declare it, embed reprise.UnknownFields")
+) (blocking []*reprisev1.DeploymentStatus, refusal *reprisev1.Error) {
+	if refusal := CheckLoss(target, slices.Concat(list.MapFields, target.MapSchemas), "declare it, embed reprise.UnknownFields"); refusal != nil {
+		return nil, refusal
 	}
 	isNotInTarget := func(program string) bool { return !slices.Contains(target.Programs, program) }
 	keepsRoute := func(group *reprisev1.GroupDeploymentStatus) bool {
@@ -34,19 +34,32 @@ func CheckMapFields(
 	isRunning := func(group *reprisev1.GroupDeploymentStatus) bool {
 		return group.OpenTransactionCount > 0 && group.State != StatePaused
 	}
+	getsStarts := func(group *reprisev1.GroupDeploymentStatus) bool {
+		return len(group.RoutedPrograms) > 0 && group.State != StatePaused
+	}
 	for _, other := range list.Deployments {
-		switch name, path := mapschema.FindLoss(other.MapSchemas, target.MapSchemas); {
-		case path == "":
+		switch loss := CheckLoss(other, target.MapSchemas, "move its open transactions with 'reprise deploy --migrate'"); {
+		case loss == nil:
 		case slices.ContainsFunc(other.Groups, keepsRoute):
-			return nil, reprisev1.NewError(failedPrecondition, format, other.Id, path, name,
-				"first release its programs with reprise.UnknownFields")
+			return nil, CheckLoss(other, target.MapSchemas, "first release its programs with reprise.UnknownFields")
 		case slices.ContainsFunc(other.Groups, isRunning):
-			blockingIDs = append(blockingIDs, other.Id)
-			refusal = reprisev1.NewError(failedPrecondition, format, other.Id, path, name,
-				"move its open transactions with 'reprise deploy --migrate'")
+			blocking, refusal = append(blocking, other), loss
+		case slices.ContainsFunc(other.Groups, getsStarts):
+			blocking = append(blocking, other)
 		}
 	}
-	return blockingIDs, refusal
+	return blocking, refusal
+}
+
+// CheckLoss returns the refusal of an activation, which names remedy, if deployment drops one of fields.
+func CheckLoss(deployment *reprisev1.DeploymentStatus, fields []*reprisev1.MapSchema, remedy string) *reprisev1.Error {
+	name, path := mapschema.FindLoss(deployment.MapSchemas, fields)
+	if path == "" {
+		return nil
+	}
+	return reprisev1.NewError(failedPrecondition,
+		"nothing was activated, because deployment %.12s would drop the field %q of the map %q; %s, or pass --allow-field-loss",
+		deployment.Id, path, name, remedy)
 }
 
 // MergeMapFields returns the distinct elements of MapFields in lists.

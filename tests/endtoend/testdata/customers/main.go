@@ -20,29 +20,40 @@ type visit struct {
 
 var approvals = reprise.NewChannel[struct{ Rank int }]("approvals")
 
-func serveVisits[Customer any](timeoutUnit time.Duration) {
+func serveVisits[Customer any](timeoutUnit time.Duration, programNames []string) {
 	customers := reprise.NewMap[string, Customer]("customers")
-	reprise.Serve(reprise.NewProgram("visit", func(tx *reprise.Tx, input visit) (Customer, error) {
+	updateCustomer := func(tx *reprise.Tx, input visit) (Customer, error) {
 		tx.Select(approvals.Key(tx.ID()), reprise.After(time.Hour+input.Hours*timeoutUnit))
 		customer, _, err := customers.GetForUpdate(tx, "c")
 		err = errors.Join(err, json.Unmarshal(input.Update, &customer))
 		return customer, errors.Join(err, customers.Set(tx, "c", customer))
-	}))
+	}
+	var programs []reprise.Program
+	for _, name := range programNames {
+		programs = append(programs, reprise.NewProgram(name, updateCustomer))
+	}
+	reprise.Serve(programs...)
 }
 
 func main() {
-	switch content, _ := os.ReadFile("/proc/self/exe"); {
+	content, _ := os.ReadFile("/proc/self/exe")
+	programNames := []string{"visit"}
+	content, hasCalls := bytes.CutSuffix(content, []byte("call"))
+	if hasCalls {
+		programNames = append(programNames, "call")
+	}
+	switch {
 	case bytes.HasSuffix(content, []byte("blocking")):
 		serveVisits[struct {
 			Count     int
 			IsBlocked bool
-		}](2 * time.Hour)
+		}](2*time.Hour, programNames)
 	case bytes.HasSuffix(content, []byte("keeping")):
 		serveVisits[struct {
 			Count int
 			reprise.UnknownFields
-		}](time.Hour)
+		}](time.Hour, programNames)
 	default:
-		serveVisits[struct{ Count int }](time.Hour)
+		serveVisits[struct{ Count int }](time.Hour, programNames)
 	}
 }
