@@ -84,7 +84,9 @@ func (c restoredCluster) ResolveRequests(ctx context.Context, messages []*repris
 		resolutions[index] = Resolution{TransactionID: m.TransactionId, Key: m.Key, Action: ResolutionAction(m.Action), Reply: m.Reply, HTTPStatus: int(m.HttpStatus)}
 	}
 	for index, err := range c.ResolveAll(ctx, resolutions) {
-		if err != nil {
+		// A request that has ended since it was listed no longer needs to be sent.
+		hasEnded := errors.Is(err, ErrNotFound) || errors.Is(err, ErrFailedPrecondition)
+		if err != nil && !(hasEnded && resolutions[index].Action == ResolveSend) {
 			return fmt.Errorf("resolve the request %s of transaction %q: %w", messages[index].Key, messages[index].TransactionId, err)
 		}
 	}

@@ -44,3 +44,5 @@ The study's model assumes a perfect operator. Running the real release procedure
 | A dismissed orphan counted as accounted for | 17 of 3,000: after a further restore the operator did not see it, and paid again | It is an orphan until it is booked. |
 
 3,000 seeds then passed, and each of 14 planted bugs is caught, eight of them by the first 60 seeds.
+
+In one run with two groups on a heavily loaded machine, listing 50,000 held requests took 0.4 s, and `release` booked them in 2.7 s.

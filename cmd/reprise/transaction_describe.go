@@ -114,6 +114,10 @@ func (p descriptionPrinter) printFields() {
 	}
 	p.addField("Started", p.formatTime(summary.StartTimeMicros))
 	p.addField("Deadline", p.formatTime(summary.DeadlineMicros))
+	if p.TimerLagMicros != nil {
+		lag := time.Duration(*p.TimerLagMicros) * time.Microsecond
+		p.addField("Timer clock", fmt.Sprintf("%v behind after a restore, which delays the deadline", lag.Round(time.Second)))
+	}
 	p.addField("Ended", p.formatTime(summary.EndTimeMicros))
 	if p.Input != nil {
 		p.addField("Input", programtext.FormatPayload(apipayload.GetBytes(p.Input)))

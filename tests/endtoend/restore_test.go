@@ -165,6 +165,7 @@ func TestRestoreBooksEachPaymentOnce(t *testing.T) {
 	}
 	runCommand(true, `"in_doubt":true`, "restore", "requests")
 	runCommand(true, "reprise restore release", "tx", "describe", "series")
+	runCommand(true, "behind after a restore", "tx", "describe", "series")
 	runCommand(true, "5, of which 2 are in doubt", "restore", "status")
 	runCommand(false, "2 requests are in doubt", "restore", "resume")
 

@@ -300,7 +300,7 @@ func backUpWhileCrashing(j *injector) {
 	})
 }
 
-// backUpForHeldTimers creates a backup with pending timers, whose restored cluster is resumed with --hold-timers.
+// backUpForHeldTimers creates a backup with pending timers, whose restored cluster gets proofs before its timers run.
 func backUpForHeldTimers(j *injector) {
 	j.recordMaintenance(func() {
 		if backup, err := j.workload.CreateBackupWithPendingTimers(j.directory); err == nil {

@@ -24,7 +24,7 @@ type Cluster interface {
 	UpdateGroups(ctx context.Context, update *reprisev1.UpdateRestoreRequest) error
 	// ResumeTimers logs the resumption in group 0.
 	ResumeTimers(ctx context.Context) error
-	// ResolveRequests fails unless it has applied every resolution.
+	// ResolveRequests fails unless it has recorded every reply, and sent every other request that was still held.
 	ResolveRequests(ctx context.Context, resolutions []*reprisev1.Resolution) error
 	// WaitForProgress gives the programs time to issue their next requests.
 	WaitForProgress(ctx context.Context) error

@@ -114,6 +114,7 @@ func (r *release) bookReplies(ctx context.Context, list []*listedRequest, awaits
 		if err := r.recordOrphans(ctx, round.reassigned); err != nil {
 			return nil, err
 		}
+		list = slices.Concat(round.orphans, round.dismissed)
 		if len(round.replies) > 0 {
 			idleRoundCount = 0
 			continue

@@ -95,6 +95,7 @@ interface TransactionDescription {
   cancellation_disabled: boolean;
   cancellation_request_time_micros?: Int64;
   abort_waits: string[];
+  timer_lag_micros?: Int64;
   protected: boolean;
   sent_requests: { operation: number; endpoint: string; idempotency_key: string; has_reply: boolean }[];
   follow_up_program?: string;

@@ -95,9 +95,17 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 	if err := restored.releaseIdempotentEndpoints(); err != nil {
 		return err
 	}
+	resolutionsPath := backup.Directory + "-resolutions.jsonl"
+	if err := restored.resolveHeldRequests(resolutionsPath); err != nil {
+		return err
+	}
 	resolverContext, stopResolver := context.WithCancel(ctx)
 	var resolver sync.WaitGroup
-	resolver.Go(func() { restored.resolveHeldRequests(resolverContext, backup.Directory+"-resolutions.jsonl") })
+	resolver.Go(func() {
+		for ; resolverContext.Err() == nil; time.Sleep(resolutionInterval) {
+			_ = restored.resolveHeldRequests(resolutionsPath) // It fails while the nodes restart.
+		}
+	})
 	defer resolver.Wait()
 	defer stopResolver()
 	if len(backup.overdueProofs) > 0 {
@@ -183,13 +191,14 @@ func (w *Workload) releaseIdempotentEndpoints() (err error) {
 	return err
 }
 
-// resolveHeldRequests gives each held request an unknown outcome, until ctx ends. Its commands fail while the nodes restart.
-func (w *Workload) resolveHeldRequests(ctx context.Context, path string) {
-	for ; ctx.Err() == nil; time.Sleep(resolutionInterval) {
-		lines, _ := w.operator.GetCommandOutput("restore", "requests")
-		lines = bytes.ReplaceAll(lines, []byte("}\n"), []byte(`,"action":"unknown"}`+"\n"))
-		if len(lines) > 0 && os.WriteFile(path, lines, 0o600) == nil {
-			_ = w.operator.RunCommand("restore", "resolve", path)
-		}
+// resolveHeldRequests gives each held request an unknown outcome, through a file at path.
+func (w *Workload) resolveHeldRequests(path string) error {
+	lines, err := w.operator.GetCommandOutput("restore", "requests")
+	if err != nil || len(lines) == 0 {
+		return err
 	}
+	if err := os.WriteFile(path, bytes.ReplaceAll(lines, []byte("}\n"), []byte(`,"action":"unknown"}`+"\n")), 0o600); err != nil {
+		return err
+	}
+	return w.operator.RunCommand("restore", "resolve", path)
 }

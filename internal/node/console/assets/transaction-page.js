@@ -145,6 +145,7 @@ function renderDescription(description) {
     Home: renderGroupLink(summary.group),
     Started: formatTime(summary.start_time_micros),
     Deadline: renderTimeWithAge(summary.deadline_micros),
+    "Timer clock": !!description.timer_lag_micros && `${formatDuration(Number(description.timer_lag_micros))} behind after a restore`,
     Ended: formatTime(summary.end_time_micros),
     Duration:
       !!summary.start_time_micros &&
