@@ -27,8 +27,12 @@ type conversionHarness struct {
 
 var buildBridgeOnce sync.Once
 
-func startEarlierCluster(t *testing.T, release previousrelease.Release, config localcluster.Config, program string) conversionHarness {
+func buildBridge(t *testing.T) {
 	buildBridgeOnce.Do(func() { testkit.RequireNoError(t, previousrelease.BuildBridge(t.Context(), binaryDirectory)) })
+}
+
+func startEarlierCluster(t *testing.T, release previousrelease.Release, config localcluster.Config, program string) conversionHarness {
+	buildBridge(t)
 	directory := t.TempDir()
 	h := conversionHarness{linkPath: filepath.Join(directory, "reprise"), previousPath: filepath.Join(directory, "previous")}
 	programPath := filepath.Join(directory, program)

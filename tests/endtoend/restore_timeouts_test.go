@@ -15,6 +15,7 @@ func TestRepeatedProofPrecedesOverdueTimeouts(t *testing.T) {
 	})
 	t.Run("previous release", func(t *testing.T) {
 		t.Parallel()
+		buildBridge(t)
 		node := buildPreviousPackage(t, "cmd/reprise", "-ldflags=-s "+previousBackdatingFlag)
 		program := buildPreviousPackage(t, "tests/endtoend/testdata/ordering")
 		startOrderingCluster(t, node, program).checkOverdueTimeouts()

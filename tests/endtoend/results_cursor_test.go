@@ -72,6 +72,7 @@ func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
 
 func TestStaleCursorIsRefusedAfterTheRestoreOfAVersion2Backup(t *testing.T) {
 	t.Parallel()
+	buildBridge(t)
 	config := localcluster.Config{Binary: buildPreviousRelease(t), Directory: t.TempDir()}
 	source, _ := startConfiguredCluster(t, config)
 	executable, err := os.ReadFile(buildPreviousPackage(t, "tests/endtoend/testdata/program"))
