@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/testing/waitmodel"
 )
@@ -240,6 +241,7 @@ func (c *modelCluster) applyCommands(s *State, encoded []byte) *Result {
 				c.observeOutcome(s, outcome.Id, outcome.ErrorCode == "")
 			}
 			combined.EncodedBlock = append(combined.EncodedBlock, result.EncodedBlock...)
+			startPendingSweeps(s)
 		}
 		c.observeLockTimeouts(s)
 	}
@@ -291,6 +293,17 @@ func (c *modelCluster) applyCommands(s *State, encoded []byte) *Result {
 		combined.Replays = append(combined.Replays, &Transaction{recordHeader: recordHeader{Number: number}})
 	}
 	return combined
+}
+
+// startPendingSweeps skips sweepInterval, during which a later command could change a grant that the model has made.
+func startPendingSweeps(s *State) {
+	timer, exists := s.timers.Seek(memory.Item{Key: queueContinuations.getFirstKey()})
+	for ; exists; timer, exists = s.timers.Seek(getSuccessor(timer)) {
+		if getKind(timer) == timerSweep {
+			s.timers.Delete(timer)
+			s.startSweep(timer.Value)
+		}
+	}
 }
 
 func newModelMessage(send *programpb.Effect) *waitmodel.Message {

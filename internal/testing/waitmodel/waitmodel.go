@@ -50,6 +50,8 @@ type Message struct {
 	grants        []*Wait
 }
 
+func (m *Message) String() string { return m.ID }
+
 // Wait is the request of a transaction for a message or a lock on one key.
 type Wait struct {
 	Transaction, Key string
@@ -203,10 +205,12 @@ func (o *Owner) removeWait(w *Wait, status Status) {
 	if w.Status == Waiting {
 		w.Status, endTime = status, min(o.time, w.TimeoutTime)
 	}
+	isFirst := !slices.ContainsFunc(o.listEarlierWaits(w), func(earlier *Wait) bool { return earlier.Key == w.Key && earlier.Status == Waiting })
 	index := slices.Index(o.waits, w)
 	o.waits = slices.Delete(o.waits, index, index+1)
 	for _, later := range o.waits[index:] {
-		if w.IsLock && conflictsWith(w, later) && (w.IsExclusive || w.Status == Granted) {
+		// At the head of the queue, an exclusive request keeps the shared ones from the lock like a holder.
+		if w.IsLock && conflictsWith(w, later) && (w.Status == Granted || (isFirst && !later.IsExclusive)) {
 			later.freeTime = max(later.freeTime, endTime)
 		}
 	}
