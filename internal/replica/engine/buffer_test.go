@@ -117,3 +117,21 @@ func TestDeletionKeepsGrantsAndPreparedMessages(t *testing.T) {
 	}
 	c.requireNoLeak()
 }
+
+func TestExpiredMessageIsFreedWhileItsReceiversWaitForTheNextOne(t *testing.T) {
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		runForEachGroup(t, func(c placementCluster, home int) {
+			key := c.findKey("key", 1)
+			for range 2 * wakeUpQuantum {
+				c.queueBody(home, newReceiverBody(kind, key, time.Hour, "sender", "timeout"))
+			}
+			c.runUntilIdle()
+			c.sendMessage(keyspace.NewAddress(kind, "orders", key), "sender", second)
+			c.setConsumers(3 * wakeUpQuantum)
+			c.advanceTime(2 * time.Second)
+			if byteCount := c.states[0].GetBufferedBytes("sender") + c.states[1].GetBufferedBytes("sender"); byteCount != 0 {
+				c.Fatalf("%d bytes are buffered after the TTL, expected 0", byteCount)
+			}
+		})
+	}
+}

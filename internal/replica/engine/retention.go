@@ -23,7 +23,7 @@ func (s *State) retainMessage(m *storedMessage) bool {
 	return true
 }
 
-// hasEarlierWaiter reports whether a wait that began within the TTL of m may match it.
+// hasEarlierWaiter reports whether a wait that began within the TTL of m may still receive it.
 func (s *State) hasEarlierWaiter(m *storedMessage) bool {
 	addressHash, position := s.hashAddress(m.Content.Address), uint64(0)
 	for range wakeUpQuantum {
@@ -32,18 +32,18 @@ func (s *State) hasEarlierWaiter(m *storedMessage) bool {
 			return false
 		}
 		// The waiters are in the order of their starts.
-		_, h := s.findWaiter(item)
+		p, h := s.findWaiter(item)
 		if !s.isWithinTTL(h, m) {
 			return false
 		}
 		for c := range h.visitCases {
-			if matchesCase(m.Content, &c) && uint64(c.afterSequence) < m.getSequence() {
+			if s.canReceive(p, h, &c, m) && uint64(c.afterSequence) < m.getSequence() {
 				return true
 			}
 		}
 		position = item.Rank + 1
 	}
-	return hasKey(&s.blockedReceivers, addressHash) || hasKey(&s.scannedAddresses, addressHash) || m.isCopy()
+	return hasKey(&s.blockedReceivers, addressHash) || hasKey(&s.scannedAddresses, addressHash)
 }
 
 // awaitsSubscriber reports whether m is a publication that a subscriber has still to catch up with.

@@ -373,6 +373,8 @@ func (c *modelCluster) observeGroupMessage(s *State, transaction reference, mess
 		}
 	}
 	switch kind := message.Kind; {
+	case kind == kindRequest && message.TimeToDeadline <= 0:
+		c.Fatalf("the request {%v} has no deadline", message)
 	case kind == kindRequest:
 		c.beginWait(s, transaction, message.Operation.Id, message)
 	case kind == kindStart:
