@@ -1,7 +1,7 @@
 # The owner of a key decides each wait
 
 **Problem.** The home group ran a wait's timer, and sent its absolute time to the key's owner. Each race therefore compared two clocks and two logs. Patches had added a skew margin of 250 ms,
-a second one of 1.2 s, restarted lock waits, lock intervals, expired messages kept until a barrier, an index for those, and their eviction. Twenty known issues remained.
+a second one of 1.2 s, restarted lock waits, lock intervals, expired messages kept until a barrier, an index for those, and their eviction. About twenty known issues remained.
 
 **Decision.** A wait begins when it reaches the owner. Requests carry durations, and the owner answers once. `internal/testing/waitmodel` states the six rules.
 The cost is one promise: a delayed request misses a message that has expired meanwhile. An unreachable group may wait on any key, so no bounded storage can keep that promise.
@@ -21,6 +21,14 @@ The cost is one promise: a delayed request misses a message that has expired mea
 - Copies first expired by the home's clock, with the remaining TTL counted from their arrival. That needs no message and seemed never early. With clock jumps, the comparison with the model shows waits that miss a publication which the owner still has.
 - A delayed wait can end after its default deadline, which was extended only by the home's estimate. The owner now reports the start of a wait of an hour or more.
 - A cancellation still took the home's estimate for the timeout. If that had passed but the owner's had not, a late grant left it pending forever. The simulator's seed 643 found this. The owner now decides that too.
+- An expired message was first kept for any matching waiter that began within its TTL. One that had already received or rejected it then kept it until the end of its next wait.
 
 **Barriers.** Waiting for a prepared transaction's decision stalled and deadlocked groups in commit `77dfcc07`. A lock timeout or an overflow now waits only for a barrier to that home, in one queue per stream.
 A credit that exceeds the limit even without the reserved amount waits for nothing.
+
+**Measurements.** `BenchmarkApply/groups=3/audits=false` ran alternately with 100,000 contracts, on a machine that other jobs overloaded. It shows no difference beyond that noise.
+
+| Per contract | Before | After |
+|---|---|---|
+| µs | 24.5, 26.5, 22.9, 22.8 | 25.8, 26.8, 22.1, 20.8 |
+| Allocated bytes | 1,976 to 1,996 | 2,024 to 2,042 |

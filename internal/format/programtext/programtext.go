@@ -73,6 +73,9 @@ func FormatOperation(operation *programpb.Operation) string {
 		if operation.Timeout > 0 {
 			cases = append(cases, fmt.Sprint("a timeout of ", convertDuration(operation.Timeout)))
 		}
+		if operation.TimeoutTime > 0 {
+			cases = append(cases, "the time "+FormatTime(operation.TimeoutTime))
+		}
 		return strings.Join(cases, " or ")
 	case programpb.OperationKind_OPERATION_KIND_FETCH:
 		return fmt.Sprintf("the reply of endpoint %s to %s", operation.Endpoint, operation.Body)
@@ -168,6 +171,9 @@ func FormatChoice(choice *programpb.Choice) string {
 	}
 	switch choice.Kind {
 	case programpb.OperationKind_OPERATION_KIND_SELECT:
+		if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT {
+			return text + " at " + FormatTime(choice.Number)
+		}
 		return fmt.Sprintf("%s, case %d, message %q%s: %s", text, choice.CaseIndex, choice.MessageId,
 			FormatFilters(choice.Sender, choice.Attributes), FormatPayload(choice.Value))
 	case programpb.OperationKind_OPERATION_KIND_FETCH:

@@ -76,7 +76,7 @@ func DescribeReplay(encodedStep []byte) (waits []*reprisev1.TransactionWait) {
 	for _, operation := range step.Operations {
 		// A replay with very many requests returns them without arguments.
 		if len(operation.Address)+len(operation.Cases) > 0 {
-			operation.Timeout = 0 // The home group knows when it ends.
+			operation.Timeout, operation.TimeoutTime = 0, 0 // The home group knows when it ends.
 			waits = append(waits, describeRequest(operation))
 		}
 	}
