@@ -180,6 +180,11 @@ var defects = []defect{
 		proof.Call, proof.Answer, proof.TTLMillis = newCall(2000), record.Accepted, 200
 	}},
 	{"aborts-justified", "early deadline", func(f *fixture) { f.getWrite("timer").DeadlineMillis = 2000 }},
+	{"aborts-justified", "unknown outcome without an operator", func(f *fixture) {
+		input := &f.getWrite("forged").Input
+		input.ForbidsAbort, input.FetchTimeoutMillis = true, 0
+		f.changeOutcome("forged", setStatus(record.Aborted, "outcome_unknown"))
+	}},
 	{"aborts-justified", "innocent program", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "worker_crash")) }},
 	{"aborts-justified", "funds were sufficient", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "insufficient_funds")) }},
 	{"aborts-justified", "invalid signature without a timeout", func(f *fixture) { f.getWrite("forged").Input.FetchTimeoutMillis = 0 }},

@@ -61,6 +61,9 @@ func (t *transaction) mayHaveFetchTimeout() bool {
 // hasUnusableReply reports whether the feed's own answers explain an unknown outcome of t's request for a quote.
 // An idempotent request is sent again after a lost reply, so only a later rejection ends it.
 func (t *transaction) hasUnusableReply() bool {
+	if t.start.Input.Behavior.HasInvalidSignature() {
+		return len(t.fetches) > 0
+	}
 	if t.start.Input.Endpoint != schema.AtMostOnceFeed && !t.hasRejectedRequest() {
 		return false
 	}

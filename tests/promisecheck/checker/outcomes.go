@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
@@ -35,6 +36,11 @@ func (x *index) isAbortJustified(t *transaction) bool {
 	case "outcome_unknown":
 		// A leader can also change without an injected fault, so the history cannot show more.
 		mayBeUnknown := input.Endpoint == schema.AtMostOnceFeed || t.hasRejectedRequest() || t.mayHaveFetchTimeout()
+		if strings.Contains(t.outcome.Error, "an operator") {
+			mayBeUnknown = mayBeUnknown && input.ForbidsAbort || input.Behavior.HasInvalidSignature()
+		} else if input.ForbidsAbort && input.FetchTimeoutMillis == 0 {
+			return false // The request has to wait for the operator.
+		}
 		return mayBeUnknown && len(t.getFetches(schema.ConfirmFeed)) == 0
 	case "fetch_failed":
 		if !precedesUpgrade {

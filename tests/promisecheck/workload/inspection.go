@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,9 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
+
+// expectedAlarmPattern matches the alarms that the hazards of the feed raise.
+var expectedAlarmPattern = regexp.MustCompile(`has the alarm (signature|unresolved_request|overdue):`)
 
 // alarmEndTimeout is the minute that the alarm signature lasts, and time for the contracts that have already started.
 const alarmEndTimeout = 80 * time.Second
@@ -149,7 +153,7 @@ func (w *Workload) listTransactions() {
 
 // checkGroupHealth fails unless the group is healthy, or is degraded only by the alarm that the feed's forged replies raise.
 func checkGroupHealth(group *reprisev1.GroupReport) error {
-	otherProblems := slices.DeleteFunc(slices.Clone(group.Problems), func(problem string) bool { return strings.Contains(problem, "has the alarm signature:") })
+	otherProblems := slices.DeleteFunc(slices.Clone(group.Problems), expectedAlarmPattern.MatchString)
 	if group.Health == reprisev1.Health_HEALTH_HEALTHY || group.Health == reprisev1.Health_HEALTH_DEGRADED && len(group.Problems) > 0 && len(otherProblems) == 0 {
 		return nil
 	}

@@ -83,9 +83,9 @@ func (w *Workload) newContendedContract() record.Write {
 	}
 	if w.isUpgraded.Load() {
 		addFetchHazards(&input)
-		// Any other request can stay unresolved until an operator answers it.
+		// Any other request can stay unresolved until resolveRequests answers it, which raises an alarm.
 		isAlwaysAnswered := input.Endpoint == schema.IdempotentFeed && (input.Behavior == "" || input.Behavior == schema.Slow)
-		input.ForbidsAbort = isAlwaysAnswered && isChosen(50)
+		input.ForbidsAbort = (isAlwaysAnswered || !w.hasOnlyValidSignatures.Load()) && isChosen(50)
 	}
 	if isChosen(10) {
 		input.Payer = poorShipper
@@ -104,7 +104,7 @@ func (w *Workload) newContendedContract() record.Write {
 	}
 	input.DisablesCancellation = isChosen(20)
 	start := w.newStart(schema.SettleProgram, input)
-	// Without a timeout, a fetch whose reply has an invalid signature waits until the deadline.
+	// Without a timeout, a fetch whose reply has an invalid signature waits for resolveRequests, which the deadline races.
 	if isChosen(25) || input.Behavior.HasInvalidSignature() && input.FetchTimeoutMillis == 0 {
 		start.DeadlineMillis = 1 + rand.Int64N(4000)
 	}

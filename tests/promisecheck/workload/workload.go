@@ -111,6 +111,7 @@ func connectToCluster(ctx context.Context, clusterOperator *operator.Operator, w
 		}
 	}
 	w.observers.Go(func() { w.watchOutcomes(observerContext) })
+	w.observers.Go(func() { w.resolveRequests(observerContext) })
 	return w, nil
 }
 
