@@ -12,9 +12,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
-// warnAboutDeployments names what keeps transactions from running: a pause, and endpoints that the topology lacks. It
-// covers every deployment with a route or an open transaction, and the one with the complete ID id, which may be
-// empty. The caller's operation does not depend on the query, so its failure is only a warning too.
+// warnAboutDeployments names every pause that stops transactions or starts, and the endpoints that the deployment with
+// the complete ID id declares and the topology lacks. An empty id selects every deployment with a route or an open
+// transaction. The caller's operation does not depend on the query, so its failure is only a warning too.
 func warnAboutDeployments(ctx context.Context, command *cobra.Command, cluster *client.Client, id string) {
 	deployments, err := cluster.ListDeployments(ctx)
 	if err != nil {
@@ -26,6 +26,9 @@ func warnAboutDeployments(ctx context.Context, command *cobra.Command, cluster *
 		}
 		if deploy.IsPausedInAnyGroup(status) {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: deployment %.12s is paused, so its starts are refused and its transactions take no steps until 'reprise deployment resume %.12[1]s'.\n", status.Id)
+		}
+		if id != "" && status.Id != id {
+			continue
 		}
 		var names []string
 		for _, group := range status.Groups {
