@@ -19,17 +19,14 @@ func (w *walker) checkMapLoop(loop *ast.RangeStmt, mapType *types.Map) {
 func (w *walker) checkMapIterator(identifier *ast.Ident, function *types.Func, call *ast.CallExpr) {
 	var fix []Edit
 	if call != nil && function.Name() != "All" {
-		switch w.findCalleeID(w.findParent(call)) {
-		case "slices.Sorted":
+		switch consumer := w.findCalleeID(w.findParent(call)); {
+		case consumer == "slices.Sorted":
 			return
-		case "slices.SortedFunc", "slices.SortedStableFunc":
-			// Keys are distinct, whereas a comparison of values can leave ties in the order of the map.
-			if function.Name() == "Keys" {
-				return
-			}
-		}
-		if sequence := findNamed(w.info.TypeOf(call)); isSortable(sequence.TypeArgs().At(0)) {
+		case isSortable(findNamed(w.info.TypeOf(call)).TypeArgs().At(0)):
 			fix = w.wrapInCalls(call, "slices", "Values", "Sorted")
+		case function.Name() == "Keys" && (consumer == "slices.SortedFunc" || consumer == "slices.SortedStableFunc"):
+			// Ties keep the order of the map, so a comparison function suffices only for keys that have no other order.
+			return
 		}
 	}
 	w.addFixableViolation(identifier, getDisplayName(function)+" "+iteratesMapOrder, fix)

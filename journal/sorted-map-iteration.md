@@ -13,7 +13,7 @@ two transfers that fail for different reasons. Whether iterations commute is und
 |---|---|
 | Further rules | Earlier ones caused [false findings](vet-false-positives-in-map-order.md), and left other misses. |
 | Fix the order in the SDK | Go seeds each map in its runtime, and has no hook. |
-| Report every iteration that is not sorted first | Chosen. The rule has 52 lines, and the automatic fix 101. |
+| Report every iteration that is not sorted first | Chosen. The rule has 50 lines, and the automatic fix 101. |
 
 ## Decision
 
@@ -21,7 +21,8 @@ The rule also reports harmless loops, such as integer sums, so the fix must be a
 Ranging over `slices.Sorted(maps.Keys(m))` with a look-up in the body does not: it evaluates `m` twice, and visits
 entries that the loop has deleted. `reprise.SortByKey` avoids both, and makes the fix two insertions.
 
-`slices.SortedFunc` is accepted for keys only. A comparison of values can have ties, which keep the map's order.
+`slices.SortedFunc` was first accepted for all keys. An independent check, by a model, ranked bidders by their price: ties keep the map's order.
+It is now accepted only for keys without an order of their own, such as structs.
 
 The cost is a finding for each map loop that a program reaches in a downloaded library, which needs
 `//reprise:ignore` on the call. Collecting keys in a loop and sorting them afterwards is reported too: recognizing

@@ -116,6 +116,8 @@ func iterateMaps(tx *reprise.Tx, amounts map[string]int64, rates map[lane]int64,
 	for key := range maps.Keys(amounts) { // expect: maps.Keys has the random order
 		accounts.Get(tx, key)
 	}
+	_ = slices.SortedFunc(maps.Keys(amounts), func(a, b string) int { return int(amounts[a] - amounts[b]) }) // expect: maps.Keys has the random order
+
 	_ = maps.All(amounts)                                     // expect: maps.All has the random order
 	_ = slices.SortedFunc(maps.Values(lanes), compareOrigins) // expect: maps.Values has the random order
 	_ = maps.Keys[map[string]int64]                           // expect: maps.Keys has the random order
