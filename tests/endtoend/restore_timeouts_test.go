@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,19 +12,19 @@ func TestRepeatedProofPrecedesOverdueTimeouts(t *testing.T) {
 	t.Parallel()
 	t.Run("this release", func(t *testing.T) {
 		t.Parallel()
-		startOrderingCluster(t, buildBackdatedNode(t), buildOrderingProgram(t)).checkOverdueTimeouts()
+		startOrderingCluster(t, buildBackdatedNode(t), buildOrderingProgram(t)).checkOverdueTimeouts(nil)
 	})
 	t.Run("previous release", func(t *testing.T) {
 		t.Parallel()
 		buildBridge(t)
 		node := buildPreviousPackage(t, "cmd/reprise", "-ldflags=-s "+previousBackdatingFlag)
 		program := buildPreviousPackage(t, "tests/endtoend/testdata/ordering")
-		startOrderingCluster(t, node, program).checkOverdueTimeouts()
+		startOrderingCluster(t, node, program).checkOverdueTimeouts(client.ErrAlreadyUsed)
 	})
 }
 
 // checkOverdueTimeouts takes a backup of a backdated cluster, and restores it at the present date.
-func (h orderingHarness) checkOverdueTimeouts() {
+func (h orderingHarness) checkOverdueTimeouts(expectedRepetitionError error) {
 	t := h.T
 	var delivered []client.StartRequest
 	var proofs []client.Message
@@ -52,7 +53,7 @@ func (h orderingHarness) checkOverdueTimeouts() {
 	h.requireCommand(true, "stopped until", "restore", "status")
 	h.programs.sendAll(proofs[:2]...)
 	repetition, err := h.client.Send(h.ctx, buffered)
-	if err != nil || !repetition.Duplicate {
+	if !errors.Is(err, expectedRepetitionError) || err == nil && !repetition.Duplicate {
 		t.Errorf("repeating a message that is held beyond its TTL gives %+v, %v, expected a duplicate", repetition, err)
 	}
 	repeated := newWaiter("repeated", "receive", 0, "buffered")
