@@ -58,8 +58,9 @@ type UpgradeStatus struct {
 func (r *Replica) GetUpgradeStatus() UpgradeStatus {
 	state, node := r.machine.state, r.consensus.GetStatus()
 	status := UpgradeStatus{
-		FormatVersion: r.machine.getFormatVersion(), IsHistoryConverted: r.history.IsConverted(),
-		IsElected: node.Serving, HasLeader: node.LeaderSlot != platform.NoSlot, IsCaughtUp: node.AppliedIndex >= node.CommitIndex,
+		FormatVersion:      r.machine.getFormatVersion(),
+		IsHistoryConverted: r.history.IsConverted() && r.machine.version2 == nil && !state.NeedsMessageRepair(),
+		IsElected:          node.Serving, HasLeader: node.LeaderSlot != platform.NoSlot, IsCaughtUp: node.AppliedIndex >= node.CommitIndex,
 	}
 	if node.IsHalted {
 		status.Failure = node.Reason

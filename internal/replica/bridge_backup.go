@@ -8,7 +8,7 @@ import (
 )
 
 // SealCheckpoints is engine.SealCut for the checkpoints of a backup.
-func SealCheckpoints(checkpoints []*LoadedCheckpoint) error {
+func SealCheckpoints(checkpoints []*LoadedCheckpoint, readHistory engine.HistoryReader) error {
 	var states []*engine.State
 	for _, c := range checkpoints {
 		if c.machine.version2 != nil {
@@ -19,7 +19,7 @@ func SealCheckpoints(checkpoints []*LoadedCheckpoint) error {
 		c.lostValues.noteSuspectKeys()
 		states = append(states, c.machine.state)
 	}
-	return engine.SealCut(states, func(group int, result *engine.Result) error {
+	return engine.SealCut(states, readHistory, func(group int, result *engine.Result) error {
 		c := checkpoints[group]
 		if result.EncodedBlock != nil {
 			c.historyBlocks = append(c.historyBlocks, result.EncodedBlock)

@@ -22,7 +22,7 @@ func (g *lossyGroup) exportMachine(machine stateMachine) *exportpb.Batch {
 
 func (g *lossyGroup) exportCheckpoint(checkpoint *LoadedCheckpoint) *exportpb.Batch {
 	rows := &exportpb.Batch{}
-	testkit.RequireNoError(g, SealCheckpoints([]*LoadedCheckpoint{checkpoint}))
+	testkit.RequireNoError(g, SealCheckpoints([]*LoadedCheckpoint{checkpoint}, nil))
 	testkit.RequireNoError(g, checkpoint.Export(func(batch *exportpb.Batch) error { return rows.UnmarshalVT(wire.Encode(batch)) }))
 	return rows
 }

@@ -34,7 +34,8 @@ func (s *Source) exportGroups(ctx context.Context, loaded []*replica.LoadedCheck
 			return s.exportGroups(ctx, append(loaded, checkpoint), workingDirectory, outputDirectory)
 		})
 	}
-	if err := replica.SealCheckpoints(loaded); err != nil {
+	readHistory := func(group int, visit func([]byte) error) error { return s.readHistory(ctx, group, visit) }
+	if err := replica.SealCheckpoints(loaded, readHistory); err != nil {
 		return err
 	}
 	for group, checkpoint := range loaded {

@@ -15,7 +15,7 @@ func TestExportExtendsUnclearTTLOfVersion2(t *testing.T) {
 		c.sendOrder(keyspace.Channel, "contract", "sender")
 		c.advanceHours(0, margin)
 		c.convertMessage(0, hasReceipt)
-		testkit.RequireNoError(t, SealCut(c.states, func(int, *Result) error { return nil }))
+		testkit.RequireNoError(t, SealCut(c.states, func(int, func([]byte) error) error { return nil }, func(int, *Result) error { return nil }))
 		var messages []*exportpb.Message
 		testkit.RequireNoError(t, c.states[0].Export(func(func(address, stored []byte)) error { return nil }, func(batch *exportpb.Batch) error {
 			messages = append(messages, batch.Messages...)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 const (
@@ -34,11 +36,20 @@ func (s *State) NewHoldEntries() (entries []*enginepb.Entry) {
 
 // SealCut drains and seals the states of a backup as an upgrade does, with their log times stopped. states is indexed by
 // group. handleResult follows each entry. The sealed states depend only on the backup.
-func SealCut(states []*State, handleResult func(group int, result *Result) error) error {
+func SealCut(states []*State, readHistory HistoryReader, handleResult func(group int, result *Result) error) error {
 	change := &enginepb.PhaseChange{Phase: PhaseDraining, Attempt: math.MaxUint64, Timeout: 1}
 	for group, s := range states {
 		for _, entry := range s.NewHoldEntries() {
 			if err := handleResult(group, s.Apply(entry)); err != nil {
+				return err
+			}
+		}
+		if s.NeedsMessageRepair() {
+			repair, err := s.newMessageRepair(readHistory)
+			if err == nil {
+				err = handleResult(group, s.Apply(&enginepb.Entry{FormatVersion: formatversion.Version4, MessageRepair: repair}))
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -62,6 +73,46 @@ func SealCut(states []*State, handleResult func(group int, result *Result) error
 		s.ApplyPhaseChange(&enginepb.Entry{PhaseChange: &enginepb.PhaseChange{Phase: PhaseSealed, Attempt: change.Attempt, Readers: s.ListReaders(damage)}})
 	}
 	return nil
+}
+
+// HistoryReader passes each encoded history block of group to visit, in ascending order.
+type HistoryReader func(group int, visit func(encodedBlock []byte) error) error
+
+// newMessageRepair finds the accept times that a leader would log for the messages of format version 2.
+func (s *State) newMessageRepair(readHistory HistoryReader) (*enginepb.MessageRepair, error) {
+	type receiptKey struct {
+		digest     [16]byte
+		expiryTime int64
+	}
+	repair := &enginepb.MessageRepair{IsComplete: true}
+	messages := s.ListConvertedMessages(memory.Item{}, math.MaxInt)
+	if len(messages.Digests) == 0 {
+		return repair, nil
+	}
+	acceptTimes := make(map[receiptKey]int64, len(messages.Digests))
+	for i, digest := range messages.Digests {
+		acceptTimes[receiptKey{digest, messages.ExpiryTimes[i]}] = 0
+	}
+	err := readHistory(s.group, func(encodedBlock []byte) error {
+		var block historypb.Block
+		if err := block.UnmarshalVT(encodedBlock); err != nil {
+			return err
+		}
+		for _, receipt := range block.Messages {
+			key := receiptKey{expiryTime: receipt.ExpiryTime}
+			copy(key.digest[:], receipt.Digest)
+			if _, exists := acceptTimes[key]; exists && receipt.ContentDigest == 0 {
+				acceptTimes[key] = block.Time
+			}
+		}
+		return nil
+	})
+	for i, digest := range messages.Digests {
+		if acceptTime := acceptTimes[receiptKey{digest, messages.ExpiryTimes[i]}]; acceptTime != 0 {
+			repair.Sequences, repair.AcceptTimes = append(repair.Sequences, messages.Sequences[i]), append(repair.AcceptTimes, acceptTime)
+		}
+	}
+	return repair, err
 }
 
 // newSettlingEntry returns an entry with all chunks and acknowledgments that are in flight to this group.

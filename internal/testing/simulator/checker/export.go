@@ -23,7 +23,7 @@ func (c *Checker) checkExport(epoch uint64) {
 			sealed.addOutcome(t.outcome, t.audit)
 		}
 	}
-	requireExportStep(engine.SealCut(sealed.states, func(group int, _ *engine.Result) error { return sealed.states[group].CheckInvariants() }))
+	requireExportStep(engine.SealCut(sealed.states, func(int, func([]byte) error) error { return nil }, func(group int, _ *engine.Result) error { return sealed.states[group].CheckInvariants() }))
 	sealed.checkCounters(c.ledger.keys)
 	groups := make([]*exportpb.Batch, len(sealed.states))
 	for group, state := range sealed.states {
