@@ -95,10 +95,12 @@ func TestFixturesOfEveryRelease(t *testing.T) {
 
 func verifyFixture(t *testing.T, path string) {
 	directory, stored := extractFixture(t, path)
-	w := newWorkspace(t, directory, time.Until(stored.CreationTime.Add(fixtureAge)), stored.getFormatVersion())
+	w := newWorkspace(t, directory, stored.getFormatVersion())
+	t.Run("audit_file", func(t *testing.T) { verifyAuditFile(w.bindTest(t), &stored) }) // It changes the environment.
+	t.Parallel()
+	w.buildReprise(time.Until(stored.CreationTime.Add(fixtureAge)))
 	t.Run("data_directories", func(t *testing.T) { verifyDataDirectories(w.bindTest(t), &stored) })
 	t.Run("backup", func(t *testing.T) { verifyBackup(w.bindTest(t), &stored) })
-	t.Run("audit_file", func(t *testing.T) { verifyAuditFile(w.bindTest(t), &stored) })
 	t.Run("credentials", func(t *testing.T) { verifyCredentials(w.bindTest(t), &stored) })
 	t.Run("worker_transcripts", func(t *testing.T) { verifyTranscripts(w.bindTest(t), stored.getFormatVersion()) })
 }
@@ -106,6 +108,7 @@ func verifyFixture(t *testing.T, path string) {
 // verifyDataDirectories starts the nodes without their markers, as after a power cut, so no boot ID is involved.
 func verifyDataDirectories(w *workspace, stored *manifest) {
 	cluster := w.startCluster(clusterName, priceAtOpening, 0)
+	cluster.upgradeFormat()
 	cluster.runSteps(stored.ClusterChecks)
 	cluster.verifyClock(stored.CreationTime.Add(fixtureAge))
 	cluster.verifyRevocations()
@@ -171,10 +174,7 @@ func verifyBackup(w *workspace, stored *manifest) {
 	w.runReprise("backup", "verify", backupName)
 	w.runReprise("restore", "dev", backupName, "--data-dir", restoredName)
 	cluster := w.startCluster(restoredName, priceAtOpening, 365*24*time.Hour) // That exceeds the backup's age.
-	for endpoint := range cluster.nodes.GetTopology().Endpoints {
-		w.runReprise("restore", "release", endpoint, "--processed", os.DevNull, "--address", cluster.nodes.GetClientAddresses()[0])
-	}
-	w.runReprise("restore", "resume", "--address", cluster.nodes.GetClientAddresses()[0])
+	w.runReprise("restore", "resume", cluster.getAddressFlag())
 	cluster.runSteps(stored.BackupChecks)
 	cluster.verifyNodesKeptTheirData()
 }

@@ -15,7 +15,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/localcluster"
@@ -34,6 +37,9 @@ const (
 	workerPackage   = "tests/compatibility/testdata/program"
 	wallClockOffset = "github.com/gendry-freight/reprise/internal/platform/eventloop.wallClockOffsetText"
 )
+
+// earlierReleases is indexed by format version.
+var earlierReleases = map[uint32]previousrelease.Release{2: previousrelease.Version2, 3: previousrelease.Version3, 4: previousrelease.Version4}
 
 // launcherFormat is the deployed executable. It keeps a Go executable of several megabytes out of each data
 // directory and backup: it runs the worker in the nearest parent directory, which the test builds from the source.
@@ -65,23 +71,30 @@ type workspace struct {
 	*testing.T
 	ctx       context.Context
 	directory string
+	// formatVersion is that of the fixture in directory, if there is one.
+	formatVersion uint32
 }
 
-// newWorkspace builds the worker of the release with formatVersion, and a reprise executable whose replicas add
-// clockOffset to the date.
-func newWorkspace(t *testing.T, directory string, clockOffset time.Duration, formatVersion uint32) *workspace {
-	w := &workspace{directory: directory}
+// newWorkspace builds the worker of the release with formatVersion.
+func newWorkspace(t *testing.T, directory string, formatVersion uint32) *workspace {
+	w := &workspace{directory: directory, formatVersion: formatVersion}
 	buildWorker := buildPresent
-	switch formatVersion {
-	case 2:
-		buildWorker = previousrelease.Version2.Build
-	case 3:
-		buildWorker = previousrelease.Version3.Build
+	if release, isEarlier := earlierReleases[formatVersion]; isEarlier {
+		buildWorker = release.Build
 	}
-	linkerFlags := fmt.Sprintf("-ldflags=-X %s=%v", wallClockOffset, clockOffset)
 	testkit.RequireNoError(t, buildWorker(t.Context(), w.getPath(workerName), workerPackage, "-trimpath"))
-	testkit.RequireNoError(t, buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise", linkerFlags))
 	return w.bindTest(t)
+}
+
+// buildReprise builds a reprise executable, and for earlier formats the bridge. Their replicas add clockOffset to the date.
+func (w *workspace) buildReprise(clockOffset time.Duration) {
+	linkerFlags := fmt.Sprintf("-ldflags=-s -X %s=%v", wallClockOffset, clockOffset)
+	var builds errgroup.Group
+	builds.Go(func() error { return buildPresent(w.Context(), w.getPath("reprise"), "cmd/reprise", linkerFlags) })
+	if w.formatVersion < formatversion.Latest {
+		builds.Go(func() error { return previousrelease.BuildBridge(w.Context(), w.directory, linkerFlags) })
+	}
+	w.requireNoError(builds.Wait())
 }
 
 // buildPresent is previousrelease.Release.Build for this source tree.
@@ -98,7 +111,7 @@ func buildPresent(ctx context.Context, outputPath, packagePath string, flags ...
 func (w *workspace) bindTest(t *testing.T) *workspace {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	return &workspace{T: t, ctx: ctx, directory: w.directory}
+	return &workspace{T: t, ctx: ctx, directory: w.directory, formatVersion: w.formatVersion}
 }
 
 func (w *workspace) getPath(names ...string) string {
@@ -117,12 +130,17 @@ func (w *workspace) readFile(names ...string) []byte {
 	return content
 }
 
-// runReprise requires that a command succeeds. Its paths are relative to the workspace.
-func (w *workspace) runReprise(arguments ...string) {
-	w.Helper()
+// newCommand returns a reprise command without PATH, whose paths are relative to the workspace.
+func (w *workspace) newCommand(arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(w.ctx, w.getPath("reprise"), arguments...)
 	command.Dir, command.Env = w.directory, []string{"TMPDIR=" + w.directory}
-	if output, err := command.CombinedOutput(); err != nil {
+	return command
+}
+
+// runReprise requires that a command succeeds.
+func (w *workspace) runReprise(arguments ...string) {
+	w.Helper()
+	if output, err := w.newCommand(arguments...).CombinedOutput(); err != nil {
 		w.Fatalf("reprise %q: %v\n%s", arguments, err, output)
 	}
 }
@@ -159,7 +177,7 @@ func (w *workspace) startCluster(directory string, price int, keyRetention time.
 	return w.startNodes(localcluster.Config{
 		Binary: w.getPath("reprise"), Directory: w.getPath(directory), GroupCount: groupCount,
 		Endpoints: map[string]topology.Endpoint{"prices": {
-			URL: endpoint.URL, Idempotent: true, PublicKeys: []string{getEndpointPublicKey()}, KeyRetention: topology.Duration(keyRetention),
+			URL: endpoint.URL, Idempotent: true, ReadOnly: new(true), PublicKeys: []string{getEndpointPublicKey()}, KeyRetention: topology.Duration(keyRetention),
 		}},
 		Settings: topology.Settings{Retention: topology.Duration(limits.MaxDuration), SnapshotLogBytes: snapshotLogBytes},
 	})

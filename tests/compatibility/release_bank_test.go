@@ -53,10 +53,11 @@ func (w *workspace) startBank(mode bankMode, earlierRequests map[string]bankRequ
 	return bank
 }
 
-func (b *mockBank) getEndpoints() map[string]topology.Endpoint {
+// getEndpoints takes nil for an earlier release, which refuses the field read_only.
+func (b *mockBank) getEndpoints(readOnly *bool) map[string]topology.Endpoint {
 	keys, timeout := []string{getEndpointPublicKey()}, topology.Duration(time.Minute)
 	return map[string]topology.Endpoint{
-		"idempotent":     {URL: b.url, PublicKeys: keys, Timeout: timeout, Idempotent: true},
+		"idempotent":     {URL: b.url, PublicKeys: keys, Timeout: timeout, Idempotent: true, ReadOnly: readOnly},
 		"non-idempotent": {URL: b.url, PublicKeys: keys, Timeout: timeout},
 	}
 }

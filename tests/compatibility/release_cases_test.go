@@ -16,7 +16,7 @@ var (
 // releaseCases have open transactions in every state. caseRun.expandNames explains the names, and testdata/script the calls.
 var releaseCases = []releaseCase{
 	{
-		name: "outcomes",
+		name: "outcomes", auditedID: "@committed",
 		setup: func(r *caseRun) {
 			r.finishScript("@committed", "add $a 7; draw; sleep 1ms; fetch idempotent now; fetch non-idempotent now", "paid paid")
 			r.finishScript("@failed", "add $a 1; fail refused", "aborted:refused")
@@ -58,7 +58,7 @@ var releaseCases = []releaseCase{
 		},
 	},
 	{
-		name: "receivers",
+		name: "receivers", auditedID: "@second",
 		setup: func(r *caseRun) {
 			r.suspendScript("@filtered", "select filtered:#k", "message")
 			// Each commit in the owner follows the preceding wait on the stream, which fixes the order of the waits.
@@ -95,7 +95,7 @@ var releaseCases = []releaseCase{
 		},
 	},
 	{
-		name: "selects",
+		name: "selects", auditedID: "@timeout",
 		setup: func(r *caseRun) {
 			r.suspendScript("@channel", "select channel:#a channel:#b' topic:^c topic:^d' after:8h", "message")
 			r.suspendScript("@topic", "select channel:#e channel:#f' topic:^g topic:^h'", "message")
@@ -148,7 +148,7 @@ var releaseCases = []releaseCase{
 		},
 	},
 	{
-		name: "locks",
+		name: "locks", auditedID: "@last",
 		setup: func(r *caseRun) {
 			r.finishScript("@writer", "set %k a", "")
 			r.suspendScript("@holder", "append %k b; select channel:#go", "message")
@@ -184,7 +184,7 @@ var releaseCases = []releaseCase{
 		},
 	},
 	{
-		name: "deadlock",
+		name: "deadlock", auditedID: "@victim'",
 		setup: func(r *caseRun) {
 			r.suspendScript("@survivor", "append %a s; select channel:#go; append %b' s", "message")
 			r.suspendScript("@victim'", "append %b' v; fetch idempotent now; set-within 8h %a v", "lock")
@@ -198,7 +198,7 @@ var releaseCases = []releaseCase{
 		},
 	},
 	{
-		name: "due-timers",
+		name: "due-timers", auditedID: "@deadline",
 		setup: func(r *caseRun) {
 			r.suspendScript("@sleep", "sleep 6h; add $a 1", "sleep")
 			r.suspendScript("@channel", "select channel:#k after:6h", "message")
@@ -243,7 +243,7 @@ var releaseCases = []releaseCase{
 		},
 	},
 	{
-		name: "idempotent-requests",
+		name: "idempotent-requests", auditedID: "@unanswered",
 		setup: func(r *caseRun) {
 			r.suspendScript("@retried", "fetch idempotent now; fetch idempotent unavailable; fetch idempotent later; add $a 1", "fetch")
 			r.waitForRequest("@retried", "idempotent unavailable")
@@ -289,7 +289,22 @@ var releaseCases = []releaseCase{
 		},
 	},
 	{
-		name: "children",
+		name: "paid-abort",
+		setup: func(r *caseRun) {
+			r.suspendScript("@payment", "fetch non-idempotent now; select channel:#unused", "message")
+		},
+		resume: func(r *caseRun) { r.cancelTransaction("@payment") },
+		expire: func(r *caseRun) {
+			aborted, err := r.client.Wait(r.ctx, r.expandNames("@payment"))
+			r.requireNoError(err)
+			expectedKey := r.recording.Requests[aborted.ID+" non-idempotent now"].Key
+			if len(aborted.SentRequests) != 1 || aborted.SentRequests[0].IdempotencyKey != expectedKey {
+				r.Errorf("the abort lists the requests %+v, expected one with the key %q", aborted.SentRequests, expectedKey)
+			}
+		},
+	},
+	{
+		name: "children", auditedID: "@open'",
 		setup: func(r *caseRun) {
 			r.finishScript("@finished", "start @open' select channel:#child, fetch idempotent now, start @grandchild fetch idempotent now", "")
 			r.pollUntilNoError(func() error {
@@ -361,11 +376,15 @@ func (r *caseRun) resumeDeployment() {
 	r.requireOutcome("@suspended", "late paid")
 }
 
-// beginCancellation makes a Cancel wait for a request in flight, which earlier releases do for at most 2 s.
-func (r *caseRun) beginCancellation() {
+func (r *caseRun) startPayment() {
 	r.finishScript("@deposit", "add $a 1", "")
 	r.suspendScript("@payment", "transfer $a $b 1; select channel:#go; fetch idempotent silent", "message")
 	r.sendMessage("#go", "go")
+}
+
+// beginCancellation makes a Cancel wait for a request in flight, which earlier releases do for at most 2 s.
+func (r *caseRun) beginCancellation() {
+	r.startPayment()
 	r.waitForRequest("@payment", "idempotent silent")
 	r.requireNoError(r.client.CancelAsync(r.ctx, r.expandNames("@payment"), func(client.WriteResult, error) {}))
 	r.finishScript("@later", "add $c 1", "")

@@ -1,7 +1,6 @@
 package compatibility
 
 import (
-	"context"
 	"fmt"
 	"sync/atomic"
 
@@ -11,8 +10,9 @@ import (
 )
 
 const (
-	loadClientCount = 8
-	loadBalance     = 1_000_000
+	recordedLoadName = "recorded"
+	loadClientCount  = 8
+	loadBalance      = 1_000_000
 )
 
 // load runs numbered transactions that involve both groups. Each moves one unit in each direction, sends a request and
@@ -32,18 +32,25 @@ func (c *scriptCluster) newLoad(name, endpoint string) *load {
 	return l
 }
 
-func (l *load) runTransaction(number int64) error {
+// startTransaction returns the IDs of the transaction and of its child.
+func (l *load) startTransaction(number int64) (id, childID string, err error) {
 	own := &caseRun{prefix: fmt.Sprint(l.prefix, "-", number), home: int(number % groupCount), owner: int(number / groupCount % groupCount)}
 	script := l.expandNames("transfer $a $c' 1; transfer $b' $d 1; ") +
 		own.expandNames("append %k a; get %k; fetch "+l.endpoint+" now; send #k sent; start @child' select channel:#k") + l.expandNames(", add $e 1")
-	id := own.expandNames("@parent")
-	if _, err := l.client.Start(l.ctx, client.StartRequest{ID: id, Program: scriptName, Input: script}); err != nil {
+	id, childID = own.expandNames("@parent"), own.expandNames("@child'")
+	_, err = l.client.Start(l.ctx, client.StartRequest{ID: id, Program: scriptName, Input: script})
+	return id, childID, err
+}
+
+func (l *load) runTransaction(number int64) error {
+	id, childID, err := l.startTransaction(number)
+	if err != nil {
 		return fmt.Errorf("start %q: %w", id, err)
 	}
 	if _, err := l.waitForOutcome(id, "a paid"); err != nil {
 		return err
 	}
-	_, err := l.waitForOutcome(own.expandNames("@child'"), "sent")
+	_, err = l.waitForOutcome(childID, "sent")
 	return err
 }
 
@@ -53,6 +60,7 @@ func (l *load) startClients() {
 		l.clients.Go(func() error {
 			for !l.isStopping.Load() {
 				if err := l.runTransaction(l.startedCount.Add(1)); err != nil {
+					l.isStopping.Store(true)
 					return err
 				}
 				l.finishedCount.Add(1)
@@ -67,8 +75,11 @@ func (l *load) waitForProgress() {
 	l.Helper()
 	expectedCount := l.finishedCount.Load() + 2*loadClientCount
 	l.pollUntilNoError(func() error {
+		if l.isStopping.Load() {
+			l.Fatal(l.stopClients())
+		}
 		if count := l.finishedCount.Load(); count < expectedCount {
-			return fmt.Errorf("%d transactions of the load have finished, expected %d: %v", count, expectedCount, context.Cause(l.ctx))
+			return fmt.Errorf("%d transactions of the load have finished, expected %d", count, expectedCount)
 		}
 		return nil
 	})
@@ -79,14 +90,33 @@ func (l *load) stopClients() error {
 	return l.clients.Wait()
 }
 
+// finishLoad requires that the clients make progress, and have seen no error.
+func (l *load) finishLoad() {
+	l.waitForProgress()
+	l.requireNoError(l.stopClients())
+	l.verifyTransactions(l.startedCount.Load())
+}
+
+func (l *load) applyToTransactions(transactionCount int64, action func(number int64) error) {
+	l.Helper()
+	var actions errgroup.Group
+	actions.SetLimit(64)
+	for number := range transactionCount {
+		actions.Go(func() error { return action(number + 1) })
+	}
+	l.requireNoError(actions.Wait())
+}
+
+func (l *load) repeatStarts(transactionCount int64) {
+	l.applyToTransactions(transactionCount, func(number int64) error {
+		_, _, err := l.startTransaction(number)
+		return err
+	})
+}
+
 // verifyTransactions repeats the first transactionCount starts, and requires that each has had its effects once.
 func (l *load) verifyTransactions(transactionCount int64) {
-	var repetitions errgroup.Group
-	repetitions.SetLimit(64)
-	for number := range transactionCount {
-		repetitions.Go(func() error { return l.runTransaction(number + 1) })
-	}
-	l.requireNoError(repetitions.Wait())
+	l.applyToTransactions(transactionCount, l.runTransaction)
 	for _, key := range []string{"$a", "$b'"} {
 		l.requireValue(key, loadBalance-transactionCount)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -82,8 +83,12 @@ func (w *workspace) startScriptCluster(executable string, recorded *recording, b
 	w.linkNodeExecutable(executable)
 	commits := &commitLog{timestamps: map[string]int64{}}
 	maps.Copy(commits.timestamps, timestamps)
+	readOnly := new(false)
+	if executable == recorded.getPath("reprise") {
+		readOnly = nil
+	}
 	return &scriptCluster{recording: recorded, bank: bank, commits: commits, runningCluster: w.startNodes(localcluster.Config{
-		Binary: w.getPath(nodeLinkName), Directory: w.getPath(clusterName), GroupCount: groupCount, Endpoints: bank.getEndpoints(),
+		Binary: w.getPath(nodeLinkName), Directory: w.getPath(clusterName), GroupCount: groupCount, Endpoints: bank.getEndpoints(readOnly),
 		Settings: topology.Settings{SnapshotLogBytes: 1 << 20}, Environment: []string{"PATH=", "GOMAXPROCS=4"},
 	})}
 }
@@ -141,12 +146,12 @@ func (w *workspace) recordRelease(release previousrelease.Release, formatVersion
 	c.requireNoError(err)
 	recorded.PausedDeployment = paused.ID
 	c.deployBuild(scriptName)
-	background := c.newLoad("recorded", "idempotent")
+	background := c.newLoad(recordedLoadName, "idempotent")
 	background.startClients()
 	c.runPhase(phaseSetup)
 	c.waitForSnapshots()
 	c.newPausedRun().pauseDeployment()
-	c.runReprise("export", findID("outcomes-remote-committed", 0), "--output", auditName, c.getAddressFlag())
+	c.runReprise("export", c.newCaseRun(0, 1).expandNames(releaseCases[0].auditedID), "--output", auditName, c.getAddressFlag())
 
 	c.newCancellationRun(backupName).beginCancellation()
 	recorded.BackupTimestamps = c.commits.copyTimestamps()
@@ -173,7 +178,7 @@ func (w *workspace) recordRelease(release previousrelease.Release, formatVersion
 }
 
 func (c *runningCluster) getAddressFlag() string {
-	return "--address=" + c.nodes.GetClientAddresses()[0]
+	return "--address=" + strings.Join(c.nodes.GetClientAddresses(), ",")
 }
 
 // createBackupWithChunksInFlight repeats the backup until its cut has a chunk that is sent and not received.
@@ -226,11 +231,12 @@ func (w *workspace) startRecordedCluster(executable string, recorded *recording)
 func (c *scriptCluster) finishTransactions() {
 	c.runPhase(phaseStored)
 	c.bank.setMode(bankServing)
+	if c.isRestored {
+		c.resumeRestore()
+	}
 	c.newPausedRun().resumeDeployment()
 	c.runPhase(phaseResumption)
 	c.newCancellationRun(backupName).finishCancellation()
-	if !c.isRestored {
-		c.newCancellationRun(clusterName).finishCancellation()
-	}
-	c.newLoad("recorded", "idempotent").verifyTransactions(c.recording.LoadCount)
+	c.newCancellationRun(clusterName).finishCancellation()
+	c.newLoad(recordedLoadName, "idempotent").verifyTransactions(c.recording.LoadCount)
 }

@@ -36,6 +36,8 @@ const clockAdvance = 7 * time.Hour
 type releaseCase struct {
 	name             string
 	minFormatVersion uint32
+	// auditedID, unless empty, names a transaction whose audit is verified at the end.
+	auditedID string
 	// prepare runs once before setup, which is repeated.
 	prepare, setup, resume, expire func(*caseRun)
 }
@@ -48,6 +50,12 @@ type caseRun struct {
 	phase       phase
 }
 
+// newCaseRun places the keys of releaseCases[index] in the home group for distance 0, and in the other for 1.
+func (c *scriptCluster) newCaseRun(index, distance int) *caseRun {
+	prefix := releaseCases[index].name + []string{"-local", "-remote"}[distance]
+	return &caseRun{scriptCluster: c, prefix: prefix, home: index % groupCount, owner: (index + distance) % groupCount}
+}
+
 // runPhase runs every case concurrently, with local and with remote keys.
 func (c *scriptCluster) runPhase(current phase) {
 	c.Helper()
@@ -58,12 +66,13 @@ func (c *scriptCluster) runPhase(current phase) {
 		if len(functions) == 0 || c.recording.FormatVersion < testCase.minFormatVersion {
 			continue
 		}
-		for distance, locality := range []string{"local", "remote"} {
-			prefix := testCase.name + "-" + locality
+		for distance := range groupCount {
+			run := c.newCaseRun(index, distance)
 			runs.Go(func() {
-				c.Run([]string{"setup", "stored", "resumption", "expiry"}[current]+"/"+prefix, func(t *testing.T) {
+				c.Run([]string{"setup", "stored", "resumption", "expiry"}[current]+"-"+run.prefix, func(t *testing.T) {
+					run.scriptCluster, run.phase = c.bindCluster(t), current
 					for _, function := range functions {
-						function(&caseRun{c.bindCluster(t), prefix, index % groupCount, (index + distance) % groupCount, current})
+						function(run)
 					}
 				})
 			})
@@ -103,6 +112,9 @@ func (r *caseRun) expandNames(text string) string {
 
 func (r *caseRun) requireWrite(result client.WriteResult, err error) {
 	r.Helper()
+	if r.phase == phaseStored && r.recording.FormatVersion == 2 && errors.Is(err, client.ErrAlreadyUsed) {
+		return // That release has stored no digest of a message.
+	}
 	r.requireNoError(err)
 	if r.phase == phaseStored && !result.Duplicate {
 		r.Fatal("the repeated write was accepted as new, expected a duplicate")

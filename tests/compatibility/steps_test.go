@@ -3,6 +3,7 @@ package compatibility
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -109,6 +110,9 @@ func (c *runningCluster) sendWrite(s step) (err error) {
 			send, request.Name, request.Sender, request.Attributes = c.client.Send, "proofs", s.Message.Sender, map[string]string{"class": "reefer"}
 		}
 		result, err = send(c.ctx, request)
+	}
+	if s.IsDuplicate && s.Message != nil && c.formatVersion == 2 && errors.Is(err, client.ErrAlreadyUsed) {
+		return nil // That release has stored no digest of a message.
 	}
 	// A change of leader can turn a first write into a duplicate, but never the reverse.
 	if err == nil && s.IsDuplicate && !result.Duplicate {

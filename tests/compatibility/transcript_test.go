@@ -201,9 +201,7 @@ func verifyWorkerSide(w *workspace, recorded *transcript, formatVersion uint32) 
 			result.Step = convertStepToProtocol1(w, result.Step)
 		}
 	}
-	if formatVersion < 4 {
-		removeNewerFields(w, actual.results)
-	}
+	removeNewerFields(w, actual.results, formatVersion)
 	for index := range min(len(actual.results), len(expected.results)) {
 		compareAndRemoveReadings(w, actual.results[index], expected.results[index])
 	}
@@ -230,14 +228,16 @@ func decodeStep(w *workspace, result *programpb.TaskResult) *programpb.Step {
 	return step
 }
 
-// removeNewerFields reduces results to those of an SDK that predates Step.HasFetchIds.
-func removeNewerFields(w *workspace, results []*programpb.TaskResult) {
+// removeNewerFields reduces results to those of the SDK of formatVersion.
+func removeNewerFields(w *workspace, results []*programpb.TaskResult, formatVersion uint32) {
 	for _, result := range results {
 		step := decodeStep(w, result)
-		step.HasFetchIds = false
-		for _, operation := range step.Operations {
-			operation.FetchId = 0
-			operation.DecodesReply = nil
+		step.ForbidsAbort = step.ForbidsAbort && formatVersion >= 5
+		if formatVersion < 4 {
+			step.HasFetchIds = false
+			for _, operation := range step.Operations {
+				operation.FetchId, operation.DecodesReply = 0, nil
+			}
 		}
 		result.Step = wire.Encode(step)
 	}

@@ -35,10 +35,13 @@ const (
 	mixedOrder = "7 [1 2] 2027-01-08T00:00:00Z 2 float64(3)"
 )
 
+const unchangedTypesFlag = "--unchanged-types"
+
 // nodeLinkName is the symbolic link through which the nodes start.
 const nodeLinkName = "node"
 
 func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T) {
+	t.Parallel()
 	c := startPreviousRelease(t)
 	c.deployBuild(oldBuild)
 	c.runClient(oldBuild, "store", "old-store")
@@ -51,13 +54,10 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 	c.runClient(newBuild, "settle", "new-start")
 	c.requireReceipt(oldBuild, "new-start", oldOrder, oldOrder, oldOrder, oldOrder)
 
-	c.requireNoError(errors.Join(os.Remove(c.getPath(nodeLinkName)), os.Symlink("reprise", c.getPath(nodeLinkName))))
-	for _, id := range c.nodes.GetTopology().ListNodeIDs() {
-		c.requireNoError(c.nodes.Restart(id))
-	}
-	c.requireNoError(c.nodes.WaitUntilReady(c.ctx))
-	const lostSurcharge = `field "surcharge" was read, and would be ignored`
-	c.requireMigration(oldRenamedBuild, 0, 2, lostSurcharge)
+	nodeIDs := c.nodes.GetTopology().ListNodeIDs()
+	c.replaceExecutable("reprise", nodeIDs, len(nodeIDs))
+	c.upgradeFormat()
+	c.requireMigration(oldRenamedBuild, 0, 2, unchangedTypesFlag)
 
 	// The log now has the exact values, and the old worker still gets its own encoding.
 	c.runClient(oldBuild, "settle", "pinned")
@@ -75,16 +75,18 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 	c.runClient(newBuild, "settle", "old-client")
 	c.requireReceipt(oldBuild, "old-client", newOrder, oldOrder, newOrder, mixedOrder)
 
+	c.requireMigration(newBuild, 0, 2, unchangedTypesFlag)
 	// The new SDK would read another offset and another type of number from this input.
-	c.requireMigration(newBuild, 1, 1, `reads the input differently: field "Due"`)
+	c.requireDryRun(newBuild, true, 1, 1, "input")
 	c.requireReceipt(newBuild, "exact-input", oldOrder, oldOrder, mixedOrder, oldOrder)
-	c.requireMigration(newRenamedBuild, 0, 1, `"surcharge" was read, and would be ignored`)
-	c.requireMigration(newSwappedBuild, 0, 1, `the Go field Base had the name "base", and would have the name "surcharge"`)
-	address := "--address=" + c.nodes.GetClientAddresses()[0]
-	c.runReprise("deploy", newBuild, "--migrate", address)
-	c.requireMigration(newRenamedBuild, 0, 1, lostSurcharge)
-	c.requireMigration(oldRenamedBuild, 0, 1, lostSurcharge)
-	c.requireMigration(oldBuild, 1, 0, "")
+	c.requireMigration(newRenamedBuild, 0, 1, unchangedTypesFlag)
+	c.requireMigration(newSwappedBuild, 0, 1, unchangedTypesFlag)
+	address := c.getAddressFlag()
+	c.runReprise("deploy", newBuild, "--migrate", unchangedTypesFlag, address)
+	c.requireMigration(newRenamedBuild, 0, 1, `"Surcharge"`)
+	c.requireMigration(newSwappedBuild, 0, 1, `"Base"`)
+	c.requireMigration(oldRenamedBuild, 0, 1, unchangedTypesFlag)
+	c.requireDryRun(oldBuild, true, 1, 0, "")
 	c.requireReceipt(newBuild, "migrated", oldOrder, newOrder, newOrder, mixedOrder)
 
 	for id, build := range map[string]string{"pinned": oldBuild, "json-input": oldBuild, "migrated": newBuild} {
@@ -97,6 +99,7 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 func startPreviousRelease(t *testing.T) *runningCluster {
 	w := (&workspace{directory: t.TempDir()}).bindTest(t)
 	const packagePath, renamed = "tests/compatibility/testdata/upgraded", "-ldflags=-s -X main.variant=renamed"
+	w.buildReprise(0)
 	var builds errgroup.Group
 	builds.Go(func() error { return previousrelease.Version2.Build(t.Context(), w.getPath("previous"), "cmd/reprise") })
 	builds.Go(func() error {
@@ -105,7 +108,6 @@ func startPreviousRelease(t *testing.T) *runningCluster {
 	builds.Go(func() error {
 		return previousrelease.Version2.Build(t.Context(), w.getPath(oldRenamedBuild), packagePath, renamed)
 	})
-	builds.Go(func() error { return buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise") })
 	builds.Go(func() error { return buildPresent(t.Context(), w.getPath(newBuild), packagePath, "-ldflags=-s") })
 	builds.Go(func() error { return buildPresent(t.Context(), w.getPath(newRenamedBuild), packagePath, renamed) })
 	builds.Go(func() error {
@@ -160,12 +162,17 @@ func (c *runningCluster) requireReceipt(build, id, input, message, mapValue, res
 	}
 }
 
-// requireMigration checks the dry run of a migration to build.
 func (c *runningCluster) requireMigration(build string, migratedCount, failedCount uint64, expectedReason string) {
+	c.Helper()
+	c.requireDryRun(build, false, migratedCount, failedCount, expectedReason)
+}
+
+// requireDryRun checks the dry run of a migration to build.
+func (c *runningCluster) requireDryRun(build string, hasUnchangedTypes bool, migratedCount, failedCount uint64, expectedReason string) {
 	c.Helper()
 	target, err := c.client.Stage(c.ctx, c.readFile(build))
 	c.requireNoError(err)
-	report, err := c.client.Migrate(c.ctx, target.ID, client.MigrateOptions{DryRun: true})
+	report, err := c.client.Migrate(c.ctx, target.ID, client.MigrateOptions{DryRun: true, UnchangedTypes: hasUnchangedTypes})
 	c.requireNoError(err)
 	if report.MigratedCount != migratedCount || report.FailedCount != failedCount {
 		c.Fatalf("the migration to %s reports %+v, expected %d migrated and %d failed",

@@ -51,7 +51,9 @@ func TestWriteFixture(t *testing.T) {
 			t.Fatalf("%s exists, and a fixture is never overwritten", path)
 		}
 	}
-	w := newWorkspace(t, t.TempDir(), 0, formatversion.Latest)
+	w := newWorkspace(t, t.TempDir(), formatversion.Latest)
+	w.buildReprise(0)
+	w = w.bindTest(t)
 	w.requireNoError(os.Rename(w.getPath(workerName), w.getPath(workerName+".recorded")))
 	w.requireNoError(os.WriteFile(w.getPath(workerName), []byte(recorderScript), 0o700))
 	archive := archiveFixture(w, populateCluster(w))
@@ -94,7 +96,7 @@ func populateCluster(w *workspace) *manifest {
 	c.writeCredentials()
 	stored.AuditHash = c.writeAuditFile(findID("early-0-committed", 0))
 	w.runReprise("backup", "create", backupName, "--address", c.nodes.GetClientAddresses()[0])
-	w.pollUntilNoError(c.checkHealth)
+	c.waitUntilCaughtUp(c.nodes.GetTopology().ListNodeIDs())
 	if actual := c.listSnapshotIndexes(1); actual != snapshotIndexes {
 		w.Fatalf("group 1 has snapshots at %v, expected still %v; raise snapshotLogBytes", actual, snapshotIndexes)
 	}

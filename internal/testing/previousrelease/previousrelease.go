@@ -49,8 +49,8 @@ func (r Release) Build(ctx context.Context, outputPath, packagePath string, flag
 }
 
 // BuildBridge writes the bridge to directory, where a reprise executable of that directory finds it.
-func BuildBridge(ctx context.Context, directory string) error {
-	return Release(buildinfo.BridgeCommit).Build(ctx, filepath.Join(directory, buildinfo.BridgeName), "cmd/"+buildinfo.BridgeName)
+func BuildBridge(ctx context.Context, directory string, flags ...string) error {
+	return Release(buildinfo.BridgeCommit).Build(ctx, filepath.Join(directory, buildinfo.BridgeName), "cmd/"+buildinfo.BridgeName, flags...)
 }
 
 func (r Release) extractSource(ctx context.Context, sourceDirectory, packagePath string) error {
