@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"fmt"
 	"os"
 	"os/signal"
@@ -58,7 +57,7 @@ func newConvertStateCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			stateHash, err := node.ConvertState(bufio.NewReader(command.InOrStdin()), group, topologyPath, arguments[0])
+			stateHash, err := node.ConvertState(command.Context(), os.Stdin, group, topologyPath, arguments[0])
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "%016x\n", stateHash)
 			}

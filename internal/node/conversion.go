@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -50,7 +49,7 @@ var ErrNeedsBridge = errors.New("the data has an earlier format version")
 
 // ConvertState stores the state of the exportfile rows in directory, and returns its hash. It fails if a node could not
 // start with topologyPath, which the bridge checks less strictly.
-func ConvertState(rows io.Reader, group int, topologyPath, directory string) (stateHash uint64, err error) {
+func ConvertState(ctx context.Context, rows *os.File, group int, topologyPath, directory string) (stateHash uint64, err error) {
 	cluster, err := topology.Load(topologyPath)
 	if err == nil {
 		err = topology.CheckSecrets(cluster.Endpoints)
@@ -58,6 +57,12 @@ func ConvertState(rows io.Reader, group int, topologyPath, directory string) (st
 	if err != nil {
 		return 0, err
 	}
+	// The cluster is paused meanwhile, and the state grows as fast as in a node that loads it.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go getHeapRange().prefaultPages(ctx)
+	go tuneGarbageCollector(ctx)
+	enlargePipe(rows)
 	return replica.ImportState(replica.Config{
 		ClusterID: cluster.ClusterID,
 		Self:      platform.NodeID{Group: group}, GroupCount: len(cluster.Groups), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,

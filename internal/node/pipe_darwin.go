@@ -1,0 +1,5 @@
+package node
+
+import "os"
+
+func enlargePipe(*os.File) {}
