@@ -148,7 +148,7 @@ func (c *Cluster) drainAndSeal(ctx context.Context) error {
 	drainContext, cancel := context.WithTimeout(ctx, c.DrainTimeout)
 	defer cancel()
 	request := &reprisev1.AdvanceUpgradeRequest{Phase: phaseDraining, TimeoutMicros: drainLease.Microseconds()}
-	for unsettledWork := "a group has no leader"; ; contexttime.Sleep(drainContext, pollInterval) {
+	for unsettledWork := "a group has not answered"; ; contexttime.Sleep(drainContext, pollInterval) {
 		groups, err := c.advanceGroups(drainContext, request)
 		switch {
 		case ctx.Err() == nil && drainContext.Err() != nil:
