@@ -5,5 +5,5 @@ const (
 	BridgeName    = "reprise-format4"
 	BridgePackage = "github.com/gendry-freight/reprise/cmd/" + BridgeName
 	// BridgeCommit is the ancestor of this source tree that has BridgePackage.
-	BridgeCommit = "09416bb52c16b53722c2c283cb81e29786309834"
+	BridgeCommit = "2c1b5237651faaff8e61ec6d4f90a33037f4b676"
 )
