@@ -106,7 +106,7 @@ type FetchState struct {
 	WasIdempotent bool `protobuf:"varint,10,opt,name=was_idempotent,json=wasIdempotent,proto3" json:"was_idempotent,omitempty"`
 	// FetchResolution.call_id of the last RESOLUTION_ACTION_SEND.
 	SendCallId uint64 `protobuf:"fixed64,11,opt,name=send_call_id,json=sendCallId,proto3" json:"send_call_id,omitempty"`
-	// Operation.decodes_reply. From format version 4.
+	// Operation.decodes_reply.
 	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
 	// As in reprise.program.v1.Choice.
 	KeyHasDigest  bool `protobuf:"varint,15,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`

@@ -11,7 +11,7 @@ import (
 )
 
 // fetch holds the operations with one request body. Correct executions issue one. An altered execution on a leader
-// can issue the same body as a further operation, which is sent only under format version 2.
+// can issue the same body as a further operation, which is never sent.
 type fetch struct {
 	intentCount, claimCount int
 	// permittedEndpoints has one element per operation that may be sent.
@@ -119,8 +119,6 @@ func (c *Checker) checkFetchChoice(t *transaction, operation *programpb.Operatio
 	case programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN:
 		c.countEvent("fetch with unknown outcome")
 		isJustified = f.claimCount > 0 && (hasTimeout || !t.mayBeProtected())
-	case programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT: // Format version 2 records it for an unknown outcome.
-		isJustified = isExpired
 	case programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE:
 		isJustified = isExpired && slices.ContainsFunc(f.results, func(result platform.FetchResult) bool {
 			return result.Status == platform.FetchInvalidSignature
