@@ -108,6 +108,9 @@ func (s *State) importRows(batch *exportpb.Batch, formatVersion uint32) error {
 	for _, row := range batch.Values {
 		value := accountValue{amount: row.Amount, value: row.Content}
 		s.data.Put(row.Address, value.encodeValue(s.accounts.currentBuffer[:0]))
+		if row.Amount < 0 {
+			s.coverReservations(s.accounts.getAccount(row.Address))
+		}
 	}
 	for _, row := range batch.QuarantinedKeys {
 		s.quarantineKey(row.Address, *cmp.Or(row.InitialAmount, &s.accounts.getAccount(row.Address).amount))
@@ -126,4 +129,13 @@ func (s *State) importRows(batch *exportpb.Batch, formatVersion uint32) error {
 	applyEach(s, batch.RestoreItems, s.importRestoreItem)
 	s.endEntry()
 	return nil
+}
+
+// coverReservations raises and quarantines a counter that is negative or below its reservations. Format version 2 has
+// accepted such changes from a worker without the SDK.
+func (s *State) coverReservations(a *account) {
+	if a.amount < a.reserved {
+		a.amount = a.reserved
+		s.quarantineKey(a.address, a.amount)
+	}
 }

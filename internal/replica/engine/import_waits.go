@@ -90,7 +90,9 @@ func (s *State) importGrant(p *participation, h *hold) {
 	case h.kind == operationLock:
 		s.addLockHold(p, h)
 	case h.isReservation():
-		s.accounts.getAccount(h.address).reserved += h.amount
+		a := s.accounts.getAccount(h.address)
+		a.reserved += h.amount
+		s.coverReservations(a)
 	case h.kind == operationSelect && !h.isRejected:
 		m := s.messages.findRecord(h.message)
 		s.addWithdrawableGrant(p, h, m)

@@ -74,7 +74,10 @@ func (s *State) GetQuarantineCounts() (keyCount, transactionCount int) {
 
 func (s *State) quarantineKey(address []byte, amount int64) {
 	var key numberKey
-	number := s.takeSequence()
+	number, _, exists := s.findQuarantinedKey(address)
+	if !exists {
+		number = s.takeSequence()
+	}
 	s.quarantinedKeys.Put(address, appendWord(appendWord(nil, number), amount))
 	s.quarantinedAddresses.Put(key.encodeKey(number), address)
 	s.quarantineIndex.Insert(memory.Item{Rank: number})

@@ -122,3 +122,21 @@ func TestQuarantinedTransactionSendsNothingAndOutlastsItsDeadline(t *testing.T) 
 	c.endQuarantine(0, &enginepb.QuarantineRelease{TransactionId: "payment"})
 	c.requireOutcome("payment", "committed")
 }
+
+func TestInvalidCounterOfFormat2IsQuarantined(t *testing.T) {
+	for _, amount := range []int64{-3, 2} {
+		c := newPlacementCluster(t, 1)
+		key := c.createCounter("account", 0, 10)
+		id := c.runBody(0, func(tx *reprise.Tx) error {
+			err := newDebitBody(5, key)(tx)
+			tx.Sleep(time.Second)
+			return err
+		})
+		c.convertStates(func(rows *exportpb.Batch) { rows.Values[0].Amount = amount })
+		if items, _ := c.states[0].ListQuarantine(0, 10); len(items) != 1 || items[0].Amount != 5 {
+			t.Fatalf("the quarantine has %+v, expected the counter with its reserved amount", items)
+		}
+		c.advanceTime(time.Minute)
+		c.requireOutcome(id, "committed")
+	}
+}
