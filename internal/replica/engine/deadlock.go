@@ -29,10 +29,10 @@ const (
 	steadyProbeCount    = 64
 	// A short wait is probed after a quarter of its remaining time, but not sooner than minProbeInterval.
 	minProbeInterval = 5 * time.Millisecond
-	// maxProbeLength limits the probes that pass a group with format version 3. deadlock_walk.go continues the others.
+	// maxProbeLength limits the probes without an interval. deadlock_walk.go continues the others.
 	maxProbeLength = 128
 	// One in randomHolderPeriod probes ignores the other upgrades of a lock, whose home groups may be unreachable. As many
-	// ignore the depths, which a group with format version 3 does not report.
+	// ignore the depths.
 	randomHolderPeriod = 4
 
 	deadlockDetail = "the wait was part of a deadlock"

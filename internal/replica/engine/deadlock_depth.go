@@ -5,8 +5,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// A random walk rarely stays on a cycle whose locks have other holders, or whose transactions have other waits. From
-// format version 4 on, most probes therefore follow the longest path.
+// A random walk rarely stays on a cycle whose locks have other holders, or whose transactions have other waits.
+// Most probes therefore follow the longest path.
 //
 // The depth of a lock wait is 1 plus the greatest depth among the other holders of its lock, and that of a transaction is
 // the greatest among its lock waits. With each probe, the home group asks the owners for the depths of some waits, and it

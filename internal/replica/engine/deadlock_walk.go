@@ -7,7 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
-// From format version 4 on, a probe that has passed maxListedWaits waits continues as a walk, which has a constant size
+// A probe that has passed maxListedWaits waits continues as a walk, which has a constant size
 // and no limit on its length. Its moves depend only on its seed, the wait-for graph and its depths. A walk that returns to its
 // start therefore repeats the same lap, and equal hashes of both laps show that all their waits existed together.
 //
@@ -19,8 +19,7 @@ const maxListedWaits = 8
 
 func getWalkPriority(transaction reference) uint64 { return hashNumbers(transaction, 0) }
 
-// convertToWalk reports whether probe continues as a walk at t. A group with format version 3 can only list waits, so a
-// probe that it has started or extended remains a list.
+// convertToWalk reports whether probe continues as a walk at t.
 func (s *State) convertToWalk(t *Transaction, probe *enginepb.DeadlockProbe) bool {
 	if probe.Interval == 0 {
 		return false

@@ -14,10 +14,9 @@ type recordIndexes struct {
 	extensions extensionIndex
 	waiters    waiterIndex
 	messages   messageIndex
-	// The state hash does not cover startDays either, because format version 3 has no such index.
+	// The state hash does not cover startDays and blockedAmounts either.
 	startDays startDayIndex
 	// blockedAmounts holds (fence key, amount, position) for each reservation of State.blockedWaiters that can be granted.
-	// It is outside the state hash for the same reason.
 	blockedAmounts memory.Set
 }
 

@@ -17,8 +17,7 @@ const (
 	// acknowledgmentDelay is how long an acknowledgment waits for a chunk to travel with.
 	acknowledgmentDelay = 100 * time.Millisecond
 	retransmitTimeout   = 400 * time.Millisecond
-	// A leader of the previous release reports no gap, so its chunks are repeated after each timeout.
-	// retransmitBytesPerSecond bounds the share of a link that those duplicates can take.
+	// retransmitBytesPerSecond bounds the share of a link that repeated chunks can take.
 	retransmitBytesPerSecond = 1 << 20
 	// More than maxBlindRetransmitBytes are repeated only after a frame has shown that the receiver is reachable.
 	maxBlindRetransmitBytes = 16 << 10

@@ -92,8 +92,7 @@ func (r Reader) visitPendingFetches(number uint64, visit func(Fetch)) {
 	}
 }
 
-// ListLoggedFetches returns Task.LoggedFetches for the open transaction with the given number. It is empty below
-// format version 4, where a replica of the previous release could not attest a legacy body after a migration.
+// ListLoggedFetches returns Task.LoggedFetches for the open transaction with the given number.
 func (r Reader) ListLoggedFetches(number uint64) (fetches []*programpb.LoggedFetch) {
 	for _, operation := range r.state.FindTransaction(number).Pending {
 		// An SDK that sets FetchId never logs a legacy body.

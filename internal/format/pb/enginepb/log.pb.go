@@ -123,7 +123,6 @@ const (
 	// A transaction is held after a failure at its commit. The participant discards its effects, and keeps its holds.
 	GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARE  GroupMessageKind = 82
 	GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARED GroupMessageKind = 83
-	// The remaining kinds are sent from format version 4 on.
 	// To the owner whose answer has won a SELECT with cases in several groups.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT GroupMessageKind = 30
 	// To the home group of the last wait of probe: it checks that the cycle still exists.
@@ -306,7 +305,7 @@ type Entry struct {
 	AuditedIds []string `protobuf:"bytes,28,rep,name=audited_ids,json=auditedIds,proto3" json:"audited_ids,omitempty"`
 	// Bit i is set if the replica in slot i attests the fetches of this entry without being asked.
 	FetchAttesters uint32 `protobuf:"varint,35,opt,name=fetch_attesters,json=fetchAttesters,proto3" json:"fetch_attesters,omitempty"`
-	// The groups that are sent a barrier, unless one is unanswered. From format version 4.
+	// The groups that are sent a barrier, unless one is unanswered.
 	BarrierGroups []uint32 `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1342,7 +1341,7 @@ type GroupMessage struct {
 	// one that a step may cancel. CHECK has the cases of a wait on topics.
 	Operation *programpb.Operation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
 	// RELEASE, REJECT, EXPIRE, EXPIRED, CONFIRM_GRANT, PROBE_LOCK and DEADLOCK. PROBE_HOLDER: zero, or 1 plus the wait
-	// that the probe must follow. ANSWER, from format version 4 on: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
+	// that the probe must follow. ANSWER: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
 	// awaits CONFIRM_RECEIPT; 4 for a lock that is granted without a wait.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// PREPARE.
@@ -1530,11 +1529,11 @@ type DeadlockProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each waits for a lock that the transaction of the next one holds.
 	Waits []*LockWait `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
-	// From format version 4 on: the DeadlockCheck.interval that preceded the probe. Zero if it must not become a walk.
+	// The DeadlockCheck.interval that preceded the probe. Zero if it must not become a walk.
 	Interval int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
-	// From format version 4 on, it replaces a long list of waits.
+	// It replaces a long list of waits.
 	Walk *DeadlockWalk `protobuf:"bytes,3,opt,name=walk,proto3" json:"walk,omitempty"`
-	// The probe prefers the deepest waits and holders. From format version 4.
+	// The probe prefers the deepest waits and holders.
 	FollowsDepth  bool `protobuf:"varint,4,opt,name=follows_depth,json=followsDepth,proto3" json:"follows_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1726,7 +1725,7 @@ type LockWait struct {
 	Home        uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
 	Transaction uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Operation   uint32                 `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	// From format version 4 on, the earliest among the lock waits of the transaction.
+	// The earliest among the lock waits of the transaction.
 	TimeoutTime   int64 `protobuf:"varint,4,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1800,7 +1799,7 @@ type RecipientQuery struct {
 	IsOpen       bool   `protobuf:"varint,4,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
 	// MessageRetention.deployment, in the answer for an address.
 	Deployment string `protobuf:"bytes,5,opt,name=deployment,proto3" json:"deployment,omitempty"`
-	// From format version 4 on, these replace key_part to ask for any open transaction that has started before start_time
+	// These replace key_part to ask for any open transaction that has started before start_time
 	// and whose deployment declares the channel or topic of address.
 	Address       []byte `protobuf:"bytes,10,opt,name=address,proto3" json:"address,omitempty"`
 	StartTime     int64  `protobuf:"varint,11,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`

@@ -149,7 +149,7 @@ type Root struct {
 	// The sum of Entry.elapsed_time, and the number of timers that run on it.
 	MonotonicTime       int64  `protobuf:"varint,40,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
 	MonotonicTimerCount uint64 `protobuf:"varint,41,opt,name=monotonic_timer_count,json=monotonicTimerCount,proto3" json:"monotonic_timer_count,omitempty"`
-	// The continuations that hold a deadlock probe. From format version 4.
+	// The continuations that hold a deadlock probe.
 	DeferredWalkCount uint64 `protobuf:"varint,45,opt,name=deferred_walk_count,json=deferredWalkCount,proto3" json:"deferred_walk_count,omitempty"`
 	// The open transactions with a missed_deadline.
 	OverdueTransactionCount uint64 `protobuf:"varint,100,opt,name=overdue_transaction_count,json=overdueTransactionCount,proto3" json:"overdue_transaction_count,omitempty"`
@@ -186,9 +186,9 @@ type Root struct {
 	PastActivations []*Activation `protobuf:"bytes,141,rep,name=past_activations,json=pastActivations,proto3" json:"past_activations,omitempty"`
 	// The value of history_sequence when the format version reached 3.
 	LastVersion2HistorySequence uint64 `protobuf:"varint,21,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
-	// The sequence of the last publication that this group has accepted under format version 3.
+	// The sequence of the last publication that this group has accepted.
 	PublicationSequence uint64 `protobuf:"varint,30,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
-	// A new reservation waits for no undecided transaction with a lower sequence. From format version 4.
+	// A new reservation waits for no undecided transaction with a lower sequence.
 	FirstAwaitedMark uint64        `protobuf:"varint,96,opt,name=first_awaited_mark,json=firstAwaitedMark,proto3" json:"first_awaited_mark,omitempty"`
 	Upgrade          *UpgradeState `protobuf:"bytes,200,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -588,7 +588,7 @@ type Deployment struct {
 	Revision uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The first value of activation. Zero if that precedes format version 4.
 	FirstActivation uint64 `protobuf:"varint,11,opt,name=first_activation,json=firstActivation,proto3" json:"first_activation,omitempty"`
-	// No transaction has ended on this deployment after this time. From format version 4.
+	// No transaction has ended on this deployment after this time.
 	LastOutcomeTime int64 `protobuf:"varint,12,opt,name=last_outcome_time,json=lastOutcomeTime,proto3" json:"last_outcome_time,omitempty"`
 	// The time of first_activation, or zero if that is zero.
 	FirstActivationTime int64 `protobuf:"varint,14,opt,name=first_activation_time,json=firstActivationTime,proto3" json:"first_activation_time,omitempty"`
@@ -764,17 +764,17 @@ type Transaction struct {
 	// Set once the transaction has been granted a lock.
 	DeadlockCheck *DeadlockCheck `protobuf:"bytes,23,opt,name=deadlock_check,json=deadlockCheck,proto3" json:"deadlock_check,omitempty"`
 	// Its idempotency keys derive from Operation.fetch_id. The first step decides this, so that no later migration or
-	// upgrade changes the keys between a backup and its restore. From format version 4.
+	// upgrade changes the keys between a backup and its restore.
 	UsesFetchIds bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
 	// The operations with a fetch_id that were cancelled while pending, with only id and fetch_id.
 	CancelledFetches []*PendingOperation `protobuf:"bytes,37,rep,name=cancelled_fetches,json=cancelledFetches,proto3" json:"cancelled_fetches,omitempty"`
-	// The start named no deadline, so a longer wait extends duration. From format version 4.
+	// The start named no deadline, so a longer wait extends duration.
 	HasDefaultDeadline bool `protobuf:"varint,40,opt,name=has_default_deadline,json=hasDefaultDeadline,proto3" json:"has_default_deadline,omitempty"`
-	// Outcome.start_digest, or zero if the leader has not computed it. From format version 4.
+	// Outcome.start_digest, or zero if the leader has not computed it.
 	StartDigest uint64 `protobuf:"fixed64,70,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
-	// In the order of the log. From format version 4.
+	// In the order of the log.
 	DeadlineExtensions []*DeadlineExtension `protobuf:"bytes,71,rep,name=deadline_extensions,json=deadlineExtensions,proto3" json:"deadline_extensions,omitempty"`
-	// The grants of messages that the next step may still cancel. From format version 4.
+	// The grants of messages that the next step may still cancel.
 	UnconfirmedReceipts []*UnconfirmedReceipt `protobuf:"bytes,90,rep,name=unconfirmed_receipts,json=unconfirmedReceipts,proto3" json:"unconfirmed_receipts,omitempty"`
 	// In ascending order of operation. Each has a timer, even if its operation is no longer pending.
 	QuarantinedRequests []*QuarantinedRequest `protobuf:"bytes,200,rep,name=quarantined_requests,json=quarantinedRequests,proto3" json:"quarantined_requests,omitempty"`
@@ -1222,9 +1222,8 @@ type DeadlockCheck struct {
 	// When the next probe starts, or zero.
 	DueTime  int64 `protobuf:"varint,1,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
 	Interval int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
-	// A wait has ended as a deadlock since the last step. Set from format version 4 on.
+	// A wait has ended as a deadlock since the last step.
 	IsVictim bool `protobuf:"varint,3,opt,name=is_victim,json=isVictim,proto3" json:"is_victim,omitempty"`
-	// The remaining fields exist from format version 4 on.
 	// The estimated length of the longest path of lock waits from the transaction, as reported to its participants.
 	Depth int64 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
 	// Zero, or 1 plus the operation with which that path begins.
@@ -1331,7 +1330,7 @@ type Ending struct {
 	HasReturned bool `protobuf:"varint,11,opt,name=has_returned,json=hasReturned,proto3" json:"has_returned,omitempty"`
 	// Orders the end of the program among the waiting reservations of the home group. Zero if none can wait for it.
 	Sequence uint64 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// From format version 4 on: the other groups that own a key to which the transaction sends or publishes.
+	// The other groups that own a key to which the transaction sends or publishes.
 	MessageOwners []uint32 `protobuf:"varint,30,rep,packed,name=message_owners,json=messageOwners,proto3" json:"message_owners,omitempty"`
 	// When the positions of those messages are withdrawn, or zero if they have been.
 	WithdrawalTime int64  `protobuf:"varint,31,opt,name=withdrawal_time,json=withdrawalTime,proto3" json:"withdrawal_time,omitempty"`
@@ -1506,7 +1505,7 @@ type PendingOperation struct {
 	Fetch       *FetchState `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	// Operation.fetch_id if the transaction has uses_fetch_ids.
 	FetchId uint64 `protobuf:"fixed64,15,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
-	// The timeout of a fetch, in microseconds. timeout_time is zero once it has passed during a hold. From format version 4.
+	// The timeout of a fetch, in microseconds. timeout_time is zero once it has passed during a hold.
 	FetchTimeout  int64 `protobuf:"varint,17,opt,name=fetch_timeout,json=fetchTimeout,proto3" json:"fetch_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1797,7 +1796,6 @@ type LockState struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	HoldCount          uint32                 `protobuf:"varint,1,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
 	ExclusiveHoldCount uint32                 `protobuf:"varint,2,opt,name=exclusive_hold_count,json=exclusiveHoldCount,proto3" json:"exclusive_hold_count,omitempty"`
-	// The remaining fields exist from format version 4 on.
 	// When the last hold, and the last exclusive hold, was released. They are compared with Hold.timeout_time.
 	ReleaseTime          int64 `protobuf:"varint,3,opt,name=release_time,json=releaseTime,proto3" json:"release_time,omitempty"`
 	ExclusiveReleaseTime int64 `protobuf:"varint,4,opt,name=exclusive_release_time,json=exclusiveReleaseTime,proto3" json:"exclusive_release_time,omitempty"`
@@ -1908,11 +1906,11 @@ type StoredMessage struct {
 	Retention *MessageRetention `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The message outlasts expiry_time while a part of its key is the ID of an open transaction.
 	HasDefaultTtl bool `protobuf:"varint,9,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
-	// The original number of consumers if it exceeds 1 and has_default_ttl is set. From format version 4.
+	// The original number of consumers if it exceeds 1 and has_default_ttl is set.
 	ConsumerCount uint32 `protobuf:"varint,40,opt,name=consumer_count,json=consumerCount,proto3" json:"consumer_count,omitempty"`
 	// For a publication at its owner: its sequence minus its number.
 	SequenceOffset uint64 `protobuf:"varint,11,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
-	// Its sender is undecided, so it has neither a payload nor an expiry_time. From format version 4.
+	// Its sender is undecided, so it has neither a payload nor an expiry_time.
 	IsPrepared    bool `protobuf:"varint,50,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
