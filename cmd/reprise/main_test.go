@@ -146,7 +146,7 @@ func TestDocumentationListsEveryCommand(t *testing.T) {
 		pages = append(pages, page...)
 	}
 	for commands := newRootCommand().Commands(); len(commands) > 0; commands = slices.Concat(commands[1:], commands[0].Commands()) {
-		if path := commands[0].CommandPath(); !strings.Contains(string(pages), "| `"+path) {
+		if path := commands[0].CommandPath(); !commands[0].Hidden && !strings.Contains(string(pages), "| `"+path) {
 			t.Errorf("no command table has %q", path)
 		}
 	}
