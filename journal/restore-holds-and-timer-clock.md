@@ -30,6 +30,8 @@ ledger disagreed by design.
 - **`release` does not send a request that is in doubt.** The service may have processed it long before its list begins. An idempotent one is not in doubt:
   it continues as a retry, under `key_retention`.
 - **A held request is not blocked for `Cancel`.** The cancellation would abort a transaction that the source has paid.
+  A test on real processes showed that a repeated `Cancel` then stopped a program between two payments of the source. So a cancelled program may issue
+  held requests, and one that the source did not send waits for the cancellation's decision.
 - **A reassigned orphan's key is spent for every body.** Two jobs can have equal bodies, and an idempotent bank would drop the second.
 - `restore plan` waits for nothing, because there is no archive to seal. It prints the interval that the lists must cover.
 

@@ -145,6 +145,7 @@ func (s *State) deleteCancellation(t *Transaction) {
 	if t.Cancellation != nil {
 		t.Cancellation = nil
 		s.root.CancellationCount--
+		s.sendDeferredRequests(t)
 	}
 }
 
@@ -164,7 +165,7 @@ func (s *State) admitStep(t *Transaction, step *decodedStep) bool {
 		return true
 	}
 	c.IsStopped = slices.ContainsFunc(step.operations, func(issued operation) bool {
-		return issued.kind == operationFetch && !s.isReadOnly(string(issued.endpoint))
+		return issued.kind == operationFetch && !s.isReadOnly(string(issued.endpoint)) && !s.holdsRequests(t, string(issued.endpoint))
 	})
 	return !c.IsStopped
 }
@@ -230,7 +231,7 @@ func (t *Transaction) mayAdvance() bool { return !t.IsHeld() && !t.Cancellation.
 // delaysAbort reports whether the cancellation of t waits for pending, apart from the checks of Cancellation.Awaited.
 func (t *Transaction) delaysAbort(pending *enginepb.PendingOperation) bool {
 	switch {
-	case pending.Claimed, isHeldByRestore(pending), IsUnresolved(pending) && !t.Cancellation.IsRequested:
+	case pending.Claimed, isHeldByRestore(pending) && !isDeferred(pending), IsUnresolved(pending) && !t.Cancellation.IsRequested:
 		return true
 	case IsFetch(pending):
 		return t.mayAdvance() && !IsFetchBlocked(pending)

@@ -66,7 +66,7 @@ func (s *State) resolveFetch(t *Transaction, pending *enginepb.PendingOperation,
 		return ResolutionNotHeld
 	case isSend:
 		pending.Fetch.SendCallId = resolution.CallId
-		s.resendRequest(t, pending, s.endRestoreHold(t, pending, isSend))
+		s.sendHeldRequest(t, pending)
 	default:
 		s.endRestoreHold(t, pending, isSend)
 		s.recordFetchChoice(t, pending, newOperatorChoice(pending.Id, resolution))

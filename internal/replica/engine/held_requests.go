@@ -32,11 +32,15 @@ func (s *State) checkRestoredRequest(t *Transaction, pending *enginepb.PendingOp
 	if s.AreTimersStopped() && s.findEndpoint(pending.Endpoint) == nil {
 		s.holdEndpoint(pending.Endpoint)
 	}
-	if s.IsEndpointHeld(pending.Endpoint) || s.isIDHeld(t.Id) {
+	if s.holdsRequests(t, pending.Endpoint) {
 		s.holdRequest(t, pending)
 	} else {
 		s.avoidOrphanKey(t, pending)
 	}
+}
+
+func (s *State) holdsRequests(t *Transaction, endpoint string) bool {
+	return s.IsEndpointHeld(endpoint) || s.isIDHeld(t.Id)
 }
 
 func (s *State) holdRequest(t *Transaction, pending *enginepb.PendingOperation) {
@@ -120,6 +124,32 @@ func (s *State) endRestoreHold(t *Transaction, pending *enginepb.PendingOperatio
 		s.avoidOrphanKey(t, pending)
 	}
 	return pending.Fetch.FirstSendTime != 0 && !s.isInDoubt(pending)
+}
+
+// A cancellation lets a program issue held requests, because the source may have sent them before it. One that the
+// operator declares unsent is deferred: it keeps its Hold without MayBeProcessed, so that it does not leave while another
+// request delays the abort.
+
+func isDeferred(pending *enginepb.PendingOperation) bool {
+	return isHeldByRestore(pending) && !pending.Fetch.MayBeProcessed
+}
+
+// sendHeldRequest applies RESOLUTION_ACTION_SEND.
+func (s *State) sendHeldRequest(t *Transaction, pending *enginepb.PendingOperation) {
+	if isRetry := s.endRestoreHold(t, pending, true); !isRetry && isHeldByRestore(pending) && t.Cancellation != nil {
+		pending.Fetch.MayBeProcessed, pending.Fetch.FirstSendTime = false, 0
+	} else {
+		s.resendRequest(t, pending, isRetry)
+	}
+}
+
+// sendDeferredRequests is called when the cancellation of t has ended.
+func (s *State) sendDeferredRequests(t *Transaction) {
+	for _, pending := range t.Pending {
+		if isDeferred(pending) {
+			s.resendRequest(t, pending, false)
+		}
+	}
 }
 
 // avoidOrphanKey gives pending a new key if the service has processed another request under its present one.

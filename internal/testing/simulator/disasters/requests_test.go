@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -158,7 +159,7 @@ func TestCancellationOfAHeldRequestWaitsForTheRelease(t *testing.T) {
 	o := restoreAfterPayment(t, newBank(false), "a")
 	for id, job := range map[string]string{"t": "a", "unpaid": "b"} {
 		o.startSeries(id, job)
-		o.groups[keyspace.GetHome(id, groupCount)].next.Cancellations = []string{id}
+		o.cancelTransaction(id)
 		o.advanceTime(time.Minute)
 		o.requireOutcome(id, open)
 	}
@@ -166,6 +167,54 @@ func TestCancellationOfAHeldRequestWaitsForTheRelease(t *testing.T) {
 	o.requirePaidOnce("a")
 	o.requireOutcome("unpaid", abortcode.Cancelled)
 	o.requireRequestCounts(1, 0)
+}
+
+func (c *cluster) cancelTransaction(id string) {
+	c.groups[keyspace.GetHome(id, groupCount)].next.Cancellations = []string{id}
+	c.runUntilIdle()
+}
+
+func TestRepeatedCancellationFollowsAllPaymentsOfTheSource(t *testing.T) {
+	source := newCluster(t, execution.NewRuntime(reprise.NewProgram("series", func(tx *reprise.Tx, input seriesInput) (int, error) {
+		tx.AllowAbort()
+		_, err := paySeries(tx, input)
+		messages.Key("unused").Receive(tx)
+		return 0, err
+	})), newBank(false))
+	backup := source.createBackup()
+	source.startSeries("t", "a", "b")
+	source.cancelTransaction("t")
+	o := newOperator(backup.startAfter(source))
+	o.startSeries("t", "a", "b")
+	o.cancelTransaction("t")
+	o.requireOrphanCount(0)
+	o.requireRequestCounts(2, 0)
+	o.requireOutcome("t", abortcode.Cancelled)
+}
+
+func TestUnsentRequestWaitsForTheDecisionOfACancellation(t *testing.T) {
+	for _, isOtherPaid := range []bool{false, true} {
+		c := newCluster(t, execution.NewRuntime(reprise.NewProgram("series", func(tx *reprise.Tx, input seriesInput) (int, error) {
+			for _, job := range input.Jobs {
+				tx.Go(func() error { return payJob(tx, bankEndpoint, payment{Job: job}) })
+			}
+			return 0, tx.Wait()
+		})), newBank(false)).restoreCluster()
+		c.startSeries("t", "a", "b")
+		c.cancelTransaction("t")
+		held := c.listHeld()
+		c.resolveRequest(&reprisev1.Resolution{TransactionId: "t", Key: held[0].Key, Action: "send"})
+		c.requireRequestCounts(0, 1)
+		if isOtherPaid {
+			c.resolveRequest(&reprisev1.Resolution{TransactionId: "t", Key: held[1].Key, Action: "reply", Reply: []byte("1")})
+			c.requireRequestCounts(1, 0)
+			c.requireOutcome("t", committed)
+		} else {
+			c.resolveRequest(&reprisev1.Resolution{TransactionId: "t", Key: held[1].Key, Action: "send"})
+			c.requireRequestCounts(0, 0)
+			c.requireOutcome("t", abortcode.Cancelled)
+		}
+	}
 }
 
 func TestResumeNamesTheGroupsThatWereNotRestored(t *testing.T) {
