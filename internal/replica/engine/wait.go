@@ -87,9 +87,9 @@ func (s *State) updateWait(transaction reference, message *groupMessage) {
 	}
 }
 
-// isTimeoutDue reports whether the timeout of the waiting hold h has passed, so that an answer follows.
+// isTimeoutDue reports whether the timeout of the waiting hold h has passed or is that of a poll, so that an answer follows.
 func (s *State) isTimeoutDue(p *participation, h *hold) bool {
-	return h.timeoutTime != 0 && s.getDelay(s.findDueTime(newTimer(h.timeoutTime, timerWait, h.id, p.getReference()))) <= 0
+	return h.timeoutTime != 0 && s.getDelay(s.findDueTime(newTimer(h.timeoutTime, timerWait, h.id, p.getReference()))) <= pollTimeout
 }
 
 // expireWait is called when a timerWait has fired.

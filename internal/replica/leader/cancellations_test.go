@@ -33,7 +33,7 @@ func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
 	for range 100 {
 		for range maxEntryCancellations {
 			a.writeCount++
-			a.awaitAbortReport(&write{cancelledID: "contract", cancelStatus: engine.CancelPending})
+			a.awaitAbortReport(&write{cancelledID: "contract", cancelStatus: engine.CancelNotOpen})
 		}
 		a.queryAborts()
 	}

@@ -119,3 +119,15 @@ func TestMessageAfterCancellationIsLateForALaterWait(t *testing.T) {
 		s.requireOutcome(id, abortcode.Cancelled)
 	})
 }
+
+func TestCheckInTheEntryOfAPollFindsItDue(t *testing.T) {
+	for _, isTopic := range []bool{false, true} {
+		runSchedule(t, fmt.Sprint("isTopic ", isTopic), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			s.dropChunks(0, 1)
+			id := s.startAfterMessage(newSelect(time.Microsecond, script.Source{IsTopic: isTopic, Key: s.newName("idle", 1)}))
+			s.requirePendingCancellation(id)
+			s.World.SetMessageFilter(nil)
+			s.requireOutcome(id, committed)
+		})
+	}
+}
