@@ -59,7 +59,7 @@ func (r *Replica) GetUpgradeStatus() UpgradeStatus {
 	state, node := r.machine.state, r.consensus.GetStatus()
 	status := UpgradeStatus{
 		FormatVersion:      r.machine.getFormatVersion(),
-		IsHistoryConverted: r.history.IsConverted() && r.machine.version2 == nil && !state.NeedsMessageRepair(),
+		IsHistoryConverted: r.history.IsConverted() && state != nil && !state.NeedsMessageRepair(),
 		IsElected:          node.Serving, HasLeader: node.LeaderSlot != platform.NoSlot, IsCaughtUp: node.AppliedIndex >= node.CommitIndex,
 	}
 	if node.IsHalted {
