@@ -37,8 +37,8 @@ the new snapshot takes 6 s. The limit of 30 s was met once, and the goal of 5 s 
 
 ## Wrong guesses
 
-- A lock wait that the drain had dropped was recognized by a bound on its time. The simulator, which exports every backup that it
-  takes, refuted that in 3 of 2,500 schedules. The rows now tell a dropped wait from a timeout.
+- A wait that its owner had ended during the drain was recognized by a bound on its time. The simulator, which exports every backup that it
+  takes, refuted that in 3 of 2,500 schedules. The home and the owner now exchange a message for each such wait.
 - A backup of the first release was assumed not to need the leader's repair of accept times. Without it, an explicit TTL of 6 h was
   extended like the default. The exporter now reads the backup's history, and a live cluster is sealed only after the repair.
 

@@ -5,5 +5,5 @@ const (
 	BridgeName    = "reprise-format4"
 	BridgePackage = "github.com/gendry-freight/reprise/cmd/" + BridgeName
 	// BridgeCommit is the ancestor of this source tree that has BridgePackage.
-	BridgeCommit = "2c1b5237651faaff8e61ec6d4f90a33037f4b676"
+	BridgeCommit = "9ddd894c3c969d955a291a56c0cda4d0b89bceb1"
 )
