@@ -119,7 +119,7 @@ func TestMigrationComparesWhatBothProgramsRead(t *testing.T) {
 	}
 	type renamedInGo struct {
 		Base, Tax int
-		Fuel      int64 `json:"surcharge"`
+		Fuel      int `json:"surcharge"`
 		Discount  *int
 		Added     string
 	}

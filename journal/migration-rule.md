@@ -25,5 +25,9 @@ additional members of the old description, so a deployed executable can still be
 **Protocol 1** reports no values, and no probe shows which Go field gets a member. The operator must declare unchanged types. The other executable then stands in
 for it on the CBOR parts, which still finds values that the two protocols decode differently.
 
-**Limits.** Equal values do not prove equal arithmetic: `7` as `int64` and as `float64` compare equal, and halve differently. That is a change of code, which a migration permits.
+**Types.** Equal values do not prove equal arithmetic: `7` as `int64` and as `float64` halve differently. The first version took that for a change of code, and its test
+computed nothing. An annotation on each number would miss empty maps and nil pointers, and a tree of types can be exponential, so a replay reports one table of types. Paired members must have
+the same kind. The test now multiplies and divides, and accepts 508 migrations between different types, with no changed outcome.
+
+**Limits.** An earlier SDK reports no types, so only its values are compared. Requiring `--unchanged-types` would refuse every upgrade's first migration.
 Moving a field into another struct was accepted before, and is now refused.

@@ -63,7 +63,9 @@ func formatUsedFields(value reflect.Value) (text string) {
 			parts = append(parts, fmt.Sprint(key, "=", formatUsedFields(element)))
 		}
 	case value.CanFloat():
-		return strconv.FormatFloat(value.Float(), 'f', -1, 64)
+		return fmt.Sprint(value, reflect.ValueOf(value.Float()*1000/7).Convert(value.Type()))
+	case value.CanInt():
+		return fmt.Sprint(value, reflect.ValueOf(value.Int()*1000/7).Convert(value.Type()))
 	default:
 		return fmt.Sprint(value)
 	}

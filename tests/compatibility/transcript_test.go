@@ -218,7 +218,7 @@ func compareAndRemoveReadings(w *workspace, actual, expected *programpb.TaskResu
 	}) {
 		w.Errorf("the readings are %v, expected %v", actualStep.Readings, expectedStep.Readings)
 	}
-	actualStep.Readings, expectedStep.Readings = nil, nil
+	actualStep.Readings, actualStep.GoTypes, expectedStep.Readings, expectedStep.GoTypes = nil, nil, nil, nil
 	actual.Step, expected.Step = wire.Encode(actualStep), wire.Encode(expectedStep)
 }
 
@@ -253,7 +253,7 @@ func convertStepToProtocol1(w *workspace, encoded []byte) []byte {
 	for _, effect := range completion.Effects {
 		effect.Value = payload.Split(effect.Value).CBOR
 	}
-	step.Readings, step.Completion = nil, wire.Encode(&completion)
+	step.Readings, step.GoTypes, step.Completion = nil, nil, wire.Encode(&completion)
 	return wire.Encode(&step)
 }
 

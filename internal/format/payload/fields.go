@@ -14,8 +14,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/limits"
 )
 
-// maxDescribedValues bounds the work of MarshalGoFields, also for a cyclic value.
-const maxDescribedValues = 1 << 18
+// These limits bound the work of MarshalGoFields, also for a cyclic value.
+const (
+	maxDescribedValues = 1 << 18
+	maxDescribedDepth  = limits.MaxPayloadDepth
+)
 
 // annotationPrefix begins no Go name and no described key. A map has a member with that name. A struct has the JSON
 // name of each field under that prefix and the field's Go name.
@@ -25,8 +28,8 @@ const annotationPrefix = "\x00"
 // unexported ones, without methods. Zero scalars and nil are null, and other scalars are text. It returns nil if
 // value is too large. A migration compares the results of different SDKs, so only annotations may be added.
 func MarshalGoFields(value any) []byte {
-	d := describer{remainingCount: maxDescribedValues}
-	tree := d.describeValue(reflect.ValueOf(value), limits.MaxPayloadDepth)
+	d := newDescriber()
+	tree := d.describeValue(reflect.ValueOf(value), maxDescribedDepth)
 	if d.remainingCount < 0 {
 		return nil
 	}
@@ -35,6 +38,8 @@ func MarshalGoFields(value any) []byte {
 }
 
 type describer struct{ remainingCount int }
+
+func newDescriber() *describer { return &describer{remainingCount: maxDescribedValues} }
 
 func (d *describer) describeValue(value reflect.Value, remainingDepth int) any {
 	d.remainingCount--
@@ -95,7 +100,7 @@ func (d *describer) describeContainer(value reflect.Value, remainingDepth int) a
 	case reflect.Map:
 		members[annotationPrefix] = true
 		for key, element := range value.Seq2() {
-			members[fmt.Sprint(removeAnnotations(d.describeValue(key, remainingDepth-1)))] = d.describeValue(element, remainingDepth-1)
+			members[d.describeKey(key, remainingDepth-1)] = d.describeValue(element, remainingDepth-1)
 		}
 	default:
 		elements := make([]any, value.Len())
@@ -105,6 +110,10 @@ func (d *describer) describeContainer(value reflect.Value, remainingDepth int) a
 		return elements
 	}
 	return members
+}
+
+func (d *describer) describeKey(key reflect.Value, remainingDepth int) string {
+	return fmt.Sprint(removeAnnotations(d.describeValue(key, remainingDepth)))
 }
 
 // removeAnnotations modifies and returns the description of a map key.

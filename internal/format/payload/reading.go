@@ -91,18 +91,10 @@ func (c readingComparison) compareValues(source, target item) error {
 }
 
 func (c readingComparison) compareObjects(source, target describedObject) error {
-	newFields := map[string]item{}
-	for _, name := range target.names {
-		if _, exists := source.values[name]; !exists && target.jsonNames[name] != "" {
-			newFields[target.jsonNames[name]] = target.values[name]
-		}
-	}
+	counterparts := findCounterparts(source.namedMembers, target.namedMembers)
 	for _, name := range source.names {
 		value, jsonName := source.values[name], source.jsonNames[name]
-		counterpart, exists := target.values[name]
-		if !exists {
-			counterpart, exists = newFields[jsonName]
-		}
+		counterpart, exists := counterparts[name]
 		var err error
 		switch {
 		case exists:
@@ -126,14 +118,36 @@ func (c readingComparison) compareObjects(source, target describedObject) error 
 // nor jsonNames.
 type describedObject struct {
 	isMap bool
-	// names has the sorted Go names or keys, which index values and jsonNames.
+	namedMembers[item]
+}
+
+type namedMembers[T any] struct {
+	// names has the Go names or keys, which index values and jsonNames.
 	names     []string
-	values    map[string]item
+	values    map[string]T
 	jsonNames map[string]string
 }
 
+// findCounterparts returns the values of target by the names of the corresponding members of source.
+func findCounterparts[T any](source, target namedMembers[T]) map[string]T {
+	newFields, counterparts := map[string]T{}, map[string]T{}
+	for _, name := range target.names {
+		if _, exists := source.values[name]; !exists && target.jsonNames[name] != "" {
+			newFields[target.jsonNames[name]] = target.values[name]
+		}
+	}
+	for _, name := range source.names {
+		if value, exists := target.values[name]; exists {
+			counterparts[name] = value
+		} else if value, exists := newFields[source.jsonNames[name]]; exists {
+			counterparts[name] = value
+		}
+	}
+	return counterparts
+}
+
 func parseDescribedObject(object item) describedObject {
-	described := describedObject{values: map[string]item{}, jsonNames: map[string]string{}}
+	described := describedObject{namedMembers: namedMembers[item]{values: map[string]item{}, jsonNames: map[string]string{}}}
 	for name, value := range object.visitMembers {
 		switch goName, isAnnotation := strings.CutPrefix(name, annotationPrefix); {
 		case !isAnnotation:

@@ -17,6 +17,7 @@ type readingLog struct {
 	isRecorded map[uint64]bool
 	decodings  map[readingKey]decodings
 	readings   []*programpb.Reading
+	types      payload.TypeTable
 	byteCount  int
 }
 
@@ -74,6 +75,10 @@ func (l *readingLog) addReading(subject string, recorded payload.Recorded, point
 	reading := &programpb.Reading{Subject: subject, Digest: key.digest, Failed: hasFailed, DecodingIndex: previous.count}
 	if !hasFailed && l.byteCount <= maxReadingBytes {
 		reading.GoFields = payload.MarshalGoFields(pointer)
+	}
+	if knownCount := len(l.types.Types); reading.GoFields != nil {
+		reading.GoType = l.types.AddValue(reflect.ValueOf(pointer))
+		l.byteCount += (&programpb.Step{GoTypes: l.types.Types[knownCount:]}).SizeVT()
 	}
 	l.readings = append(l.readings, reading)
 	l.byteCount += reading.SizeVT()

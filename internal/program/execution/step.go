@@ -102,7 +102,7 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 	}
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
 		w.step, step.Operations, step.CancelledOperations = w.step[:0], e.listUnansweredOperations(), e.cancelledIDs
-		step.Readings, step.HasFetchIds = e.readingLog.readings, true
+		step.Readings, step.GoTypes, step.HasFetchIds = e.readingLog.readings, e.readingLog.types.Types, true
 	}
 	w.step = wire.Append(w.step, step)
 	result.Step = w.step

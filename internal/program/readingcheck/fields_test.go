@@ -121,6 +121,7 @@ func TestSourceMayCrashOnUnconsumedChoice(t *testing.T) {
 func adaptEarlierSDK(t *testing.T, runtime *execution.Runtime) Deployment {
 	return Deployment{2, func(task *programpb.Task, done func(*programpb.TaskResult)) {
 		step := decodeStep(runtime.Execute(task))
+		step.GoTypes = nil
 		for _, reading := range step.Readings {
 			var description any
 			testkit.RequireNoError(t, payload.Unmarshal(reading.GoFields, &description))
@@ -141,10 +142,42 @@ func removeAnnotations(description any) {
 
 func TestKeysOfAGoMapAreCompared(t *testing.T) {
 	textKeys, integerKeys := newRuntime[map[string]int](), newRuntime[map[int]int]()
-	for reply, expected := range map[string]string{`{"0042":500}`: `"0042": it was read`, `{"0042":0}`: `"0042": it was read`, `{"42":500}`: ""} {
+	for reply, expected := range map[string]string{`{"0042":500}`: `"0042": it was read`, `{"0042":0}`: `"0042": it was read`} {
 		for _, source := range []Deployment{adaptRuntime(textKeys, 2), adaptEarlierSDK(t, textKeys)} {
 			checkReason(t, newReplayTask(t, textKeys, reply), source, integerKeys, Status{}, expected)
 		}
+	}
+}
+
+func TestEqualValuesOfDifferentTypesAreRefused(t *testing.T) {
+	type cents int
+	type renamedPrice struct {
+		Amount float64 `json:"price"`
+	}
+	type tree struct {
+		Price    cents
+		Children []tree
+	}
+	price := newRuntime[priceReply]()
+	for name, test := range map[string]struct {
+		source, target        *execution.Runtime
+		reply, expectedReason string
+	}{
+		"float":     {price, newRuntime[struct{ Price float64 }](), `{"price":7}`, `"Price": its type was int, and would be float64`},
+		"width":     {price, newRuntime[struct{ Price int16 }](), `{"price":7}`, "would be int16"},
+		"zero":      {price, newRuntime[struct{ Price uint }](), `{"price":0}`, "would be uint"},
+		"renamed":   {price, newRuntime[renamedPrice](), `{"price":7}`, "would be float64"},
+		"root":      {newRuntime[int](), newRuntime[float64](), `7`, "would be float64"},
+		"empty map": {newRuntime[map[string]int](), newRuntime[map[string]float64](), `{}`, "would be float64"},
+		"map key":   {newRuntime[map[string]int](), newRuntime[map[int]int](), `{"42":500}`, "was string, and would be int"},
+		"pointer":   {price, newRuntime[struct{ Price *int }](), `{"price":7}`, ""},
+		"named":     {price, newRuntime[tree](), `{"price":7}`, ""},
+		"recursive": {newRuntime[tree](), newRuntime[tree](), `{"children":[{"price":7}]}`, ""},
+		"interface": {newRuntime[any](), newRuntime[any](), `{"a":[1,"b",{"c":null}],"d":true}`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkReason(t, newReplayTask(t, test.source, test.reply), adaptRuntime(test.source, 2), test.target, Status{}, test.expectedReason)
+		})
 	}
 }
 

@@ -2,8 +2,8 @@
 // and replies as its source does. Equal requests do not prove that: a value may affect only the effects.
 //
 // The rule is that the target's program gets everything that the source's program has got. It accepts each message
-// that the source accepts, and each decoding gives it the same Go value, or an error again. Workers report both in the
-// step of a replay.
+// that the source accepts, and each decoding gives it the same Go value with the same kinds of types, or an error again.
+// Workers report both in the step of a replay.
 package readingcheck
 
 import (
@@ -148,12 +148,13 @@ func (c *check) compareSteps(source, target *programpb.Step) (reason string) {
 		values[value.GetDigest()] = value
 	}
 	sourceGroups, targetGroups := groupReadings(source), groupReadings(target)
+	types := payload.NewTypeComparison(source.GoTypes, target.GoTypes)
 	for _, reading := range source.Readings {
 		key := valueKey{reading.Subject, reading.Digest}
 		if reading != sourceGroups[key][0] {
 			continue
 		}
-		if err := c.compareGroups(values[key.digest], sourceGroups[key], targetGroups[key]); err != nil {
+		if err := c.compareGroups(types, values[key.digest], sourceGroups[key], targetGroups[key]); err != nil {
 			return fmt.Sprintf("the program reads %s differently: %v", key.subject, err)
 		}
 	}
@@ -162,7 +163,7 @@ func (c *check) compareSteps(source, target *programpb.Step) (reason string) {
 
 // compareGroups compares the readings of one value, which has several if a program decodes it as several types. They
 // correspond in order if both programs change the type at the same decodings. Otherwise every pair is compared.
-func (c *check) compareGroups(value payload.Recorded, sources, targets []*programpb.Reading) error {
+func (c *check) compareGroups(types payload.TypeComparison, value payload.Recorded, sources, targets []*programpb.Reading) error {
 	if len(targets) == 0 {
 		return errors.New("it was read, and would be ignored")
 	}
@@ -174,6 +175,9 @@ func (c *check) compareGroups(value payload.Recorded, sources, targets []*progra
 		}
 		for _, target := range counterparts {
 			if err := c.compareReadings(value, source, target); err != nil {
+				return err
+			}
+			if err := types.CompareTypes(source.GoType, target.GoType); err != nil {
 				return err
 			}
 		}

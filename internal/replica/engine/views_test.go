@@ -65,7 +65,7 @@ func trimToRequest(operation *programpb.Operation) *programpb.Operation {
 func newRandomStep(random *rand.Rand) *programpb.Step {
 	step := newRandomMessage(random, &programpb.Step{})
 	step.Completion = wire.Encode(newRandomMessage(random, &programpb.Completion{}))
-	step.Readings = nil // The step of a replay is never logged.
+	step.Readings, step.GoTypes = nil, nil // The step of a replay is never logged.
 	return step
 }
 

@@ -1437,6 +1437,8 @@ type Step struct {
 	Rejections []*Rejection `protobuf:"bytes,15,rep,name=rejections,proto3" json:"rejections,omitempty"`
 	// REPLAY only, from protocol 2: each distinct decoding of the input or of a value of the record, in program order.
 	Readings []*Reading `protobuf:"bytes,12,rep,name=readings,proto3" json:"readings,omitempty"`
+	// The types of readings. Earlier SDKs omit them.
+	GoTypes []*GoType `protobuf:"bytes,30,rep,name=go_types,json=goTypes,proto3" json:"go_types,omitempty"`
 	// Set in a transaction's first step and in a REPLAY if the executable sets Operation.fetch_id.
 	HasFetchIds   bool `protobuf:"varint,13,opt,name=has_fetch_ids,json=hasFetchIds,proto3" json:"has_fetch_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1536,6 +1538,13 @@ func (x *Step) GetReadings() []*Reading {
 	return nil
 }
 
+func (x *Step) GetGoTypes() []*GoType {
+	if x != nil {
+		return x.GoTypes
+	}
+	return nil
+}
+
 func (x *Step) GetHasFetchIds() bool {
 	if x != nil {
 		return x.HasFetchIds
@@ -1556,6 +1565,8 @@ type Reading struct {
 	GoFields []byte `protobuf:"bytes,5,opt,name=go_fields,json=goFields,proto3" json:"go_fields,omitempty"`
 	// The number of earlier decodings of this value. The reading also stands for the following ones as the same type.
 	DecodingIndex uint32 `protobuf:"varint,9,opt,name=decoding_index,json=decodingIndex,proto3" json:"decoding_index,omitempty"`
+	// Like GoMember.type, or zero without go_fields.
+	GoType        uint32 `protobuf:"varint,10,opt,name=go_type,json=goType,proto3" json:"go_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,6 +1636,130 @@ func (x *Reading) GetDecodingIndex() uint32 {
 	return 0
 }
 
+func (x *Reading) GetGoType() uint32 {
+	if x != nil {
+		return x.GoType
+	}
+	return 0
+}
+
+// GoType describes a Go type without its pointers.
+type GoType struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of its reflect.Kind.
+	Kind          string      `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Members       []*GoMember `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GoType) Reset() {
+	*x = GoType{}
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GoType) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GoType) ProtoMessage() {}
+
+func (x *GoType) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GoType.ProtoReflect.Descriptor instead.
+func (*GoType) Descriptor() ([]byte, []int) {
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GoType) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *GoType) GetMembers() []*GoMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// GoMember is a field, key or element of a GoType.
+type GoMember struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The case-folded JSON name of a struct field.
+	JsonName string `protobuf:"bytes,2,opt,name=json_name,json=jsonName,proto3" json:"json_name,omitempty"`
+	// 1 plus an index in Step.go_types.
+	Type          uint32 `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GoMember) Reset() {
+	*x = GoMember{}
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GoMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GoMember) ProtoMessage() {}
+
+func (x *GoMember) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GoMember.ProtoReflect.Descriptor instead.
+func (*GoMember) Descriptor() ([]byte, []int) {
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GoMember) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GoMember) GetJsonName() string {
+	if x != nil {
+		return x.JsonName
+	}
+	return ""
+}
+
+func (x *GoMember) GetType() uint32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
 type TaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded Step of a STEP task.
@@ -1641,7 +1776,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1788,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1801,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TaskResult) GetStep() []byte {
@@ -1715,7 +1850,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1862,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1875,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{15}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Manifest) GetProtocolVersion() uint32 {
@@ -1811,7 +1946,7 @@ type MapSchema struct {
 
 func (x *MapSchema) Reset() {
 	*x = MapSchema{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1958,7 @@ func (x *MapSchema) String() string {
 func (*MapSchema) ProtoMessage() {}
 
 func (x *MapSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1971,7 @@ func (x *MapSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapSchema.ProtoReflect.Descriptor instead.
 func (*MapSchema) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{16}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MapSchema) GetName() string {
@@ -1869,7 +2004,7 @@ type TaskBatch struct {
 
 func (x *TaskBatch) Reset() {
 	*x = TaskBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2016,7 @@ func (x *TaskBatch) String() string {
 func (*TaskBatch) ProtoMessage() {}
 
 func (x *TaskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2029,7 @@ func (x *TaskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskBatch.ProtoReflect.Descriptor instead.
 func (*TaskBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{17}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskBatch) GetTasks() []*Task {
@@ -1914,7 +2049,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2061,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2074,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{18}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResultBatch) GetResults() []*TaskResult {
@@ -2065,7 +2200,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"isNewInput\"C\n" +
 	"\vLoggedFetch\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xc2\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf9\x03\n" +
 	"\x04Step\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.reprise.program.v1.OperationR\n" +
@@ -2083,14 +2218,24 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
 	"rejections\x18\x0f \x03(\v2\x1d.reprise.program.v1.RejectionR\n" +
 	"rejections\x127\n" +
-	"\breadings\x18\f \x03(\v2\x1b.reprise.program.v1.ReadingR\breadings\x12\"\n" +
-	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\xa3\x01\n" +
+	"\breadings\x18\f \x03(\v2\x1b.reprise.program.v1.ReadingR\breadings\x125\n" +
+	"\bgo_types\x18\x1e \x03(\v2\x1a.reprise.program.v1.GoTypeR\agoTypes\x12\"\n" +
+	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\xbc\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x1b\n" +
 	"\tgo_fields\x18\x05 \x01(\fR\bgoFields\x12%\n" +
-	"\x0edecoding_index\x18\t \x01(\rR\rdecodingIndexJ\x04\b\x04\x10\x05J\x04\b\x06\x10\t\"\x8a\x01\n" +
+	"\x0edecoding_index\x18\t \x01(\rR\rdecodingIndex\x12\x17\n" +
+	"\ago_type\x18\n" +
+	" \x01(\rR\x06goTypeJ\x04\b\x04\x10\x05J\x04\b\x06\x10\t\"T\n" +
+	"\x06GoType\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x126\n" +
+	"\amembers\x18\x02 \x03(\v2\x1c.reprise.program.v1.GoMemberR\amembers\"O\n" +
+	"\bGoMember\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tjson_name\x18\x02 \x01(\tR\bjsonName\x12\x12\n" +
+	"\x04type\x18\x03 \x01(\rR\x04type\"\x8a\x01\n" +
 	"\n" +
 	"TaskResult\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x1c\n" +
@@ -2162,7 +2307,7 @@ func file_reprise_program_v1_program_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_program_v1_program_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_reprise_program_v1_program_proto_goTypes = []any{
 	(OperationKind)(0),  // 0: reprise.program.v1.OperationKind
 	(ChoiceStatus)(0),   // 1: reprise.program.v1.ChoiceStatus
@@ -2182,11 +2327,13 @@ var file_reprise_program_v1_program_proto_goTypes = []any{
 	(*LoggedFetch)(nil), // 15: reprise.program.v1.LoggedFetch
 	(*Step)(nil),        // 16: reprise.program.v1.Step
 	(*Reading)(nil),     // 17: reprise.program.v1.Reading
-	(*TaskResult)(nil),  // 18: reprise.program.v1.TaskResult
-	(*Manifest)(nil),    // 19: reprise.program.v1.Manifest
-	(*MapSchema)(nil),   // 20: reprise.program.v1.MapSchema
-	(*TaskBatch)(nil),   // 21: reprise.program.v1.TaskBatch
-	(*ResultBatch)(nil), // 22: reprise.program.v1.ResultBatch
+	(*GoType)(nil),      // 18: reprise.program.v1.GoType
+	(*GoMember)(nil),    // 19: reprise.program.v1.GoMember
+	(*TaskResult)(nil),  // 20: reprise.program.v1.TaskResult
+	(*Manifest)(nil),    // 21: reprise.program.v1.Manifest
+	(*MapSchema)(nil),   // 22: reprise.program.v1.MapSchema
+	(*TaskBatch)(nil),   // 23: reprise.program.v1.TaskBatch
+	(*ResultBatch)(nil), // 24: reprise.program.v1.ResultBatch
 }
 var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	0,  // 0: reprise.program.v1.Operation.kind:type_name -> reprise.program.v1.OperationKind
@@ -2206,14 +2353,16 @@ var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	4,  // 14: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
 	8,  // 15: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
 	17, // 16: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
-	20, // 17: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
-	14, // 18: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
-	18, // 19: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 17: reprise.program.v1.Step.go_types:type_name -> reprise.program.v1.GoType
+	19, // 18: reprise.program.v1.GoType.members:type_name -> reprise.program.v1.GoMember
+	22, // 19: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
+	14, // 20: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
+	20, // 21: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_program_v1_program_proto_init() }
@@ -2228,7 +2377,7 @@ func file_reprise_program_v1_program_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_program_v1_program_proto_rawDesc), len(file_reprise_program_v1_program_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
