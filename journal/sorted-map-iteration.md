@@ -13,7 +13,7 @@ two transfers that fail for different reasons. Whether iterations commute is und
 |---|---|
 | Further rules | Earlier ones caused [false findings](vet-false-positives-in-map-order.md), and left other misses. |
 | Fix the order in the SDK | Go seeds each map in its runtime, and has no hook. |
-| Report every iteration that is not sorted first | Chosen. The rule has 50 lines, and the automatic fix 101. |
+| Report every iteration that is not sorted first | Chosen. The rule has 49 lines, and the automatic fix 101. |
 
 ## Decision
 

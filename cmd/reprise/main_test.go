@@ -129,7 +129,7 @@ func TestEndpointFlagsKeepSeparatorsInValues(t *testing.T) {
 	}
 	expected := topology.Endpoint{
 		URL: "https://feed.example/?a=1,2", PublicKeys: []string{key},
-		Headers: map[string]string{"Authorization": "Basic a:b=="}, PublicHeaders: map[string]string{}, Idempotent: true,
+		Headers: map[string]string{"Authorization": "Basic a:b=="}, PublicHeaders: map[string]string{}, Idempotent: true, ReadOnly: new(false),
 	}
 	if endpoints, err := flags.parseEndpoints(); err != nil || !reflect.DeepEqual(endpoints["feed"], expected) {
 		t.Fatalf("parse = %+v, %v; expected %+v", endpoints, err, expected)
