@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
@@ -64,14 +65,20 @@ type groupPosition struct {
 // checkStateHashes requires that nodes report the same state hash for the same applied index. During a conversion, one
 // index has a hash in each format.
 func checkStateHashes(x *index, e *Evaluation) {
-	firstStatuses := map[groupPosition]*record.Status{}
+	type statePosition struct {
+		groupPosition
+		isConverted bool
+	}
+	firstStatuses := map[statePosition]*record.Status{}
 	conversions := x.getCommands(record.RaiseVersion)
 	for _, status := range x.Statuses {
 		isConverting := len(conversions) > 0 && status.Received >= conversions[0].Began && status.Sent <= x.upgraded
-		if status.AppliedIndex == 0 || status.StateHash == "" || isConverting {
+		if status.AppliedIndex == 0 || status.StateHash == "" || isConverting && status.FormatVersion == 0 {
 			continue
 		}
-		position := groupPosition{status.Node.Group, status.AppliedIndex}
+		isConverted := len(conversions) == 0 || status.FormatVersion == formatversion.Latest ||
+			status.FormatVersion == 0 && status.Sent > x.upgraded
+		position := statePosition{groupPosition{status.Node.Group, status.AppliedIndex}, isConverted}
 		if first := firstStatuses[position]; first == nil {
 			firstStatuses[position] = status
 		} else if *first.Node != *status.Node || first.StateHash != status.StateHash {

@@ -228,6 +228,8 @@ type Status struct {
 	StateHash    string   `json:"state_hash"`
 	Snapshot     uint64   `json:"snapshot_index,omitempty"`
 	Alarms       []string `json:"alarms,omitempty"`
+	// FormatVersion is the node's active version both before and after the call, or 0 if that is unknown.
+	FormatVersion uint32 `json:"format_version,omitempty"`
 }
 
 // FaultKind classifies a Fault.

@@ -32,6 +32,7 @@ type api interface {
 
 // nodeAPI makes exactly one attempt per call, at one node. Its errors are *client.Error values.
 type nodeAPI struct {
+	upgrade    reprisev1connect.UpgradeServiceClient
 	service    reprisev1connect.RepriseServiceClient
 	inspection reprisev1connect.InspectionServiceClient
 	admin      reprisev1connect.AdminServiceClient
@@ -79,6 +80,7 @@ func (w *Workload) newAddressAPI(getAddress func() string, token string, noForwa
 	transport, url := nodeTransport{w.operator.HTTPClient, getAddress, token}, w.operator.GetURL(getAddress())
 	option := connect.WithInterceptors(connect.UnaryInterceptorFunc(intercept))
 	return nodeAPI{
+		upgrade:    reprisev1connect.NewUpgradeServiceClient(transport, url, option),
 		service:    reprisev1connect.NewRepriseServiceClient(transport, url, option),
 		inspection: reprisev1connect.NewInspectionServiceClient(transport, url, option),
 		admin:      reprisev1connect.NewAdminServiceClient(transport, url, option),

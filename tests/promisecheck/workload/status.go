@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 )
 
@@ -21,21 +22,34 @@ type nodeStatus struct {
 // pollStatus records the node's status until ctx ends. All pollers ask at the same instants, so that
 // nodes often report the state hash of the same index.
 func (w *Workload) pollStatus(ctx context.Context, node record.Node) {
-	service := w.newNodeAPI(node, w.operator.AdminToken, false).admin
+	api := w.newNodeAPI(node, w.operator.AdminToken, false)
 	via := route{node: &node, timeout: time.Second}
+	var version uint32
+	refreshVersion := func(ctx context.Context) {
+		if version != formatversion.Latest {
+			answer, _ := api.upgrade.GetNodeVersion(ctx, &reprisev1.GetNodeVersionRequest{}) // An error makes the version unknown.
+			version = answer.GetActiveFormatVersion()
+		}
+	}
 	for ctx.Err() == nil {
 		time.Sleep(time.Until(time.Now().Truncate(statusInterval).Add(statusInterval)))
 		var status *reprisev1.NodeStatus
 		var err error
 		call := via.measureCall(func(ctx context.Context) {
-			status, err = service.GetNodeStatus(ctx, &reprisev1.GetNodeStatusRequest{})
+			status, err = api.admin.GetNodeStatus(ctx, &reprisev1.GetNodeStatusRequest{})
 		})
 		if err != nil {
 			continue
 		}
+		statusVersion := version
+		via.measureCall(refreshVersion)
+		if version != statusVersion {
+			statusVersion = 0
+		}
 		w.writer.Append(record.Event{Status: &record.Status{
 			Call: call, Role: status.Role, Reason: status.Reason, Serving: status.Serving, Term: status.Term,
 			AppliedIndex: status.AppliedIndex, StateHash: status.StateHash, Snapshot: status.SnapshotIndex, Alarms: status.Alarms,
+			FormatVersion: statusVersion,
 		}})
 		w.mutex.Lock()
 		w.statuses[node] = nodeStatus{status, call.Sent}
