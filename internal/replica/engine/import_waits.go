@@ -107,7 +107,10 @@ func (s *State) importGrant(p *participation, h *hold) {
 func (s *State) importWaiter(p *participation, h *hold, row *exportpb.Hold) {
 	timeout := dueTime{row.TimeoutTime, row.TimeoutMonotonicTime}
 	if p.transaction != nil && (timeout.time == 0 || timeout.time > s.getTimerTime()) {
-		timeout = getTimeout(p.transaction.FindPending(h.id))
+		// The row has a cutoff on the timer clock, and the pending operation as a log time.
+		if pending := p.transaction.FindPending(h.id); !pending.HasFixedTimeout {
+			timeout = getTimeout(pending)
+		}
 	}
 	h.timeoutTime = timeout.time
 	s.startWaitTimers(p, h, timeout.monotonicTime)

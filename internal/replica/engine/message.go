@@ -150,6 +150,9 @@ func (s *State) isInTime(h *hold, m *storedMessage) bool {
 	if m.isCopy() {
 		return s.isCopyInTime(h, m)
 	}
+	if m.ReturnTime <= h.startTime {
+		return !h.isTooLate(m.AcceptTime) // An Until can begin after its cutoff.
+	}
 	return !h.isTooLate(max(m.AcceptTime, m.ReturnTime))
 }
 

@@ -88,7 +88,7 @@ func (s *State) sendRequest(
 	t.addParticipant(group)
 	pending.Groups = append(pending.Groups, uint32(group))
 	if group == s.group {
-		s.handleRequest(&t.local, requested, cases, getTimeout(pending), 0)
+		s.handleRequest(&t.local, requested, cases, s.getLocalTimeout(pending), 0)
 	} else {
 		s.sendRemoteRequest(t, pending, group, requested)
 	}

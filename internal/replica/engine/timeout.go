@@ -16,6 +16,27 @@ func getTimeout(pending *enginepb.PendingOperation) dueTime {
 	return dueTime{pending.TimeoutTime, pending.MonotonicTimeoutTime}
 }
 
+// convertCutoff returns the time of this group's timer clock for the log time of an Until. A cutoff after the backup of a
+// restore follows the messages that clients have repeated while the clock was stopped.
+func (s *State) convertCutoff(cutoff int64) int64 {
+	restoration := s.root.Restoration
+	switch {
+	case restoration == nil || cutoff <= restoration.BackupTime:
+		return cutoff
+	case restoration.ResumptionTime == 0:
+		return s.getDueTime(max(1, cutoff-s.root.Time))
+	}
+	return max(restoration.BackupTime+1, s.convertLogTime(cutoff))
+}
+
+// getLocalTimeout returns the timeout of a wait for a key of this group. Each owner converts a cutoff to its own clock.
+func (s *State) getLocalTimeout(pending *enginepb.PendingOperation) dueTime {
+	if pending.HasFixedTimeout {
+		return dueTime{time: s.convertCutoff(pending.TimeoutTime)}
+	}
+	return getTimeout(pending)
+}
+
 func getTimerKind(pending *enginepb.PendingOperation) timerKind {
 	if pending.IsSoleSleep {
 		return timerSleep
@@ -49,12 +70,14 @@ func (s *State) startTimeout(t *Transaction, pending *enginepb.PendingOperation,
 	} else if issued.timeout > 0 {
 		timeout = s.newDueTime(issued.timeout)
 	}
-	pending.HasFixedTimeout = issued.timeoutTime > 0 && (timeout.time == 0 || issued.timeoutTime <= timeout.time)
-	if pending.HasFixedTimeout {
+	isSleep, cutoff := pending.Kind == operationSelect && len(issued.cases) == 0, s.convertCutoff(issued.timeoutTime)
+	pending.HasFixedTimeout = cutoff > 0 && (timeout.time == 0 || cutoff <= timeout.time)
+	if pending.HasFixedTimeout && isSleep {
+		timeout = dueTime{time: cutoff}
+	} else if pending.HasFixedTimeout {
 		timeout = dueTime{time: issued.timeoutTime}
 	}
 	pending.TimeoutTime, pending.MonotonicTimeoutTime = timeout.time, timeout.monotonicTime
-	isSleep := pending.Kind == operationSelect && len(issued.cases) == 0
 	pending.IsSoleSleep = isSleep && !issued.isWithdrawable()
 	if isSleep || IsFetch(pending) {
 		s.insertTimer(timeout, getTimerKind(pending), pending.Id, t.Number)

@@ -33,7 +33,7 @@ func (h *hold) isPastDeadline(time int64) bool { return h.deadlineTime != 0 && t
 // readTimeout returns the timeout of a REQUEST or a START that arrives now.
 func (s *State) readTimeout(message *groupMessage) dueTime {
 	if message.timeout == 0 {
-		return dueTime{time: message.timestamp}
+		return dueTime{time: s.convertCutoff(message.timestamp)}
 	}
 	return s.newDueTime(message.timeout)
 }

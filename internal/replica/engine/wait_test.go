@@ -36,6 +36,26 @@ func TestUntilIsAFixedCutoffForADelayedWait(t *testing.T) {
 	}
 }
 
+func TestUntilGetsATimelyMessageThatWasReturnedBeforeItsWait(t *testing.T) {
+	for cutoff, expectedIndex := range map[int64]int{second: 0, -second: 1} {
+		runForEachGroup(t, func(c placementCluster, home int) {
+			key, until := c.findKey("key", 1), reprise.Until(time.UnixMicro(c.time+cutoff))
+			receiver := getOrderReceiver(keyspace.Channel, key)
+			c.sendOrder(keyspace.Channel, key, "sender")
+			holder := c.runBody(home, func(tx *reprise.Tx) error {
+				tx.Select(receiver)
+				tx.Sleep(time.Minute)
+				return reprise.Errorf("returned", "the holder returns its message")
+			})
+			c.advanceTime(time.Minute)
+			c.requireOutcome(holder, "returned")
+			id := c.runBody(home, newSelectBody(expectedIndex, receiver, until))
+			c.advanceTime(time.Second)
+			c.requireOutcome(id, "committed")
+		})
+	}
+}
+
 func TestEarliestOfAfterAndUntilWins(t *testing.T) {
 	c := newPlacementCluster(t, 1)
 	now := time.UnixMicro(c.time)

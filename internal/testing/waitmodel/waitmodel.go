@@ -5,8 +5,8 @@
 //  2. It can receive a message that was available before its timeout, and that had not expired when it began.
 //  3. It is granted the earliest such message, unless that is undecided or an earlier wait can receive it.
 //  4. It times out once its timeout has passed and it can receive no message, not even an undecided one.
-//  5. A returned message is available from its return. One that is withdrawn within MaxDeferral of its grant was
-//     available throughout, so a timeout waits that long for it.
+//  5. For the waits that have begun, a returned message is available from its return. One that is withdrawn within
+//     MaxDeferral of its grant was available throughout, so a timeout waits that long for it.
 //  6. A lock is granted in the order of its queue, if it was free before the timeout. A prepared holder's lock counts as
 //     free from its prepare, unless its home reports that it was undecided after the timeout.
 //
@@ -46,8 +46,8 @@ type Message struct {
 	// Preparer is the transaction whose commit decides the message, or empty.
 	Preparer string
 
-	availableTime int64
-	grants        []*Wait
+	acceptTime, availableTime int64
+	grants                    []*Wait
 }
 
 func (m *Message) String() string { return m.ID }
@@ -96,7 +96,7 @@ func (o *Owner) AdvanceTime(time int64) {
 
 // AcceptMessage adds a client's message, or the prepared message of a transaction.
 func (o *Owner) AcceptMessage(m *Message) {
-	m.availableTime, o.messages = o.time, append(o.messages, m)
+	m.acceptTime, m.availableTime, o.messages = o.time, o.time, append(o.messages, m)
 	o.answerWaits()
 }
 
@@ -255,8 +255,9 @@ func (o *Owner) answerLockWait(w *Wait) {
 
 func canReceive(w *Wait, m *Message) bool {
 	hasReceived := slices.ContainsFunc(m.grants, func(grant *Wait) bool { return grant.Transaction == w.Transaction && !grant.IsTentative })
+	isInTime := m.acceptTime < w.TimeoutTime && (m.availableTime < w.TimeoutTime || m.availableTime <= w.startTime)
 	return w.Status == Waiting && m.Key == w.Key && (w.Sender == "" || w.Sender == m.Sender) && !hasReceived &&
-		m.availableTime < w.TimeoutTime && w.startTime < m.ExpiryTime
+		isInTime && w.startTime < m.ExpiryTime
 }
 
 func (o *Owner) answerMessageWait(w *Wait) {

@@ -19,8 +19,9 @@ type waitInput struct {
 	Jobs       []string
 	Sleep      time.Duration
 	ReceiveKey string
-	// Timeout applies to ReceiveKey.
+	// Timeout applies to ReceiveKey. Cutoff, in microseconds, replaces it, and is a sleep without ReceiveKey.
 	Timeout                time.Duration
+	Cutoff                 int64
 	SecondLockKey, SendKey string
 }
 
@@ -37,7 +38,14 @@ func runWaits(tx *reprise.Tx, input waitInput) (_ int, err error) {
 	if input.Sleep != 0 {
 		tx.Sleep(input.Sleep)
 	}
-	if input.ReceiveKey != "" && tx.Select(messages.Key(input.ReceiveKey), reprise.After(input.Timeout)) == 1 {
+	timeout := reprise.After(input.Timeout)
+	if input.Cutoff != 0 {
+		timeout = reprise.Until(time.UnixMicro(input.Cutoff))
+		if input.ReceiveKey == "" {
+			tx.Select(timeout)
+		}
+	}
+	if input.ReceiveKey != "" && tx.Select(messages.Key(input.ReceiveKey), timeout) == 1 {
 		return 0, errors.New("the wait for a message has timed out")
 	}
 	if input.SecondLockKey != "" {
@@ -99,6 +107,45 @@ func TestTimersFollowTheTimerClock(t *testing.T) {
 			c.requireEnd(test.start(c, "later", time.Minute), laterTime, time.Minute, test.expected)
 			c.requireEnd(distant, startTime, 5*downtime, test.expected)
 		})
+	}
+}
+
+func TestCutoffIsOnTimeWhileTheTimerClockLags(t *testing.T) {
+	for key, expected := range map[string]string{"": committed, findName("key", 1): abortcode.ProgramError, findName("key", 2): abortcode.ProgramError} {
+		c := newWaitCluster(t).restoreCluster()
+		startUntil := func(prefix string) string {
+			return c.startWait(prefix, 1, waitInput{ReceiveKey: key, Cutoff: c.time + time.Minute.Microseconds()}, 0)
+		}
+		stopped := startUntil("stopped")
+		c.logResumption()
+		c.requireEnd(stopped, c.time, time.Minute, expected)
+		startTime := c.time
+		c.requireEnd(startUntil("running"), startTime, time.Minute, expected)
+	}
+}
+
+func TestOnlyMessageBeforeTheCutoffWinsWhileTheTimerClockLags(t *testing.T) {
+	c := newWaitCluster(t).restoreCluster()
+	downtimeCutoff := c.time - time.Minute.Microseconds()
+	c.sendMessage("repeated", "value", time.Hour)
+	c.logResumption()
+	c.advanceTime(time.Minute)
+	cutoff := c.time + time.Second.Microseconds()
+	c.sendMessage("early", "value", time.Hour)
+	c.sendMessage("new", "value", time.Hour)
+	c.runUntilIdle()
+	c.advanceTime(2 * time.Second)
+	c.sendMessage("late", "value", time.Hour)
+	for key, test := range map[string]struct {
+		cutoff   int64
+		expected string
+	}{
+		"repeated": {downtimeCutoff, committed}, "new": {downtimeCutoff, abortcode.ProgramError},
+		"early": {cutoff, committed}, "late": {cutoff, abortcode.ProgramError},
+	} {
+		id := c.startWait(key, 1, waitInput{ReceiveKey: key, Cutoff: test.cutoff}, 0)
+		c.advanceTime(time.Second)
+		c.requireOutcome(id, test.expected)
 	}
 }
 
