@@ -38,8 +38,8 @@ func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 		name: name, requestCodec: payload.NewCodec[Request](), replyCodec: execution.NewCodec[Reply](),
 		decodesReply: new(!isEmptyStruct(reflect.TypeFor[Reply]())),
 	}
-	execution.DeclareReplyType(name, reflect.TypeFor[Reply](), func(body []byte) error {
-		return endpoint.decodeReply(new(payload.StringArena), &programpb.Choice{Value: body, StrictBody: true, RefusesNullNumbers: true}, new(Reply))
+	execution.DeclareReplyType(name, reflect.TypeFor[Reply](), func(choice *programpb.Choice) error {
+		return endpoint.decodeReply(new(payload.StringArena), choice, new(Reply))
 	})
 	return endpoint
 }
@@ -94,6 +94,7 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 		operation.Timeout, err = execution.ConvertDuration("the fetch timeout", p.timeout)
 		e.RequireNoError(err)
 	}
+	e.NoteReplyType(reflect.TypeFor[Reply]())
 	choice := e.AwaitFetch(&operation, p.requestID, p.requestCodec.EncodeLegacyJSON(&request))
 
 	var zero Reply

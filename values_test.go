@@ -104,7 +104,7 @@ func migrateQuoteReader[Source, Target any](t *testing.T, source string, isHeld 
 	channel, stored := reprise.NewChannel[json.RawMessage]("quotes"), reprise.NewMap[string, json.RawMessage]("quotes")
 	endpoint := reprise.NewEndpoint[int, json.RawMessage]("quotes")
 	c := reprisetest.New(t, newQuoteReader[Source](source, isHeld))
-	reprisetest.MockEndpoint(c, endpoint, func(int) (json.RawMessage, error) { return quote, nil })
+	reprisetest.MockReadOnlyEndpoint(c, endpoint, func(int) (json.RawMessage, error) { return quote, nil })
 	reprisetest.SetMapValue(c, stored, "k", quote)
 	reprisetest.Send(c, channel.Key("k"), quote)
 	transaction := c.Start("t", "read", quote)

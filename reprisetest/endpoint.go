@@ -140,11 +140,12 @@ func (c *Cluster) answerFetch(fetch engine.Fetch) {
 	}
 	choice, latency := handler(fetch.Operation.Body)
 	choice.Operation = fetch.Operation.Id
+	home := c.getHome(fetch.Transaction.Id)
 	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && fetch.Transaction.HoldsUnusableReply(fetch.Operation) {
-		choice.Detail = c.checkReply(fetch.Transaction.Deployment, engine.NewReplyCheck(fetch.Operation.Endpoint, choice.Value))
+		choice.Detail = c.checkReply(home.state.NewReplyCheck(fetch.Transaction.Number, choice.Operation, httpStatusOK, choice.Value))
 	}
 	reply := &enginepb.FetchReply{Transaction: fetch.Transaction.Number, Choice: choice}
-	delayed := delayedReply{c.time + latency.Microseconds(), c.getHome(fetch.Transaction.Id), reply}
+	delayed := delayedReply{c.time + latency.Microseconds(), home, reply}
 	index := sort.Search(len(c.delayedReplies), func(index int) bool { return c.delayedReplies[index].dueTime > delayed.dueTime })
 	c.delayedReplies = slices.Insert(c.delayedReplies, index, delayed)
 	c.releaseDueReplies()

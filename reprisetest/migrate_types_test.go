@@ -215,7 +215,7 @@ func migrateDynamicReader(t *testing.T, origin string, value json.RawMessage) (r
 		return 0, reprise.NewMap[string, json.RawMessage]("dynamic").Set(tx, "k", value)
 	}))
 	c.SetReplayCount(1)
-	reprisetest.MockEndpoint(c, reprise.NewEndpoint[int, json.RawMessage]("dynamic"), func(int) (json.RawMessage, error) { return value, nil })
+	reprisetest.MockReadOnlyEndpoint(c, reprise.NewEndpoint[int, json.RawMessage]("dynamic"), func(int) (json.RawMessage, error) { return value, nil })
 	c.Start("store", "store", 0).RequireCommit(0)
 	pinned, err := c.TryStart("pinned", "read", value)
 	if err != nil {

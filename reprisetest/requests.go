@@ -65,8 +65,8 @@ func (r UnresolvedRequest) applyResolution(resolution *enginepb.FetchResolution)
 	c, home := r.cluster, r.cluster.getHome(r.transactionID)
 	c.t.Helper()
 	resolution.TransactionId, resolution.IdempotencyKey, resolution.CallId = r.transactionID, r.Key, r.callID
-	if deployment, task := home.state.NewResolutionCheck(resolution); task != nil {
-		if fault := c.checkReply(deployment, task); fault != "" {
+	if check := home.state.NewResolutionCheck(resolution); check.Task != nil {
+		if fault := c.checkReply(check); fault != "" {
 			c.t.Fatalf("reprisetest: transaction %q: %s", r.transactionID, fault)
 		}
 	}
@@ -74,9 +74,9 @@ func (r UnresolvedRequest) applyResolution(resolution *enginepb.FetchResolution)
 	c.runUntilIdle()
 }
 
-// checkReply returns the result of engine.FindReplyFault for task.
-func (c *Cluster) checkReply(deployment uint32, task *programpb.Task) string {
-	return engine.FindReplyFault(c.runtimes[deployment-1].Execute(task))
+// checkReply returns the result of engine.FindReplyFault for check.
+func (c *Cluster) checkReply(check engine.ReplyCheck) string {
+	return engine.FindReplyFault(c.runtimes[check.Deployment-1].Execute(check.Task))
 }
 
 func (c *Cluster) checkResolutions(statuses []engine.ResolutionStatus) {

@@ -1,6 +1,7 @@
 package reprisetest_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/gendry-freight/reprise"
@@ -45,4 +46,23 @@ func TestLostReplyOfAReadOnlyEndpointIsAFailure(t *testing.T) {
 	c := newCluster(t, func(tx *reprise.Tx, _ order) (int, error) { return doubler.Fetch(tx, 1) })
 	reprisetest.MockReadOnlyEndpoint(c, doubler, func(int) (int, error) { return 0, reprise.ErrOutcomeUnknown })
 	c.Start("quote", "p", nil).RequireAbort("fetch_failed")
+}
+
+func TestReplyIsCheckedAsTheTypeOfItsOwnFetch(t *testing.T) {
+	notices, texts := reprise.NewEndpoint[int, struct{}]("mixed"), reprise.NewEndpoint[int, string]("mixed")
+	numbers := reprise.NewEndpoint[int, int]("mixed")
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (int, error) {
+		_, noticeErr := notices.Fetch(tx, 1)
+		_, textErr := texts.Fetch(tx, 2)
+		number, err := numbers.Fetch(tx, 3)
+		return number, errors.Join(noticeErr, textErr, err)
+	})
+	reprisetest.MockEndpoint(c, texts, func(int) (string, error) { return "paid", nil })
+	transaction := c.Start("payment", "p", nil)
+	requests := transaction.ListUnresolvedRequests()
+	if len(requests) != 1 || requests[0].Body != "3" {
+		t.Fatalf("the unresolved requests are %+v, expected the third", requests)
+	}
+	requests[0].Resolve(7, nil)
+	transaction.RequireCommit(7)
 }

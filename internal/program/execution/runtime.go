@@ -117,7 +117,7 @@ func (r *Runtime) executeTask(task *programpb.Task, emit func(*programpb.TaskRes
 	case programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION:
 		r.validateMessage(keyspace.Topic, "topic", task, result)
 	case programpb.TaskKind_TASK_KIND_VALIDATE_REPLY:
-		validateReply(task, result)
+		r.validateReply(task, result)
 	default:
 		result.Rejection = fmt.Sprintf("kind: task kind %d is unknown", task.Kind)
 	}

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"sync/atomic"
 
@@ -31,6 +32,8 @@ type workspace struct {
 	// operationBytes is their total size.
 	step           []byte
 	operationBytes int
+	// issuedReplyTypes is indexed by operation ID. It is nil except in the replay of findReplyType.
+	issuedReplyTypes map[uint32]reflect.Type
 
 	scratch    []byte
 	cases      [limits.MaxSelectCases]programpb.SelectCase

@@ -2,7 +2,6 @@ package leader
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -15,9 +14,8 @@ import (
 func (l *Leader) ResolveRequests(resolutions []*enginepb.FetchResolution, done func(refusals []*request.Error)) {
 	call := &resolutionCall{resolutions: resolutions, refusals: make([]*request.Error, len(resolutions))}
 	for index, resolution := range resolutions {
-		if deployment, task := l.config.State.NewResolutionCheck(resolution); task != nil {
-			task.Name = strings.Clone(task.Name)
-			call.checks = append(call.checks, replyCheck{index, deployment, task})
+		if check := l.config.State.NewResolutionCheck(resolution); check.Task != nil {
+			call.checks = append(call.checks, replyCheck{index, check})
 		}
 	}
 	callScheduler(l, func(s *scheduler, answer func([]*request.Error)) {
@@ -36,9 +34,8 @@ type resolutionCall struct {
 
 // replyCheck is the task for the resolution at index.
 type replyCheck struct {
-	index      int
-	deployment uint32
-	task       *programpb.Task
+	index int
+	engine.ReplyCheck
 }
 
 func (f *fetchScheduler) checkResolutions(call *resolutionCall) {
@@ -49,7 +46,7 @@ func (f *fetchScheduler) checkResolutions(call *resolutionCall) {
 	}
 	f.uncheckedCalls = append(f.uncheckedCalls, call)
 	for _, check := range call.checks {
-		f.tasks.Add(check.deployment, check.task, func(result *programpb.TaskResult) {
+		f.tasks.Add(check.Deployment, check.Task, func(result *programpb.TaskResult) {
 			if fault := engine.FindReplyFault(result); fault != "" {
 				call.refusals[check.index] = request.NewError(request.InvalidArgument, "reply: %s", fault)
 			}

@@ -29,6 +29,7 @@ type fetchConfig struct {
 	clusterID string
 	self      platform.NodeID
 	tasks     *taskqueue.Queue
+	link      stateLink
 	archive   *ledgerArchive
 	sendFrame func(to platform.NodeID, part *peerpb.Frame)
 	term      *term

@@ -128,7 +128,7 @@ func (s *scheduler) createExecutionComponents(c SchedulerConfig, archive *ledger
 		clusterID: c.ClusterID, term: s.term, loop: s.stage, logger: c.Logger, clock: s.clock, lease: c.Log.GetLease(),
 		fetcher: c.Fetcher, state: s.state, outputs: s.outputs, proposals: s.proposals,
 		getBacklogBudget: s.background.getFetchBudget, steps: s.steps, self: c.Self, archive: archive,
-		tasks: s.tasks, sendFrame: s.peers.Send,
+		tasks: s.tasks, link: s.link, sendFrame: s.peers.Send,
 	}, attestation.FetchGateConfig[*fetchJob]{
 		Collector: s.collector, Outputs: s.outputs, Peers: s.peers,
 	})

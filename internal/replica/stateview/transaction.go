@@ -95,9 +95,8 @@ type Fetch struct {
 	Digest, FetchID, KeyID uint64
 	Operation              uint32
 	IsClaimed              bool
-	// HoldsUnusableReply and Deployment are those of the engine.Transaction.
+	// HoldsUnusableReply is that of the engine.Transaction.
 	HoldsUnusableReply bool
-	Deployment         uint32
 
 	// The remaining fields are those of the enginepb.FetchState. DecodesReply is immutable.
 	IsReadOnly, MayBeProcessed, HasFailed, WasIdempotent bool

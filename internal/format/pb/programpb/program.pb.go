@@ -239,7 +239,7 @@ const (
 	TaskKind_TASK_KIND_REPLAY TaskKind = 3
 	// Checks that program name accepts input, without running it. Earlier SDKs reject this kind.
 	TaskKind_TASK_KIND_VALIDATE_INPUT TaskKind = 4
-	// Checks that input, a JSON body, decodes as a reply type of endpoint name. Earlier SDKs reject this kind.
+	// Has the fields of a STEP, and checks that its pending fetch can use reply. Earlier SDKs reject this kind.
 	TaskKind_TASK_KIND_VALIDATE_REPLY TaskKind = 8
 )
 
@@ -1258,7 +1258,10 @@ type Task struct {
 	// Set if the transaction may have issued more than known_operation_count operations: an upper bound of their number.
 	IssuedOperationCount uint32 `protobuf:"varint,13,opt,name=issued_operation_count,json=issuedOperationCount,proto3" json:"issued_operation_count,omitempty"`
 	// A client has just sent input, so it must also pass the checks from which a recorded input is exempt.
-	IsNewInput    bool `protobuf:"varint,20,opt,name=is_new_input,json=isNewInput,proto3" json:"is_new_input,omitempty"`
+	IsNewInput bool `protobuf:"varint,20,opt,name=is_new_input,json=isNewInput,proto3" json:"is_new_input,omitempty"`
+	// VALIDATE_REPLY: the choice that the fetch would get, and its endpoint.
+	Reply         *Choice `protobuf:"bytes,21,opt,name=reply,proto3" json:"reply,omitempty"`
+	Endpoint      string  `protobuf:"bytes,22,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1364,20 @@ func (x *Task) GetIsNewInput() bool {
 		return x.IsNewInput
 	}
 	return false
+}
+
+func (x *Task) GetReply() *Choice {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *Task) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
 }
 
 // LoggedFetch lets a worker report a fetch with the body that an earlier SDK has encoded for the same request.
@@ -2185,7 +2202,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x124\n" +
-	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\xaf\x03\n" +
+	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\xfd\x03\n" +
 	"\x04Task\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.reprise.program.v1.TaskKindR\x04kind\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x12\n" +
@@ -2197,7 +2214,9 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0elogged_fetches\x18\f \x03(\v2\x1f.reprise.program.v1.LoggedFetchR\rloggedFetches\x124\n" +
 	"\x16issued_operation_count\x18\r \x01(\rR\x14issuedOperationCount\x12 \n" +
 	"\fis_new_input\x18\x14 \x01(\bR\n" +
-	"isNewInput\"C\n" +
+	"isNewInput\x120\n" +
+	"\x05reply\x18\x15 \x01(\v2\x1a.reprise.program.v1.ChoiceR\x05reply\x12\x1a\n" +
+	"\bendpoint\x18\x16 \x01(\tR\bendpoint\"C\n" +
 	"\vLoggedFetch\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf9\x03\n" +
@@ -2350,19 +2369,20 @@ var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	12, // 11: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
 	3,  // 12: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
 	15, // 13: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
-	4,  // 14: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
-	8,  // 15: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
-	17, // 16: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
-	18, // 17: reprise.program.v1.Step.go_types:type_name -> reprise.program.v1.GoType
-	19, // 18: reprise.program.v1.GoType.members:type_name -> reprise.program.v1.GoMember
-	22, // 19: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
-	14, // 20: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
-	20, // 21: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 14: reprise.program.v1.Task.reply:type_name -> reprise.program.v1.Choice
+	4,  // 15: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
+	8,  // 16: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
+	17, // 17: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
+	18, // 18: reprise.program.v1.Step.go_types:type_name -> reprise.program.v1.GoType
+	19, // 19: reprise.program.v1.GoType.members:type_name -> reprise.program.v1.GoMember
+	22, // 20: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
+	14, // 21: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
+	20, // 22: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_reprise_program_v1_program_proto_init() }
