@@ -38,9 +38,7 @@ func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 		name: name, requestCodec: payload.NewCodec[Request](), replyCodec: execution.NewCodec[Reply](),
 		decodesReply: new(!isEmptyStruct(reflect.TypeFor[Reply]())),
 	}
-	execution.DeclareReplyType(name, reflect.TypeFor[Reply](), func(choice *programpb.Choice) error {
-		return endpoint.decodeReply(new(payload.StringArena), choice, new(Reply))
-	})
+	execution.DeclareReplyType(name, reflect.TypeFor[Reply](), endpoint.checkReply)
 	return endpoint
 }
 
@@ -69,7 +67,8 @@ func (p Endpoint[Request, Reply]) WithRequestID(requestID string) Endpoint[Reque
 
 // Fetch sends request and waits for the reply, which is recorded: replays do not send it again.
 // An abort does not undo the request. Unknown fields of the reply are ignored. The reply type struct{}
-// accepts every body, and any other type needs a JSON value.
+// accepts every body, and any other type needs a JSON value. A reply with the status 202 is the result only if it has
+// every field of Reply that is no pointer and has neither omitempty nor omitzero. Otherwise it counts as lost.
 //
 // While the endpoint is not configured or not reachable, answers 401 or 429, or signs with an unknown key,
 // Fetch waits; see [Endpoint.WithTimeout].
@@ -108,6 +107,20 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 		return zero, fmt.Errorf("%s: %w: %w", p.name, ErrUndecodableReply, err)
 	}
 	return reply, nil
+}
+
+// checkReply returns an error if the program must not get a new reply as the result. A reply with the status 202 may
+// describe a job instead, which would decode to zero values.
+func (p Endpoint[Request, Reply]) checkReply(choice *programpb.Choice) error {
+	err := p.decodeReply(new(payload.StringArena), choice, new(Reply))
+	if err != nil || choice.Number != httpstatus.Accepted || !*p.decodesReply {
+		return err
+	}
+	converted, err := payload.FromJSON(choice.Value)
+	if err != nil {
+		return err
+	}
+	return p.replyCodec.CheckRequiredMembers(converted)
 }
 
 // decodeReply keeps the rules of worker protocol 1 for a reply that was recorded under it.

@@ -46,4 +46,6 @@ idempotent service with effects that lacks HTTP/2, as unsigned ones already paid
 - A body that has no exact conversion is recorded as a text that is not JSON, so every SDK returns `ErrUndecodableReply`.
 - Some servers label UTF-8 as ISO-8859-1. Following the label, or ignoring it, would each misspell some names silently, so a body that is
   valid in both with different results is refused.
-- A 202 is not final if it has `Location`, `Operation-Location` or `Retry-After`. Without those it cannot be told from a result.
+- A 202 is not final if it has `Location`, `Operation-Location` or `Retry-After`. Taking every other 202 for the result still settled at the price 0.
+  Only the reply type tells them apart, so a worker checks that the body has its required fields. Requiring only one field would accept `{"state":"queued"}` for a type with a state.
+  The check precedes the log, so recorded replies replay unchanged, and an idempotent request is repeated until it has the result.

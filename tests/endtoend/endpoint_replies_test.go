@@ -34,6 +34,7 @@ func TestFetchReportsAFailureOnlyIfItIsCertain(t *testing.T) {
 		return append(script{first}, newReplies(statuses...)...)
 	}
 	oversized := script{newReply(200, `{"price":7}`+strings.Repeat(" ", limits.MaxPayloadBytes))}
+	queued := newReply(202, `{"job":1,"state":"queued"}`)
 	deferred := script{newReply(429, "", "Retry-After", "3600")}
 	tests := map[string]struct {
 		endpoint string
@@ -64,6 +65,11 @@ func TestFetchReportsAFailureOnlyIfItIsCertain(t *testing.T) {
 		"Retry-After":                  {"once", 0, beginWith(newReply(429, "", "Retry-After", "2"), 200), success, 2},
 		"403 with Retry-After":         {"once", 0, beginWith(newReply(403, "", "Retry-After", "0"), 421, 200), success, 3},
 		"202 with a job":               {"idempotent", 0, beginWith(newReply(202, `{"job":1}`, "Location", "/jobs/1"), 202), success, 2},
+		"202 without headers":          {"idempotent", 0, beginWith(queued, 200), success, 2},
+		"202, not idempotent":          {"once", 0, script{queued}, unknown, 1},
+		"202 with the result":          {"once", 0, newReplies(202), success, 1},
+		"202 without a body":           {"idempotent", 0, beginWith(newReply(202, ""), 202), success, 2},
+		"ignored 202":                  {"notifications", 0, script{queued}, "price 0", 1},
 		"byte order mark":              {"once", 0, script{newReply(200, "\uFEFF"+`{"price":7}`)}, success, 1},
 		"invalid UTF-8":                {"once", 0, script{newReply(200, "{\"price\":7,\"name\":\"\xf6\"}")}, "undecodable_reply", 1},
 		"null for a number":            {"once", 0, script{newReply(200, `{"price":null}`)}, "undecodable_reply", 1},

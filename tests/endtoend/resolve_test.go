@@ -37,6 +37,7 @@ func TestOperatorResolvesRequestsWithoutAUsableReply(t *testing.T) {
 	scripts := map[string][]http.HandlerFunc{
 		"lost":       {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }},
 		"job":        {newReply(202, `{"job":1}`, "Location", "/jobs/1")},
+		"queued":     {newReply(202, `{"job":1,"state":"queued"}`)},
 		"wrong type": {newReply(200, `{"price":"7"}`)},
 		"wrong text": {newReply(200, "{\"price\":7,\"name\":\"M\xf6we\"}")},
 		"null":       {newReply(200, `{"price":null}`)},
@@ -51,6 +52,9 @@ func TestOperatorResolvesRequestsWithoutAUsableReply(t *testing.T) {
 	keys := c.waitForUnresolvedKeys(len(scripts))
 	c.requireCommand(true, fmt.Sprintf(`{"transaction":"job","key":%q,"endpoint":"once","body":"job"`, keys["job"]), "tx", "requests")
 	c.requireCommand(true, "waits for 'reprise tx resolve': no final reply", "tx", "describe", "job")
+	c.requireCommand(true, `field "price": it is missing`, "tx", "describe", "queued")
+	c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", "queued", "--reply", `{"price":6}`)
+	c.checkFetchResult("queued", "price 6")
 
 	c.requireCommand(false, "cannot decode the reply", "tx", "resolve", "lost", "--reply", `{"price":"8"}`)
 	c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", "lost", "--reply", `{"price":8}`)

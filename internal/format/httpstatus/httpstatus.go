@@ -3,6 +3,7 @@ package httpstatus
 
 // The statuses that differ from the others of their class.
 const (
+	Accepted           = 202
 	Unauthorized       = 401
 	RequestTimeout     = 408
 	Conflict           = 409

@@ -18,25 +18,38 @@ func (Codec[T]) CheckNullNumbers(data []byte) error {
 	if err != nil {
 		return err
 	}
-	return checkNullNumbers(root, reflect.TypeFor[T]())
+	return visitTypedItems(root, reflect.TypeFor[T](), checkNullNumber)
 }
 
-func checkNullNumbers(value item, valueType reflect.Type) error {
+func checkNullNumber(value item, valueType reflect.Type) error {
 	isNull := value.isNull() || value.major == majorSimple && value.info == infoUndefined
-	switch target := removePointers(valueType); {
-	case hasCustomDecoding(target):
-	case isNull && (isInteger(valueType) || reflect.Zero(valueType).CanFloat() || valueType == reflect.TypeFor[json.Number]()):
+	if isNull && (isInteger(valueType) || reflect.Zero(valueType).CanFloat() || valueType == reflect.TypeFor[json.Number]()) {
 		return newMismatchError(value, "a number")
+	}
+	return nil
+}
+
+// visitTypedItems calls check for value and then for its descendants, each with the type into which it decodes, until
+// the first error. It skips the types that decode themselves.
+func visitTypedItems(value item, valueType reflect.Type, check func(item, reflect.Type) error) error {
+	target := removePointers(valueType)
+	if hasCustomDecoding(target) {
+		return nil
+	}
+	if err := check(value, valueType); err != nil {
+		return err
+	}
+	switch {
 	case value.major == majorArray && hasElements(target):
 		for index, element := range value.children {
-			if err := checkNullNumbers(element, target.Elem()); err != nil {
+			if err := visitTypedItems(element, target.Elem(), check); err != nil {
 				return WithIndex(err, index)
 			}
 		}
 	case value.major == majorMap:
 		for name, member := range value.visitMembers {
 			if memberType := findMemberType(target, name); memberType != nil {
-				if err := checkNullNumbers(member, memberType); err != nil {
+				if err := visitTypedItems(member, memberType, check); err != nil {
 					return WithField(err, name)
 				}
 			}

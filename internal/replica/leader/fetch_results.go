@@ -55,12 +55,19 @@ func (f *fetchScheduler) handleResult(job *fetchJob, result platform.FetchResult
 	case result.IsFinalRefusal(): // It may come from a gateway that does not know the idempotency key.
 		result.Detail = fmt.Sprint("an attempt before the one with status ", status, " may have been processed")
 		f.proposeResult(job, statusOutcomeUnknown, result)
-	case !job.IsReadOnly && !job.WasIdempotent:
-		result.Detail = describeResult(result)
-		f.proposeResult(job, statusOutcomeUnknown, result)
 	default:
-		f.retryFetch(job, result, &enginepb.FetchUpdate{MayBeProcessed: true})
+		f.handleLostReply(job, result)
 	}
+}
+
+// handleLostReply follows an attempt that may have been processed, and has no result.
+func (f *fetchScheduler) handleLostReply(job *fetchJob, result platform.FetchResult) {
+	if job.IsReadOnly || job.WasIdempotent {
+		f.retryFetch(job, result, &enginepb.FetchUpdate{MayBeProcessed: true})
+		return
+	}
+	result.Detail = describeResult(result)
+	f.proposeResult(job, statusOutcomeUnknown, result)
 }
 
 // needsOwnConnection reports whether a failure may be that of a shared connection, and not of the request.

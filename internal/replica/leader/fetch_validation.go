@@ -1,16 +1,19 @@
 package leader
 
 import (
+	"cmp"
+
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// proposeReply proposes a successful reply. If Apply would hold the request for an unusable one, a worker first checks
-// that the program can decode it, because a recorded answer is final.
+// proposeReply proposes a successful reply. A recorded answer is final, so a worker first checks it if Apply would hold
+// the request for an unusable one, or if only the reply type can tell a result from the description of a job.
 func (f *fetchScheduler) proposeReply(job *fetchJob, result platform.FetchResult) {
-	if !job.HoldsUnusableReply || result.Detail != "" {
+	if !job.HoldsUnusableReply && result.HTTPStatus != httpstatus.Accepted || result.Detail != "" {
 		f.proposeResult(job, statusOK, result)
 	} else {
 		f.checkAndProposeReply(job, result)
@@ -27,12 +30,17 @@ func (f *fetchScheduler) checkAndProposeReply(job *fetchJob, result platform.Fet
 			return
 		}
 		f.tasks.Add(check.Deployment, check.Task, func(checked *programpb.TaskResult) {
-			f.handleCheckedReply(job, result, engine.FindReplyFault(checked))
+			f.handleCheckedReply(job, result, checked)
 		})
 	})
 }
 
-func (f *fetchScheduler) handleCheckedReply(job *fetchJob, result platform.FetchResult, fault string) {
-	result.Detail = fault
-	f.proposeResult(job, statusOK, result)
+func (f *fetchScheduler) handleCheckedReply(job *fetchJob, result platform.FetchResult, checked *programpb.TaskResult) {
+	result.Detail = engine.FindReplyFault(checked)
+	fault := cmp.Or(result.Detail, checked.FailureCode)
+	if fault == "" || result.HTTPStatus != httpstatus.Accepted || job.isOperationEnded {
+		f.proposeResult(job, statusOK, result)
+		return
+	}
+	f.handleLostReply(job, platform.FetchResult{Status: platform.FetchLost, Detail: "no final reply: the status is 202, and " + fault})
 }
