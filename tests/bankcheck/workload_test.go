@@ -82,10 +82,16 @@ func drawContract(random *rand.Rand, id string) *contract {
 			payment.LockKey = fmt.Sprint("shared-", random.IntN(8))
 		}
 	}
-	return &contract{
+	drawn := &contract{
 		id: id, payment: payment, delay: drawDelay(random),
 		interruption: drawElement(random, noInterruption, byCancel, byCancel, byTerminate, byDeadline),
 	}
+	if len(payment.Transfers) > 0 && random.IntN(2) == 0 {
+		// The interruption then falls into the last attempt, even if a slow machine delays the preceding steps.
+		drawn.delay += 500 * time.Millisecond
+		payment.Transfers[len(payment.Transfers)-1].Delay = drawn.delay
+	}
+	return drawn
 }
 
 // runContract fills in the observations of current.
