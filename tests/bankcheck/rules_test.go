@@ -36,10 +36,6 @@ func (e evidence) hasCode(codes ...string) bool { return slices.Contains(codes, 
 
 func (e evidence) hasPayment() bool { return slices.ContainsFunc(e.transfers, transferEvidence.isPaid) }
 
-func (e evidence) allowsAbort() bool {
-	return e.payment.Policy == schema.AllowAbort || e.payment.Policy == schema.StartOnAbort
-}
-
 func (e evidence) hasFaultyEnding() bool {
 	return slices.Contains([]schema.Ending{schema.Panic, schema.LimitExceeded, schema.Overflow}, e.payment.Ending)
 }
@@ -126,9 +122,9 @@ var rules = []struct {
 		func(e evidence) bool { return !e.hasCode(string(e.payment.Ending)) },
 	},
 	{
-		"only such a failure holds a transaction, and only if it allows no abort",
+		"only such a failure holds a transaction",
 		func(e evidence) bool { return e.wasHeld },
-		func(e evidence) bool { return e.hasFaultyEnding() && !e.allowsAbort() },
+		evidence.hasFaultyEnding,
 	},
 	{
 		"by default a lost or unusable reply does not reach the program",

@@ -41,6 +41,10 @@ type contract struct {
 	outcome, followUp client.Transaction
 }
 
+func (c contract) allowsAbort() bool {
+	return c.payment.Policy == schema.AllowAbort || c.payment.Policy == schema.StartOnAbort
+}
+
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
 	return elements[random.IntN(len(elements))]
 }
@@ -130,7 +134,8 @@ func (c *check) runContract(current *contract) (err error) {
 	return err
 }
 
-// waitForOutcome terminates the transaction if its ending has made the cluster hold it.
+// waitForOutcome terminates a held transaction. One that allows an abort is held only until its requests have their
+// answers, and must then end by itself.
 func (c *check) waitForOutcome(ctx context.Context, current *contract) (err error) {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
@@ -140,7 +145,7 @@ func (c *check) waitForOutcome(ctx context.Context, current *contract) (err erro
 			return err
 		}
 		states, err := c.client.Lookup(ctx, current.id)
-		if err == nil && states[0].Held {
+		if err == nil && states[0].Held && !current.allowsAbort() {
 			current.wasHeld = true
 			_, err = c.client.Terminate(ctx, current.id)
 		}
