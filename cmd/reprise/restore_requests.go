@@ -103,6 +103,9 @@ nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true an
 					fmt.Fprintf(command.ErrOrStderr(), "Booked %d replies and sent %d requests.\n", result.BookedCount, result.SentCount)
 					return errors.Join(err, printJSONLines(command, result.Orphans))
 				}
+				if result.WasReleased && len(processed) > 0 {
+					fmt.Fprintln(command.ErrOrStderr(), "Warning: the endpoint was not held, so orphans are not detected. Dismiss each line that is new and not yet booked.")
+				}
 				if flags.printsJSON {
 					return printJSON(command, releaseOutput{result.BookedCount, result.SentCount, len(result.Held)})
 				}

@@ -23,6 +23,8 @@ type Result struct {
 	BookedCount, SentCount int
 	// Orphans are the processed requests that need AssignTo or Dismiss. If there is any, the endpoint stays held.
 	Orphans []ProcessedRequest
+	// WasReleased means that the hold had ended before the call, which therefore could not detect orphans.
+	WasReleased bool
 	// Held has the endpoint's requests that still wait. After a release, each is in doubt or has a held ID.
 	Held []*reprisev1.UnresolvedRequest
 }
@@ -55,6 +57,7 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 	if configured := statuses[0].ConfiguredEndpoints; !isHeld && !slices.Contains(configured, r.endpoint) {
 		return reprisev1.NewError(rpc.InvalidArgument, "the endpoint %q is neither held nor among %q", r.endpoint, configured)
 	}
+	r.WasReleased = !isHeld
 	final, err := r.bookReplies(ctx, list, isHeld)
 	if err != nil {
 		return err
@@ -67,10 +70,12 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 			return reprisev1.NewError(rpc.FailedPrecondition, "%d processed requests are orphans that match no held request, so %q stays held; "+
 				"let the clients repeat their writes, and then set assign_to or dismiss for those that remain", len(r.Orphans), r.endpoint)
 		}
-		// Every group must know the dismissed requests before the first one ends the hold.
-		if err := r.recordOrphans(ctx, final.dismissed); err != nil {
-			return err
-		}
+	}
+	// Every group must know the dismissed requests before the first one ends the hold.
+	if err := r.recordOrphans(ctx, final.dismissed); err != nil {
+		return err
+	}
+	if isHeld {
 		if err := r.cluster.UpdateGroups(ctx, &reprisev1.UpdateRestoreRequest{ReleasedEndpoint: r.endpoint}); err != nil {
 			return err
 		}

@@ -87,6 +87,17 @@ func TestStartThatIsRepeatedAfterTheReleaseIsHeldByItsID(t *testing.T) {
 	o.requirePaidOnce("a", "b", "c")
 }
 
+func TestDismissalAfterTheReleaseHoldsItsID(t *testing.T) {
+	o := restoreAfterPayment(t, newBank(false), "a")
+	(&operator{cluster: o.cluster}).completeRestore()
+	o.list[0].Dismiss = true
+	o.requireOrphanCount(0)
+	o.startSeries("t", "a")
+	o.requireRequestCounts(1, 1)
+	o.decideAllRequests()
+	o.requirePaidOnce("a")
+}
+
 func TestMessageOfATerminatedTransactionIsNotPaidAgain(t *testing.T) {
 	source := newCluster(t, newPaymentRuntime(), newBank(true))
 	source.startTransaction("first", "worker", false, 0)
