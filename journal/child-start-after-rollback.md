@@ -49,6 +49,9 @@ it keeps the activations that a repetition or a removal would overwrite. Unlike 
 Starting on the newest stored deployment that accepts the input was proposed again, and rejected: any old release would bypass a stricter `Validate`, also for new parents.
 A parent that started under a faulty release still starts its child there, as it would in one executable. Pausing or removing that release prevents it.
 
+Each migration adds the deployment of its time as another fallback. With only that of the start, a rollback of the child aborted a parent that had migrated to code for the newer child.
+Replacing the fallback instead would let a migration to a mere rebuild abort a parent that needs the older child.
+
 Only the home group must keep the deployment, because the child's group copies it. It uses the existing index of start days, so it may keep one for transactions that started up to a day too late.
 
 **Tests:** `TestWithdrawnReleaseDoesNotLetAnInvalidStartCommit`, `TestInputThatWasNeverValidForAParentAbortsIt`.

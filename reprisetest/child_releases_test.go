@@ -19,12 +19,14 @@ func deployChildren(c *reprisetest.Cluster, releases string) {
 	}
 }
 
+func startChildAfterAnHour(tx *reprise.Tx, _ order) (string, error) {
+	tx.Sleep(time.Hour)
+	tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
+	return "", nil
+}
+
 func startParentBetween(t *testing.T, earlierReleases, laterReleases string) (*reprisetest.Cluster, *reprisetest.Transaction) {
-	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
-		tx.Sleep(time.Hour)
-		tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
-		return "", nil
-	})
+	c := newCluster(t, startChildAfterAnHour)
 	deployChildren(c, earlierReleases)
 	parent := c.Start("parent", "p", nil)
 	deployChildren(c, laterReleases)
@@ -47,4 +49,25 @@ func TestReleaseOfAChildsExecutableAbortsNoOpenParent(t *testing.T) {
 		parent.RequireCommit(nil)
 		c.GetTransaction("child").RequireCommit("text")
 	}
+}
+
+func TestMigratedParentKeepsTheReleasesOfItsStartAndItsMigrations(t *testing.T) {
+	// The parent migrates between the elements, and one release accepts its input.
+	for _, releases := range [][]string{{"r", "a", "r"}, {"a", "r", "r"}, {"r", "a", "rrrrr", "r"}} {
+		c, parent := startParentBetween(t, releases[0], releases[1])
+		for _, later := range releases[2:] {
+			c.Deploy(reprise.NewProgram("p", startChildAfterAnHour))
+			parent.Migrate()
+			deployChildren(c, later)
+		}
+		parent.RequireCommit(nil)
+		c.GetTransaction("child").RequireCommit("text")
+	}
+}
+
+func TestMigrationRevivesNoWithdrawnRelease(t *testing.T) {
+	c, parent := startParentBetween(t, "r", "ar")
+	c.Deploy(reprise.NewProgram("p", startChildAfterAnHour))
+	parent.Migrate()
+	parent.RequireAbort("invalid_argument")
 }

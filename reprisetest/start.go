@@ -121,9 +121,12 @@ func (c *Cluster) queueStartChecks(g *group) {
 func (c *Cluster) newStartCheck(g *group, sequence uint64, start *enginepb.Start) *enginepb.StartCheck {
 	c.t.Helper()
 	_, refusal := c.checkStart(start, false)
-	if parent := g.state.FindParentDeployment(sequence); refusal != nil && parent != 0 {
-		start.Deployment = parent
-		_, refusal = c.checkStart(start, false)
+	fallbacks, _ := g.state.ListFallbacks(sequence)
+	for _, digest := range fallbacks {
+		if fallback := g.state.FindDeployment(digest); refusal != nil && fallback != 0 {
+			start.Deployment = fallback
+			_, refusal = c.checkStart(start, false)
+		}
 	}
 	if reserved := g.state.FindIDReservation(start.Id); reserved != nil {
 		original := deduplication.Original{Program: reserved.Program, Input: reserved.Input}

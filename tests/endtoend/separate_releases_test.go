@@ -92,3 +92,23 @@ func TestChildStartsOnTheReleaseThatWasActiveAtItsParentsStart(t *testing.T) {
 		return err == nil && (status == nil || status.Groups[0].Group != 0)
 	})
 }
+
+func TestRollbackOfAChildAbortsNoMigratedParent(t *testing.T) {
+	t.Parallel()
+	complete, later := buildVersion(t, "1"), buildVersion(t, "2")
+	accepting, rejecting := selectProgram(t, complete, "invoice"), selectProgram(t, later, "invoice")
+	c := startProgramCluster(t, selectProgram(t, complete, "parent").path, localcluster.Config{GroupCount: 2})
+	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
+	id := findParentID("parent", 1)
+	h.requireCommand(true, rejecting.id, "deploy", rejecting.path)
+	h.startTransaction(id, "parent", "")
+	// Only the second of the three fallbacks accepts the input.
+	for index, child := range []versionedBuild{accepting, selectProgram(t, later, "0invoice")} {
+		h.requireCommand(true, child.id, "deploy", child.path)
+		h.requireCommand(true, "Migrated: 1", "deploy", "--migrate", selectProgram(t, complete, fmt.Sprint(index, "parent")).path)
+	}
+	h.requireCommand(true, rejecting.id, "deployment", "rollback", rejecting.id)
+	h.requireNoError(h.sendApproval(id, ""))
+	h.requireOutcome(id, "")
+	h.requireVersion("invoice-"+id, "1")
+}

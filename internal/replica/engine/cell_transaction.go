@@ -39,7 +39,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 		len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil ||
 		len(t.SentRequests)+len(t.ParentAbort) > 0
-	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests) > 0
+	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests)+len(t.MigrationSequences) > 0
 	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		encodeFlag(transactionUsesFetchIDs, t.UsesFetchIds) |
@@ -64,7 +64,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 	}
 	if hasExtension {
 		buffer = appendMessage(buffer, &enginepb.Transaction{
-			TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
+			TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections, MigrationSequences: t.MigrationSequences,
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
 			CancelledFetches:   t.CancelledFetches,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
@@ -104,7 +104,7 @@ func (t *Transaction) decodeCell(content []byte) {
 		t.ForbidsAbort, t.Cancellation, t.SentRequests = extension.ForbidsAbort, extension.Cancellation, extension.SentRequests
 		t.MissedDeadline, t.FollowUp, t.ParentAbort = extension.MissedDeadline, extension.FollowUp, extension.ParentAbort
 		t.TopicCursors, t.RecentRejections = extension.TopicCursors, extension.RecentRejections
-		t.QuarantinedRequests = extension.QuarantinedRequests
+		t.QuarantinedRequests, t.MigrationSequences = extension.QuarantinedRequests, extension.MigrationSequences
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
 		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions
 		t.CancelledFetches, t.UnconfirmedReceipts = extension.CancelledFetches, extension.UnconfirmedReceipts

@@ -13,10 +13,11 @@ import (
 
 // A release or a rollback may replace the program of a child while its parent is open. If the newest deployment refuses
 // the start, the child starts on its fallback: the deployment that had the child's program when the parent started. If
-// both programs are released together, that is the parent's own deployment, which also follows a migration.
+// both programs are released together, that is the parent's own deployment, which also follows a migration. The code of
+// a migration's target may need the child's release of that time, or still the earlier one, so each adds a fallback.
 
-// addParentDeployment names the fallback in each start of t.
-func (s *State) addParentDeployment(t *Transaction, effects []effect) {
+// addFallbacks names the fallbacks in each start of t.
+func (s *State) addFallbacks(t *Transaction, effects []effect) {
 	var program string
 	var encodedFallback []byte
 	for i := range effects {
@@ -30,11 +31,36 @@ func (s *State) addParentDeployment(t *Transaction, effects []effect) {
 		}
 		if details.Program != program {
 			program = details.Program
-			digest := selectFallback(s.GetDeployment(t.Deployment), t.Program, program, s.findEarlierRoute(program, t.Number))
-			encodedFallback = wire.Encode(&programpb.Effect{ParentDeployment: digest})
+			encodedFallback = wire.Encode(&programpb.Effect{FallbackDeployments: s.selectFallbacks(t, program)})
 		}
 		e.encoded = slices.Concat(e.encoded, encodedFallback)
 	}
+}
+
+// recordMigrationSequence precedes the migration of t. It costs no state if only target has been activated since the
+// start or the last recorded migration.
+func (s *State) recordMigrationSequence(t *Transaction, target *enginepb.Deployment) {
+	lastSequence := slices.Max(t.listFallbackSequences())
+	if slices.ContainsFunc(s.activations, func(a *enginepb.Activation) bool {
+		return a.Sequence >= lastSequence && !bytes.Equal(a.Digest, target.Digest)
+	}) {
+		t.MigrationSequences = append(t.MigrationSequences, s.root.Sequence+1)
+	}
+}
+
+func (t *Transaction) listFallbackSequences() []uint64 {
+	return append([]uint64{t.Number}, t.MigrationSequences...)
+}
+
+// selectFallbacks returns distinct digests, beginning with that of the last migration.
+func (s *State) selectFallbacks(t *Transaction, childProgram string) (digests [][]byte) {
+	for _, sequence := range slices.Backward(t.listFallbackSequences()) {
+		digest := selectFallback(s.GetDeployment(t.Deployment), t.Program, childProgram, s.findEarlierRoute(childProgram, sequence))
+		if digest != nil && !slices.ContainsFunc(digests, func(other []byte) bool { return bytes.Equal(other, digest) }) {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
 }
 
 // selectFallback returns the digest of the fallback of a child, or nil. route had childProgram at the start of the
@@ -110,18 +136,11 @@ func (s *State) hasOpenParent(a *enginepb.Activation, matches func(own *enginepb
 	})
 }
 
-// GetParentDeployment returns the fallback of the start with the given sequence, and its parent's
-// home group, which stores it while the parent is open. digest is empty if the start names none.
-func (s *State) GetParentDeployment(sequence uint64) (digest []byte, home int) {
+// ListFallbacks returns the fallbacks of the start with the given sequence, and its parent's home group, which stores
+// them while the parent is open.
+func (s *State) ListFallbacks(sequence uint64) (digests [][]byte, home int) {
 	prepared, details := s.findPreparedStart(sequence), &programpb.Effect{}
 	decodeMessage(prepared.GetEffect(), details)
 	home, _ = splitReference(prepared.GetParent())
-	return details.ParentDeployment, home
-}
-
-// FindParentDeployment returns the fallback of the start with the given sequence, or 0 if this group
-// does not store it or the start names none.
-func (s *State) FindParentDeployment(sequence uint64) uint32 {
-	digest, _ := s.GetParentDeployment(sequence)
-	return s.FindDeployment(digest)
+	return details.FallbackDeployments, home
 }

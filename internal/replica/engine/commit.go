@@ -32,7 +32,7 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 	if t.IsProtected() {
 		t.Ending.CancelledOperations = slices.Clone(step.cancelledOperations)
 	}
-	s.addParentDeployment(t, step.effects)
+	s.addFallbacks(t, step.effects)
 	t.addParticipant(s.group)
 	var ownerBuffer [8]int
 	owners := ownerBuffer[:0]

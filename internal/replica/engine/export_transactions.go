@@ -19,7 +19,8 @@ func (e *exporter) addTransaction(t *Transaction) {
 		StartDigest: t.StartDigest, UsesFetchIds: t.UsesFetchIds, HasDefaultDeadline: t.HasDefaultDeadline, IsRunnable: t.Runnable,
 		CancellationCount: t.CancellationCount, CancellationHash: t.CancellationHash, CancellationDisabled: t.CancellationDisabled,
 		RejectedOperations: t.RejectedOperations, TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
-		ForbidsAbort: t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
+		MigrationSequences: t.MigrationSequences,
+		ForbidsAbort:       t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
 		FollowUp: exportStart(t.FollowUp), ParentAbort: t.ParentAbort, HasLocked: t.DeadlockCheck != nil,
 	}
 	if t.Cancellation.GetIsRequested() {

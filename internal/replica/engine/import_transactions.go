@@ -31,6 +31,7 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	t.OperationCount, t.Participants, t.RejectedOperations = row.OperationCount, row.Participants, row.RejectedOperations
 	t.CancellationCount, t.CancellationHash = row.CancellationCount, row.CancellationHash
 	t.CancellationDisabled, t.TopicCursors, t.RecentRejections = row.CancellationDisabled, row.TopicCursors, row.RecentRejections
+	t.MigrationSequences = row.MigrationSequences
 	deployment.OpenTransactionCount++
 	if row.IsHeldAfterPanic || row.MayHaveReadDamagedKey {
 		s.importHeldState(t, row)

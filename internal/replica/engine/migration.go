@@ -182,6 +182,7 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 		s.resumeHeldTransaction(t)
 	}
 	s.releaseRejections(t)
+	s.recordMigrationSequence(t, target)
 	source.OpenTransactionCount--
 	target.OpenTransactionCount++
 	s.indexes.startDays.updateCount(t, -1)

@@ -77,30 +77,37 @@ func (a *admission) validateChildInput(w *write) {
 	})
 }
 
-// proposeStartCheck aborts a parent for its child's input unless its fallback accepts it. The parent's prepares
-// block reads, so the check waits for no operator, but only for a copy of the parent's deployment.
+// proposeStartCheck aborts a parent for its child's input unless a fallback accepts it. The parent's prepares
+// block reads, so the check waits for no operator, but only for a copy of the fallback.
 func (a *admission) proposeStartCheck(w *write) {
 	if w.rejection == nil || w.isDuplicate || w.conflict != nil {
 		a.queueStartCheck(w)
 		return
 	}
-	sequence := w.checkSequence
-	queryState(a.link, func(copier *stateview.Copier) *uint32 {
-		state := copier.GetState()
-		digest, home := state.GetParentDeployment(sequence)
-		if len(digest) > 0 && !a.link.ensureDeployment(digest, home) {
-			return nil
+	sequence, index := w.checkSequence, w.triedFallbackCount
+	type fallback struct {
+		exists, isBeingCopied bool
+		// deployment is zero if it has been removed.
+		deployment uint32
+	}
+	queryState(a.link, func(copier *stateview.Copier) fallback {
+		digests, home := copier.GetState().ListFallbacks(sequence)
+		if index >= len(digests) {
+			return fallback{}
 		}
-		return new(state.FindParentDeployment(sequence))
-	}, func(parentDeployment *uint32) {
+		return fallback{true, !a.link.ensureDeployment(digests[index], home), copier.GetState().FindDeployment(digests[index])}
+	}, func(next fallback) {
+		w.triedFallbackCount++
 		switch {
-		case parentDeployment == nil:
+		case !next.exists:
+			a.queueStartCheck(w)
+		case next.isBeingCopied:
 			w.refusal = request.NewError(request.Unavailable, "the parent's deployment is being copied")
 			a.finishWrite(w)
-		case *parentDeployment == 0, *parentDeployment == w.start.Deployment:
-			a.queueStartCheck(w)
+		case next.deployment == 0, next.deployment == w.start.Deployment:
+			a.proposeStartCheck(w)
 		default:
-			w.rejection, w.start.Deployment, w.start.Step = nil, *parentDeployment, &enginepb.Step{}
+			w.rejection, w.start.Deployment, w.start.Step = nil, next.deployment, &enginepb.Step{}
 			a.validateChildInput(w)
 		}
 	})

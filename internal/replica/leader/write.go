@@ -33,6 +33,8 @@ type write struct {
 	source                           *request.Write
 	result                           *request.WriteResult
 	checkSequence, scheduledSequence uint64
+	// triedFallbackCount indexes the next result of engine.State.ListFallbacks.
+	triedFallbackCount int
 
 	// Exactly one of start, message and cancelledID is set.
 	start       *enginepb.Start

@@ -761,6 +761,8 @@ type Transaction struct {
 	TopicCursors []*programpb.SelectCase `protobuf:"bytes,140,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
 	// For operators: the latest rejections that the record lacks, each with message_id and sender.
 	RecentRejections []*programpb.Choice `protobuf:"bytes,141,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
+	// 1 plus Root.sequence at each migration that may have given its children another fallback, in ascending order.
+	MigrationSequences []uint64 `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
 	// Set once the transaction has been granted a lock.
 	DeadlockCheck *DeadlockCheck `protobuf:"bytes,23,opt,name=deadlock_check,json=deadlockCheck,proto3" json:"deadlock_check,omitempty"`
 	// Its idempotency keys derive from Operation.fetch_id. The first step decides this, so that no later migration or
@@ -990,6 +992,13 @@ func (x *Transaction) GetTopicCursors() []*programpb.SelectCase {
 func (x *Transaction) GetRecentRejections() []*programpb.Choice {
 	if x != nil {
 		return x.RecentRejections
+	}
+	return nil
+}
+
+func (x *Transaction) GetMigrationSequences() []uint64 {
+	if x != nil {
+		return x.MigrationSequences
 	}
 	return nil
 }
@@ -2379,7 +2388,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xbb\r\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xed\r\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2410,7 +2419,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0estopped_timers\x18\x15 \x03(\v2\x1f.reprise.engine.v1.StoppedTimerR\rstoppedTimers\x12/\n" +
 	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12D\n" +
 	"\rtopic_cursors\x18\x8c\x01 \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12H\n" +
-	"\x11recent_rejections\x18\x8d\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x12G\n" +
+	"\x11recent_rejections\x18\x8d\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x120\n" +
+	"\x13migration_sequences\x18\x8e\x01 \x03(\x04R\x12migrationSequences\x12G\n" +
 	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x12$\n" +
 	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x12P\n" +
 	"\x11cancelled_fetches\x18% \x03(\v2#.reprise.engine.v1.PendingOperationR\x10cancelledFetches\x120\n" +

@@ -1415,6 +1415,7 @@ type Transaction struct {
 	ParentAbort         []byte                   `protobuf:"bytes,104,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
 	TopicCursors        []*programpb.SelectCase  `protobuf:"bytes,105,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
 	RecentRejections    []*programpb.Choice      `protobuf:"bytes,106,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
+	MigrationSequences  []uint64                 `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
 	QuarantinedRequests []*QuarantinedRequest    `protobuf:"bytes,107,rep,name=quarantined_requests,json=quarantinedRequests,proto3" json:"quarantined_requests,omitempty"`
 	// With is_held_after_panic, which covers every cause of a hold: the fields of reprise.engine.v1.Ending.
 	HoldCode            string   `protobuf:"bytes,108,opt,name=hold_code,json=holdCode,proto3" json:"hold_code,omitempty"`
@@ -1710,6 +1711,13 @@ func (x *Transaction) GetTopicCursors() []*programpb.SelectCase {
 func (x *Transaction) GetRecentRejections() []*programpb.Choice {
 	if x != nil {
 		return x.RecentRejections
+	}
+	return nil
+}
+
+func (x *Transaction) GetMigrationSequences() []uint64 {
+	if x != nil {
+		return x.MigrationSequences
 	}
 	return nil
 }
@@ -3248,7 +3256,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xb5\x0f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xe7\x0f\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3292,7 +3300,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\tfollow_up\x18g \x01(\v2!.reprise.export.v1.ScheduledStartR\bfollowUp\x12!\n" +
 	"\fparent_abort\x18h \x01(\fR\vparentAbort\x12C\n" +
 	"\rtopic_cursors\x18i \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12G\n" +
-	"\x11recent_rejections\x18j \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x12X\n" +
+	"\x11recent_rejections\x18j \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x120\n" +
+	"\x13migration_sequences\x18\x8e\x01 \x03(\x04R\x12migrationSequences\x12X\n" +
 	"\x14quarantined_requests\x18k \x03(\v2%.reprise.export.v1.QuarantinedRequestR\x13quarantinedRequests\x12\x1b\n" +
 	"\thold_code\x18l \x01(\tR\bholdCode\x12!\n" +
 	"\fhold_message\x18m \x01(\tR\vholdMessage\x12!\n" +

@@ -1056,11 +1056,11 @@ type Effect struct {
 	// MESSAGE on a channel: the number of consumers. Zero means one.
 	Consumers uint32 `protobuf:"varint,9,opt,name=consumers,proto3" json:"consumers,omitempty"`
 	Program   string `protobuf:"bytes,10,opt,name=program,proto3" json:"program,omitempty"`
-	// START: the digest of the deployment on which the child starts if the newest refuses it. Workers leave it empty, and
-	// the home group adds it for the participant.
-	ParentDeployment []byte `protobuf:"bytes,15,opt,name=parent_deployment,json=parentDeployment,proto3" json:"parent_deployment,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// START: the digests of the deployments that are tried in order if the newest refuses the child. Workers leave it
+	// empty, and the home group adds it for the participant.
+	FallbackDeployments [][]byte `protobuf:"bytes,15,rep,name=fallback_deployments,json=fallbackDeployments,proto3" json:"fallback_deployments,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
@@ -1163,9 +1163,9 @@ func (x *Effect) GetProgram() string {
 	return ""
 }
 
-func (x *Effect) GetParentDeployment() []byte {
+func (x *Effect) GetFallbackDeployments() [][]byte {
 	if x != nil {
-		return x.ParentDeployment
+		return x.FallbackDeployments
 	}
 	return nil
 }
@@ -2180,7 +2180,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12D\n" +
 	"\rsent_requests\x18\x04 \x03(\v2\x1f.reprise.program.v1.SentRequestR\fsentRequests\x12 \n" +
 	"\ffollow_up_id\x18\x05 \x01(\tR\n" +
-	"followUpId\"\xea\x02\n" +
+	"followUpId\"\xf0\x02\n" +
 	"\x06Effect\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.reprise.program.v1.EffectKindR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x14\n" +
@@ -2194,8 +2194,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\bduration\x18\b \x01(\x03R\bduration\x12\x1c\n" +
 	"\tconsumers\x18\t \x01(\rR\tconsumers\x12\x18\n" +
 	"\aprogram\x18\n" +
-	" \x01(\tR\aprogram\x12+\n" +
-	"\x11parent_deployment\x18\x0f \x01(\fR\x10parentDeployment\"\x9e\x01\n" +
+	" \x01(\tR\aprogram\x121\n" +
+	"\x14fallback_deployments\x18\x0f \x03(\fR\x13fallbackDeployments\"\x9e\x01\n" +
 	"\n" +
 	"Completion\x12\x1d\n" +
 	"\n" +

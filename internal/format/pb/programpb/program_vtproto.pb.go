@@ -709,12 +709,14 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ParentDeployment) > 0 {
-		i -= len(m.ParentDeployment)
-		copy(dAtA[i:], m.ParentDeployment)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ParentDeployment)))
-		i--
-		dAtA[i] = 0x7a
+	if len(m.FallbackDeployments) > 0 {
+		for iNdEx := len(m.FallbackDeployments) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FallbackDeployments[iNdEx])
+			copy(dAtA[i:], m.FallbackDeployments[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FallbackDeployments[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
 	}
 	if len(m.Program) > 0 {
 		i -= len(m.Program)
@@ -1990,9 +1992,11 @@ func (m *Effect) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.ParentDeployment)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.FallbackDeployments) > 0 {
+		for _, b := range m.FallbackDeployments {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4417,7 +4421,7 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ParentDeployment", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackDeployments", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -4444,10 +4448,8 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ParentDeployment = append(m.ParentDeployment[:0], dAtA[iNdEx:postIndex]...)
-			if m.ParentDeployment == nil {
-				m.ParentDeployment = []byte{}
-			}
+			m.FallbackDeployments = append(m.FallbackDeployments, make([]byte, postIndex-iNdEx))
+			copy(m.FallbackDeployments[len(m.FallbackDeployments)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8847,7 +8849,7 @@ func (m *Effect) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ParentDeployment", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackDeployments", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -8874,7 +8876,7 @@ func (m *Effect) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ParentDeployment = dAtA[iNdEx:postIndex]
+			m.FallbackDeployments = append(m.FallbackDeployments, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
