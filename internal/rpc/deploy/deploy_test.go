@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -51,6 +52,16 @@ func TestRollbackOrdersDeploymentsByFirstActivation(t *testing.T) {
 		if _, err := FindPrevious([]*reprisev1.DeploymentStatus{newest, previous}); (err != nil) != test.isRefused {
 			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
 		}
+	}
+}
+
+// A dry run under format version 3 has given the later release the lower number, and no first activation is stored.
+func TestRollbackWithoutAStoredReleaseOrderNamesTheDeployment(t *testing.T) {
+	later, earlier := newStatus("later", "buy", 2, StateActive), newStatus("earlier", "buy", 1, StateInactive)
+	later.Groups[0].Number, earlier.Groups[0].Number = 1, 2
+	previous, err := FindPrevious([]*reprisev1.DeploymentStatus{later, earlier})
+	if previous != nil || !strings.Contains(err.GetMessage(), "'reprise deployment rollback earlier'") {
+		t.Errorf("the previous deployment is %v with the error %v, expected a refusal with the explicit command", previous, err)
 	}
 }
 

@@ -53,6 +53,16 @@ func BuildBridge(ctx context.Context, directory string, flags ...string) error {
 	return Release(buildinfo.BridgeCommit).Build(ctx, filepath.Join(directory, buildinfo.BridgeName), "cmd/"+buildinfo.BridgeName, flags...)
 }
 
+// RunTests extracts the release into the empty sourceDirectory, and returns the verbose output of the tests that match pattern.
+func (r Release) RunTests(ctx context.Context, sourceDirectory, pattern string, packagePaths ...string) ([]byte, error) {
+	if err := r.extractSource(ctx, sourceDirectory, "."); err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(ctx, "go", append([]string{"test", "-trimpath", "-vet=off", "-v", "-run", pattern}, packagePaths...)...)
+	command.Dir = sourceDirectory
+	return command.CombinedOutput()
+}
+
 func (r Release) extractSource(ctx context.Context, sourceDirectory, packagePath string) error {
 	output, err := runCommand(ctx, "", "git", "rev-parse", "--show-toplevel")
 	if err != nil {
