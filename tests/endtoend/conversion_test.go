@@ -50,6 +50,24 @@ func startEarlierCluster(t *testing.T, release previousrelease.Release, config l
 	return h
 }
 
+// restartWithConverterPrefix runs the bridge on every node. setPrefix takes shell text that precedes the command of later converters.
+func (h conversionHarness) restartWithConverterPrefix() (setPrefix func(string)) {
+	directory := filepath.Dir(h.linkPath)
+	prefixPath, successorPath := filepath.Join(directory, "prefix"), filepath.Join(directory, "successor")
+	const successorFormat = `#!/bin/sh
+executable=%q
+[ "$1" = convert-state ] || exec "$executable" "$@"
+read -r prefix <%q
+eval "$prefix"' "$executable" "$@"'
+`
+	const launcherFormat = "#!/bin/sh\nexport REPRISE_SUCCESSOR=%q\nexec %q \"$@\"\n"
+	h.requireNoError(os.WriteFile(successorPath, fmt.Appendf(nil, successorFormat, filepath.Join(binaryDirectory, "reprise"), prefixPath), 0o700))
+	h.requireNoError(os.Remove(h.linkPath))
+	h.requireNoError(os.WriteFile(h.linkPath, fmt.Appendf(nil, launcherFormat, successorPath, filepath.Join(binaryDirectory, buildinfo.BridgeName)), 0o700))
+	h.restartAllNodes()
+	return func(prefix string) { h.requireNoError(os.WriteFile(prefixPath, []byte(prefix+"\n"), 0o600)) }
+}
+
 // killUpgradeAt kills the command once it has reported step.
 func (h conversionHarness) killUpgradeAt(step string) {
 	h.Helper()

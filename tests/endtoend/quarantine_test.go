@@ -3,6 +3,8 @@ package endtoend
 import (
 	"crypto/rand"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -90,12 +93,13 @@ func TestLostValuesOfFormat3GiveNoWrongResult(t *testing.T) {
 	h.requireQuarantine(slices.Concat(snapshotReaders, logReaders, []string{"in-snapshot"})...)
 	h.requireCommand(false, "reprise quarantine list", "cluster", "status")
 	h.requireCommand(true, "Quarantined: 5", "quarantine", "list")
-	h.requireCommand(true, "reprise quarantine", "tx", "describe", logReaders[0])
+	h.requireCommand(true, "'reprise quarantine release'", "tx", "describe", logReaders[0])
 	h.requireCommand(true, strings.Repeat("x", 200), "tx", "read", "--map", "orders", "in-log")
 	_, err := h.client.Read(h.ctx, client.ReadKey{Map: "orders", Key: "in-snapshot"})
 	h.requireErrorCode(err, client.ErrDataLoss, "in-snapshot")
 
 	h.startTransaction("later", "access", orderAccess{Key: "in-snapshot"})
+	h.waitForWaitDescription("later", `orders["in-snapshot"] is quarantined`)
 	setValue := []string{"quarantine", "set", "--map=orders", "in-snapshot", `--value="right"`}
 	h.requireCommand(false, "holds its lock", setValue...)
 	h.requireCommand(false, "exactly one of value, delete and keep", append(setValue, "--keep")...)
@@ -120,4 +124,39 @@ func TestLostValuesOfFormat3GiveNoWrongResult(t *testing.T) {
 	restored, _ := startRestoredCluster(t, backupDirectory, config)
 	restored.requireQuarantine(slices.Concat(snapshotReaders, logReaders)...)
 	restored.requireCommand(true, strings.Repeat("x", 200), "tx", "read", "--map", "orders", "in-snapshot")
+}
+
+func TestNoListingShowsAQuarantinedCounter(t *testing.T) {
+	t.Parallel()
+	h := startEarlierCluster(t, previousrelease.Version4, localcluster.Config{GroupCount: 1}, "program")
+	filterPath := filepath.Join(t.TempDir(), "quarantinerows")
+	h.requireNoError(exec.CommandContext(h.ctx, "go", "build", "-o", filterPath, "./testdata/quarantinerows").Run())
+	contract := settlement.Contract{Shipper: "damaged", Carrier: "carrier", Escrow: 10}
+	h.depositFunds("damaged", 1000)
+	h.depositFunds("intact", 2000)
+	h.startTransaction("earlier", settlement.SettleProgram, contract)
+	h.waitForWaitDescription("earlier", "proofs")
+	h.restartWithConverterPrefix()(fmt.Sprintf("%q accounts damaged |", filterPath))
+	h.requireCommand(true, "Format version 5 is active", "cluster", "upgrade", "--to=5")
+
+	const refusal = `accounts["damaged"] is quarantined`
+	h.requireCommand(false, refusal, "counter", "reserved", "accounts", "damaged")
+	h.requireCommand(false, refusal, "counter", "reserved", "accounts")
+	h.requireCommand(false, refusal, "counter", "export")
+	h.requireCommand(false, refusal, "tx", "read", "--counter=accounts", "damaged")
+	h.requireCommand(true, "2000", "counter", "reserved", "accounts", "intact")
+	_, err := h.client.ListReservations(h.ctx, &reprisev1.ListReservationsRequest{Counter: "accounts", Keys: []string{"damaged"}})
+	h.requireErrorCode(err, client.ErrDataLoss, refusal)
+	h.startTransaction("later", settlement.SettleProgram, contract)
+	h.waitForWaitDescription("later", refusal)
+	h.requireCommand(true, "has ended", "quarantine", "set", "--counter=accounts", "damaged", "--amount=3000")
+	h.requireCommand(true, "3000", "counter", "reserved", "accounts")
+}
+
+func (h *harness) waitForWaitDescription(id, expectedText string) {
+	h.Helper()
+	h.waitUntil("the description of the wait has "+expectedText, func() bool {
+		description, err := h.client.DescribeTransaction(h.ctx, id)
+		return err == nil && len(description.Waits) == 1 && strings.Contains(description.Waits[0].Description, expectedText)
+	})
 }

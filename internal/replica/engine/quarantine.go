@@ -46,6 +46,12 @@ func (s *State) IsKeyQuarantined(address []byte) bool {
 	return exists
 }
 
+// DescribeQuarantinedKey explains why a read of address fails or waits.
+func DescribeQuarantinedKey(address []byte) string {
+	name, keyParts := keyspace.SplitAddress(address)
+	return fmt.Sprintf("%s%q is quarantined, because an earlier release may have destroyed its value; see 'reprise quarantine list'", name, keyParts)
+}
+
 func (s *State) findQuarantinedKey(address []byte) (number uint64, amount int64, exists bool) {
 	if s.quarantinedKeys.GetCount() == 0 {
 		return 0, 0, false

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -209,9 +208,7 @@ func (s *Server) continueWait(session *readSession) {
 // loadValues samples once the values are cached. A later sample is as valid, since it comes with a later clock.
 func (s *Server) loadValues(session *readSession) {
 	if address := s.findQuarantinedKey(session); address != nil {
-		name, keyParts := keyspace.SplitAddress(address)
-		failure := fmt.Sprintf("an earlier release may have destroyed the value of %s%q; see 'reprise quarantine list'", name, keyParts)
-		s.closeSession(session, &peerpb.ReadReply{Failure: failure, IsFinal: true, IsDataLoss: true})
+		s.closeSession(session, &peerpb.ReadReply{Failure: engine.DescribeQuarantinedKey(address), IsFinal: true, IsDataLoss: true})
 		return
 	}
 	session.phase = readLoading
