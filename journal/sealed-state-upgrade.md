@@ -18,7 +18,7 @@ the exporter's logical rows. The price is one pause of the whole cluster. [upgra
 | A node that missed the seal | It rebuilds itself like an empty disk. | Serving it the old log, as the design study proposed: a converted peer would have to keep and send the old format. |
 | The topology file | The bridge reads the same file, and ignores unknown fields. | A rewritten copy, which SIGHUP would have to keep current |
 | The rows of a data directory | Piped from the bridge's memory to the converter | A file, which costs time and disk space in the pause |
-| A trial conversion | None. A failure before the commit aborts the upgrade. Free disk space is not checked ahead. | Converting twice |
+| A trial conversion | None. A failure before the commit aborts the upgrade. Free disk space is checked against the state in memory, a lower bound: the bridge does not report the size of its data store, and the whole directory, with its history, would refuse disks that suffice. | Converting twice |
 | Possibly damaged data of version 3 | Every group is held until none has a suspect key, or until the conversion quarantines them. | Extending the repair, which cannot know what was read |
 
 ## Measurements

@@ -81,9 +81,13 @@ func (c *Cluster) runAttempt(ctx context.Context) error {
 		return err
 	}
 	latest := nodes.findLatestAttempt()
-	c.attempt = latest.Attempt
-	if latest.Phase != phaseSealed {
-		c.attempt++
+	if latest.Phase == phaseSealed {
+		c.attempt = latest.Attempt
+	} else {
+		if err := c.checkDiskSpace(ctx); err != nil {
+			return err
+		}
+		c.attempt = latest.Attempt + 1
 		if err := c.drainAndSeal(ctx); err != nil {
 			return err
 		}
