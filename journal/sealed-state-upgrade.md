@@ -19,6 +19,7 @@ the exporter's logical rows. The price is one pause of the whole cluster. [upgra
 | The topology file | The bridge reads the same file, and ignores unknown fields. | A rewritten copy, which SIGHUP would have to keep current |
 | The rows of a data directory | Piped from the bridge's memory to the converter | A file, which costs time and disk space in the pause |
 | A trial conversion | None. A failure before the commit aborts the upgrade. Free disk space is checked against the state in memory, a lower bound: the bridge does not report the size of its data store, and the whole directory, with its history, would refuse disks that suffice. | Converting twice |
+| Timers in the pause | The log time jumps afterwards, so every waiter whose lock timeout ended in the pause aborted, although only the pause had stopped the holder. The converter gives lock waiters monotonic timers. Other timers mean real time, and fire as after an outage. | The timer clock of a restore, which needs one logged resumption for all groups, and makes every timer late |
 | Possibly damaged data of version 3 | Every group is held until none has a suspect key, or until the conversion quarantines them. | Extending the repair, which cannot know what was read |
 
 ## Measurements

@@ -66,7 +66,7 @@ func ConvertState(ctx context.Context, rows *os.File, group int, topologyPath, d
 	return replica.ImportState(replica.Config{
 		ClusterID: cluster.ClusterID,
 		Self:      platform.NodeID{Group: group}, GroupCount: len(cluster.Groups), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,
-	}, exportfile.BindSource(rows), filepath.Join(directory, convertedStateName))
+	}, exportfile.BindSource(rows), filepath.Join(directory, convertedStateName), true)
 }
 
 // readUpgradeCommit returns nil if dataDirectory has no intact commitFile. The bridge then asks the cluster again.

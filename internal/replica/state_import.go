@@ -10,8 +10,9 @@ import (
 )
 
 // ImportState converts the batches of an export into the files of a snapshot, which it stores durably in stateDirectory. The state
-// depends only on them and on config.ClusterID. Otherwise it uses config as LoadCheckpoint does.
-func ImportState(config Config, readBatches func(add func(*exportpb.Batch) error) error, stateDirectory string) (stateHash uint64, err error) {
+// depends only on them and on config.ClusterID. Otherwise it uses config as LoadCheckpoint does. isPaused means that the
+// batches are from a running cluster, and not from a backup.
+func ImportState(config Config, readBatches func(add func(*exportpb.Batch) error) error, stateDirectory string, isPaused bool) (stateHash uint64, err error) {
 	loader := newStateLoader(config)
 	machine, err := loader.loadState("")
 	if err != nil {
@@ -29,6 +30,9 @@ func ImportState(config Config, readBatches func(add func(*exportpb.Batch) error
 	})
 	if err != nil {
 		return 0, err
+	}
+	if isPaused {
+		machine.state.ExcludePauseFromLockTimeouts()
 	}
 	if err := disk.MakeDirectoriesDurably(config.FileSystem, stateDirectory); err != nil {
 		return 0, err

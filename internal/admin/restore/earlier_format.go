@@ -56,7 +56,7 @@ func (s *Source) readExportedHistory(group int, visit func([]byte) error) error 
 func (s *Source) importState(config replica.Config, stateDirectory string) error {
 	config.ClusterID = s.ClusterID
 	return s.readRows(config.Self.Group, func(rows io.Reader) error {
-		_, err := replica.ImportState(config, exportfile.BindSource(rows), stateDirectory)
+		_, err := replica.ImportState(config, exportfile.BindSource(rows), stateDirectory, false)
 		return err
 	})
 }

@@ -60,7 +60,7 @@ func BenchmarkImportState(b *testing.B) {
 	}))
 	for b.Loop() {
 		config := replica.Config{GroupCount: 1, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: b.TempDir()}
-		_, err := replica.ImportState(config, exportfile.BindSource(bytes.NewReader(rows.Bytes())), filepath.Join(config.Directory, "state"))
+		_, err := replica.ImportState(config, exportfile.BindSource(bytes.NewReader(rows.Bytes())), filepath.Join(config.Directory, "state"), false)
 		testkit.RequireNoError(b, err)
 	}
 }
