@@ -11,17 +11,21 @@ import (
 // proves that the ID belongs to another write; a cancellation may also end in FAILED_PRECONDITION, which proves that
 // no attempt has aborted or can abort the transaction. Any other refusal says nothing about the earlier attempt.
 type WriteFailures struct {
-	mayHaveApplied                bool
-	causedAbort                   bool
-	wasPending, beganCancellation bool
-	lastErr                       *request.Error
+	mayHaveApplied    bool
+	causedAbort       bool
+	beganCancellation bool
+	lastErr           *request.Error
+	// pendingErr is the latest answer that the cancellation is pending. Later failures do not change that fact.
+	pendingErr *request.Error
 }
 
 // RecordFailure records that an attempt failed with err.
 func (f *WriteFailures) RecordFailure(err *request.Error) {
 	f.mayHaveApplied = f.mayHaveApplied || !err.Code.IsRefusal()
 	f.causedAbort = f.causedAbort || err.CausedAbort
-	f.wasPending = f.wasPending || err.IsCancellationPending
+	if err.IsCancellationPending {
+		f.pendingErr = err
+	}
 	f.beganCancellation = f.beganCancellation || err.BeganCancellation
 	f.lastErr = err
 }
@@ -40,8 +44,10 @@ func (f *WriteFailures) GetFinalError(kind request.WriteKind, group int) *reques
 	case f.mayHaveApplied:
 		err := request.NewError(request.OutcomeUnknown,
 			"the write may have taken effect in group %d; retry with the same ID: %s", group, f.lastErr.Message)
-		err.CausedAbort, err.IsCancellationPending = f.causedAbort, f.wasPending && !f.causedAbort
-		err.BeganCancellation = err.IsCancellationPending && f.beganCancellation
+		err.CausedAbort, err.IsCancellationPending = f.causedAbort, f.pendingErr != nil && !f.causedAbort
+		if err.IsCancellationPending {
+			err.Message, err.BeganCancellation = f.pendingErr.Message, f.beganCancellation
+		}
 		return err
 	case f.lastErr == nil:
 		return request.NewError(request.Unavailable, "the write was not sent to group %d", group)
