@@ -44,6 +44,13 @@ func (c *Client) ReleaseEndpoint(ctx context.Context, endpoint string, processed
 	})
 }
 
+// BookRequests is [Client.ReleaseEndpoint], except that it keeps the hold and sends nothing.
+func (c *Client) BookRequests(ctx context.Context, endpoint string, processed []ProcessedRequest) (ReleaseResult, error) {
+	return runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (ReleaseResult, error) {
+		return reconcile.Book(ctx, cluster, endpoint, processed)
+	})
+}
+
 // ResumeRestore starts the timers of a restored cluster. It fails with [ErrFailedPrecondition] while a held request is in
 // doubt. Repeating the call is safe.
 func (c *Client) ResumeRestore(ctx context.Context) error {

@@ -79,6 +79,7 @@ type releaseOutput struct {
 func newRestoreReleaseCommand() *cobra.Command {
 	var flags clusterFlags
 	var listPath string
+	var booksOnly bool
 	command := &cobra.Command{
 		Use:   "release ENDPOINT --processed FILE",
 		Short: "Book the requests that the source cluster made to an endpoint, and send the others",
@@ -98,7 +99,11 @@ nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true an
 				return fmt.Errorf("--processed %s: %w", listPath, err)
 			}
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-				result, err := cluster.ReleaseEndpoint(ctx, arguments[0], processed)
+				applyList := cluster.ReleaseEndpoint
+				if booksOnly {
+					applyList = cluster.BookRequests
+				}
+				result, err := applyList(ctx, arguments[0], processed)
 				if err != nil {
 					fmt.Fprintf(command.ErrOrStderr(), "Booked %d replies and sent %d requests.\n", result.BookedCount, result.SentCount)
 					return errors.Join(err, printJSONLines(command, result.Orphans))
@@ -108,6 +113,10 @@ nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true an
 				}
 				if flags.printsJSON {
 					return printJSON(command, releaseOutput{result.BookedCount, result.SentCount, len(result.Held)})
+				}
+				if booksOnly && !result.WasReleased {
+					fmt.Fprintf(command.OutOrStdout(), "Booked %d replies; %s stays held.\n", result.BookedCount, arguments[0])
+					return nil
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Released %s: booked %d replies and sent %d requests.\n", arguments[0], result.BookedCount, result.SentCount)
 				if len(result.Held) > 0 {
@@ -119,6 +128,7 @@ nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true an
 	}
 	flags.registerFlags(command.Flags(), defaultReleaseTimeout)
 	command.Flags().StringVar(&listPath, "processed", "", "the `FILE` with the requests that the service has processed")
+	command.Flags().BoolVar(&booksOnly, "book-only", false, "book the replies and report the orphans, but keep the hold and send nothing")
 	cobra.CheckErr(command.MarkFlagRequired("processed"))
 	return command
 }

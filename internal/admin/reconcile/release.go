@@ -31,14 +31,23 @@ type Result struct {
 
 type release struct {
 	Result
-	cluster  Cluster
-	endpoint string
+	cluster   Cluster
+	endpoint  string
+	keepsHold bool
 }
 
 // Release books the replies of the processed requests. Unless orphans remain, it then ends the hold of endpoint and sends
 // the other held requests. The Result is valid also after an error.
 func Release(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest) (Result, error) {
 	r := &release{cluster: cluster, endpoint: endpoint}
+	err := r.runSteps(ctx, processed)
+	return r.Result, err
+}
+
+// Book is Release, except that it keeps the hold and sends nothing. A transaction that the source has aborted then waits
+// after its last processed request, where Terminate can end it even if it refuses a cancellation.
+func Book(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest) (Result, error) {
+	r := &release{cluster: cluster, endpoint: endpoint, keepsHold: true}
 	err := r.runSteps(ctx, processed)
 	return r.Result, err
 }
@@ -72,7 +81,7 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 		}
 	}
 	// Every group must know the dismissed requests before the first one ends the hold.
-	if err := r.recordOrphans(ctx, final.dismissed); err != nil {
+	if err := r.recordOrphans(ctx, final.dismissed); err != nil || r.keepsHold {
 		return err
 	}
 	if isHeld {
