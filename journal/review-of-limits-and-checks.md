@@ -5,7 +5,7 @@ No person has checked these verdicts.
 
 ## Known issues that became limits
 
-Each argument holds, and a test asserts the value, unless the last column says otherwise. Tests marked B exist only in the bridge's commit, so CI does not run them.
+Each argument holds, and a test asserts the value, unless the last column says otherwise. Tests marked B exist only in the bridge's commit. CI ran none of them before the review.
 
 | Former issue | Test, without its prefix | Manual | Remark |
 |---|---|---|---|
@@ -40,7 +40,7 @@ The deleted tests concern deleted mechanisms, or have successors. These checks a
 
 | Check | Accepts | The rule requires |
 |---|---|---|
-| Promise check, `checkStateHashes` | Any hashes during a conversion | One hash per index and format |
+| Promise check, `checkStateHashes` | Any hashes during a conversion | One hash per index and format. This is corrected. |
 | Simulator, `checkCommit` and `checkDeadlines` | A passed deadline after any claim with effects | That such a request was unresolved at an explicit deadline |
 | Simulator, `checkAbort` | A panic without an attested completion after any such claim | That the panic first held the transaction |
 | Simulator, `mayHaveDisabledCancellation` | The refusal of a `Cancel` of any finished script that contains the instruction | That the script reached it |
@@ -57,3 +57,6 @@ Random client programs on real processes found three wrong answers, none of whic
 - After 60 s of downtime, `Until` fired 29 s late, because its time was compared with the lagging timer clock. Each owner now converts it.
   Converting it in the home group would end waits early if that group hears of the resumption late.
 - `Until` missed a timely message that an abort had returned before the wait. The reference model had the same rule, so the comparison passed.
+
+Restore drills showed that a backup cannot reveal the source's later aborts. Repeating them as cancellations is not enough, because a booked payment makes those fail.
+`restore release --book-only` therefore stops between booking and sending, where `Terminate` can end such a transaction. Two related known issues remain.
