@@ -2,9 +2,10 @@ GO ?= go
 # Only the command line sets these, not an unrelated environment variable.
 VERSION :=
 SOAK_FLAGS :=
+PACKAGE_DIRECTORY := bin/packages
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build bridge demo dist test test-race promise-check soak lint lint-go lint-shell lint-typescript generate clean
+.PHONY: build bridge clients demo dist test test-race promise-check soak lint lint-go lint-python lint-shell lint-typescript generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -12,6 +13,12 @@ build:
 # Builds bin/reprise-format4, which opens the data of earlier releases. See docs/upgrade.md.
 bridge:
 	$(GO) run ./internal/distribution -bridge bin
+
+# Builds the packages of the Python and TypeScript clients. See docs/clients.md.
+clients: bin/python/installed node_modules/.package-lock.json
+	bin/python/bin/python -m pip wheel --quiet --no-index --no-deps --no-build-isolation --wheel-dir '$(PACKAGE_DIRECTORY)' clients/python
+	npm run --silent build:client
+	npm pack --silent --workspace clients/typescript --pack-destination '$(PACKAGE_DIRECTORY)'
 
 demo: build
 	bin/freight demo
@@ -55,7 +62,7 @@ soak: build
 	$(GO) build -o bin/freight-next-version ./internal/freight/soak/nextversion
 	bin/freight soak --deploy bin/freight-next-version --out bin/soak-$$(date +%Y%m%d-%H%M%S) $(SOAK_FLAGS)
 
-lint: lint-go lint-shell lint-typescript
+lint: lint-go lint-python lint-shell lint-typescript
 
 lint-go:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
@@ -72,10 +79,27 @@ lint-shell:
 # Each directory of TypeScript or JavaScript has a tsconfig.json that extends tsconfig.base.json. `npm run format` fixes the layout.
 lint-typescript: node_modules/.package-lock.json
 	node_modules/.bin/biome ci --error-on-warnings
+	node_modules/.bin/tsc --project clients/typescript
 	for project in $(call find_sources,tsconfig.json); do node_modules/.bin/tsc --noEmit --project $$project || exit 1; done
 
 node_modules/.package-lock.json: package.json package-lock.json
 	npm ci
+
+# `bin/python/bin/ruff format clients/python` fixes the layout.
+lint-python: bin/python/installed
+	bin/python/bin/ruff format --no-cache --check clients/python
+	bin/python/bin/ruff check --no-cache clients/python
+	cd clients/python && ../../bin/python/bin/python -m mypy --cache-dir ../../bin/mypy-cache
+
+# Installs the Python tools with micromamba if it is on PATH, and otherwise with pip.
+bin/python/installed: clients/python/requirements-dev.txt
+	rm -rf bin/python
+	if command -v micromamba >/dev/null; then \
+		micromamba create --quiet --yes --prefix '$(CURDIR)/bin/python' --channel conda-forge python=3.11 pip $$(cat $<); \
+	else \
+		python3 -m venv bin/python && bin/python/bin/python -m pip install --quiet --requirement $<; \
+	fi
+	touch $@
 
 # The generated code is committed. Run this after changing a file under proto/.
 generate:
@@ -83,4 +107,4 @@ generate:
 	$(TOOL) buf generate
 
 clean:
-	rm -rf bin dist node_modules
+	rm -rf bin dist node_modules clients/typescript/dist

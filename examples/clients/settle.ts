@@ -1,7 +1,6 @@
 // Settles one freight contract. docs/clients.md describes the argument and the environment variables.
 
-import { readFileSync } from "node:fs";
-import { Client } from "./client.js";
+import { Client } from "@gendry-freight/reprise-client";
 
 /** 2^53 + 1, the smallest integer that a JavaScript number cannot hold. */
 const DEPOSIT_AMOUNT = 9_007_199_254_740_993n;
@@ -30,7 +29,8 @@ async function settleContract(client: Client, contractId: string): Promise<void>
   await client.sendMessage({ id: `proof-${contractId}`, name: "proofs", key: contractId, sender: carrier });
   const receipt = await waitForResult<{ payout: bigint }>(client, contractId);
 
-  const [shipperBalance, carrierBalance] = await client.readCounters("accounts", [shipper, carrier]);
+  const snapshot = await client.readSnapshot([shipper, carrier].map((key) => ({ counter: "accounts", key })));
+  const [shipperBalance, carrierBalance] = snapshot.values;
   console.log(`payout: ${receipt.payout}\n${shipper}: ${shipperBalance}\n${carrier}: ${carrierBalance}`);
 }
 
@@ -39,13 +39,7 @@ try {
   if (!contractId || otherArguments.length > 0) {
     throw new Error("expected one argument, CONTRACT_ID");
   }
-  const { REPRISE_URL, REPRISE_CA, REPRISE_TOKEN } = process.env;
-  const client = new Client({
-    baseUrl: REPRISE_URL || "http://127.0.0.1:7400",
-    caCertificate: REPRISE_CA ? readFileSync(REPRISE_CA, "utf8") : undefined,
-    token: REPRISE_TOKEN?.trim(),
-  });
-  await settleContract(client, contractId);
+  await settleContract(Client.fromEnvironment(), contractId);
 } catch (error) {
   console.error(`settle: ${error instanceof Error ? error.message : error}`);
   process.exitCode = 1;

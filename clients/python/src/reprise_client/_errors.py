@@ -1,0 +1,75 @@
+"""Errors, and the rules that combine the errors of a write's attempts."""
+
+from typing import Any, Literal, get_args
+
+ErrorCode = Literal[
+    "invalid_argument",
+    "unauthenticated",
+    "permission_denied",
+    "not_found",
+    "failed_precondition",
+    "conflict",
+    "already_used",
+    "data_loss",
+    "unavailable",
+    "overloaded",
+    "outcome_unknown",
+    "internal",
+]
+
+# These codes prove that an attempt had no effect. A code of a later release does not.
+REFUSAL_CODES = frozenset(get_args(ErrorCode)) - {"outcome_unknown", "internal"}
+
+
+class RepriseError(Exception):
+    """The failure of a call. A write had no effect unless `code` is "outcome_unknown".
+
+    `is_cancellation_pending` means that a cancellation is durable, and that the cluster decides it without a further call.
+    """
+
+    def __init__(self, code: ErrorCode, message: str, is_cancellation_pending: bool = False) -> None:
+        super().__init__(code, message)
+        self.code: ErrorCode = code
+        self.message = message
+        self.is_cancellation_pending = is_cancellation_pending
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class RequestTooLargeError(RepriseError):
+    """The response had the HTTP status 413."""
+
+
+class WriteAttempts:
+    """Summarizes the attempts of one write.
+
+    Invariant: once an attempt may have taken effect, the write ends in success, in "outcome_unknown", or in an error that
+    holds for every attempt. Any other refusal covers only its own attempt.
+    """
+
+    def __init__(self, is_abort: bool) -> None:
+        self._is_abort = is_abort
+        self._may_have_applied = self._caused_abort = self._was_pending = self._began_cancellation = False
+
+    def record_failure(self, error: RepriseError) -> None:
+        self._may_have_applied |= error.code not in REFUSAL_CODES
+
+    def check_result(self, result: dict[str, Any]) -> None:
+        """Raises the error in `result`, if there is one, and records its flags."""
+        if error := result.get("error"):
+            self._caused_abort |= error.get("caused_abort", False)
+            self._was_pending |= error.get("cancellation_pending", False)
+            self._began_cancellation |= error.get("began_cancellation", False)
+            raise RepriseError(error["code"], error.get("message", ""))
+
+    def is_duplicate(self, result: dict[str, Any]) -> bool:
+        """A cancellation is no duplicate if one of its own attempts has aborted the transaction."""
+        return result["duplicate"] and not self._caused_abort and not (self._began_cancellation and result.get("was_cancelled"))
+
+    def get_final_error(self, last_error: RepriseError) -> RepriseError:
+        code = last_error.code
+        if not self._may_have_applied or code in ("conflict", "already_used") or (self._is_abort and code == "failed_precondition"):
+            return last_error
+        message = f"the write may have taken effect; retry with the same ID: {last_error.message}"
+        return RepriseError("outcome_unknown", message, self._was_pending and not self._caused_abort)

@@ -1,0 +1,169 @@
+"""tests/clients runs these tests with the installed package, and provides the cluster, its proxy and the bank."""
+
+import asyncio
+import math
+import os
+import unittest
+from collections.abc import Awaitable
+from contextlib import aclosing
+from typing import Any
+
+import aiohttp
+
+from reprise_client import Client, CounterChange, CounterKey, ErrorCode, MapKey, RepriseError, Transaction, WriteResult
+
+MAX_INT64 = 2**63 - 1
+
+
+async def call_bank(method: str, path: str) -> str:
+    async with aiohttp.request(method, os.environ["BANK_URL"] + path) as response:
+        return await response.text()
+
+
+class ClientTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        asyncio.get_running_loop().set_debug(False)
+        self.client = await self.enterAsyncContext(Client.from_environment())
+
+    def create_client(self, **options: Any) -> Client:
+        defaults: dict[str, Any] = {
+            "url": os.environ["NODE_URL"],
+            "ca_file": os.environ["REPRISE_CA"],
+            "token": lambda: os.environ["REPRISE_TOKEN"],
+        }
+        client = Client(**(defaults | options))
+        self.addAsyncCleanup(client.close)
+        return client
+
+    def create_faulty_client(self, fault: str) -> Client:
+        return self.create_client(url=f"{os.environ['REPRISE_URL']}/{fault}")
+
+    async def require_error(self, call: Awaitable[object], expected_code: ErrorCode) -> RepriseError:
+        with self.assertRaises(RepriseError) as caught:
+            await call
+        self.assertEqual(caught.exception.code, expected_code, caught.exception)
+        return caught.exception
+
+    async def wait_for_result(self, id: str) -> Any:
+        outcome = await self.client.wait_for_outcome(id)
+        self.assertEqual(outcome.status, "committed", outcome)
+        return outcome.result
+
+    async def test_keeps_values_exact_on_a_node_with_tls(self) -> None:
+        direct = self.create_client(token=f"\ufeff{os.environ['REPRISE_TOKEN']}\r\n")
+        id, record = "py-exact", {"amount": MAX_INT64, "text": 'é"\n😀'}
+        await direct.start_transaction(id, "store", record)
+        self.assertEqual(await self.wait_for_result(id), record)
+        snapshot = await direct.read_snapshot([CounterKey("accounts", id), MapKey("records", id), MapKey("records", "")])
+        self.assertEqual(snapshot.amounts, {CounterKey("accounts", id): MAX_INT64})
+        self.assertEqual(snapshot.entries, {MapKey("records", id): record})
+        self.assertEqual(await direct.start_transaction(id, "store", record), WriteResult(duplicate=True, expired=False))
+        await self.require_error(direct.start_transaction(id, "store", record | {"amount": MAX_INT64 - 1}), "conflict")
+
+    async def test_reports_refusals(self) -> None:
+        id = "py-refused"
+        await self.require_error(self.create_client(token="wrong").start_transaction(id, "store"), "unauthenticated")
+        await self.require_error(self.create_client(ca_file=None).start_transaction(id, "store"), "unauthenticated")
+        unreachable = self.create_client(url=os.environ["UNUSED_URL"], token=["token"].pop)
+        # The token function fails in the retry. The refused connection before it must not make the outcome unknown.
+        await self.require_error(unreachable.start_transaction(id, "store"), "unauthenticated")
+        await self.require_error(self.create_client(url=os.environ["UNUSED_URL"], timeout_ms=200).wait_for_outcome(id), "unavailable")
+        for record in ({"amount": math.nan}, {"text": "\ud800"}, {"text": b""}):
+            await self.require_error(self.client.start_transaction(id, "store", record), "invalid_argument")
+        with self.assertRaisesRegex(RepriseError, "require https"):
+            self.create_client(url=os.environ["NODE_URL"].replace("https", "http"))
+        await self.require_error(self.client.wait_for_outcome(id), "not_found")
+        await self.require_error(self.client.cancel_transaction(id), "not_found")
+
+    async def test_delivers_messages_to_more_waits_than_long_polls(self) -> None:
+        ids = [f"py-waiter-{index}" for index in range(50)]
+        await asyncio.gather(*(self.client.start_transaction(id, "receive", "py") for id in [*ids, "py-receiver"]))
+        self.assertEqual((await self.client.wait_for_outcome("py-receiver", timeout_ms=50)).status, "open")
+        results = asyncio.gather(*map(self.wait_for_result, ids))
+        await self.client.send_message("m", "amounts", "py-receiver", -MAX_INT64 - 1)
+        await self.require_error(self.client.wait_for_outcome("py-unknown"), "not_found")
+        self.assertEqual(await self.wait_for_result("py-receiver"), -MAX_INT64 - 1)
+        await self.client.publish_message("m", "prices", ("py", "fuel"), 7, attributes={"grade": "a"})
+        self.assertEqual(await results, [7] * len(ids))
+
+    async def test_splits_a_refused_batch(self) -> None:
+        limited = self.create_faulty_client("limit-size")
+        ids = [f"py-split-{index}" for index in range(40)]
+        await asyncio.gather(
+            *(limited.start_transaction(id, "store", {"text": "é" * 500}) for id in ids),
+            self.require_error(limited.start_transaction("py-large", "store", {"text": "x" * 9000}), "invalid_argument"),
+        )
+        await asyncio.gather(*map(self.wait_for_result, ids))
+        invalid_lookup = self.require_error(self.client.lookup_transaction(""), "invalid_argument")
+        transaction, _ = await asyncio.gather(self.client.lookup_transaction("py-large"), invalid_lookup)
+        self.assertEqual(transaction.status, "not_found")
+
+    async def test_retries_after_a_lost_response(self) -> None:
+        lossy = self.create_faulty_client("lose-response")
+        self.assertTrue((await lossy.start_transaction("py-lost", "store", {"amount": 5})).duplicate)
+        await self.require_error(lossy.start_transaction("py-lost", "store", {"amount": 6}), "conflict")
+
+    async def test_keeps_an_unknown_outcome_unknown(self) -> None:
+        await self.require_error(self.create_faulty_client("refuse-retry").start_transaction("py-retry", "store"), "outcome_unknown")
+        await self.wait_for_result("py-retry")
+        stalled = self.create_faulty_client("withhold-response")
+        await self.require_error(stalled.start_transaction("py-timeout", "store", timeout_ms=1000), "outcome_unknown")
+        start = asyncio.create_task(stalled.start_transaction("py-closed", "store"))
+        while (await self.client.lookup_transaction("py-closed")).status == "not_found":
+            pass
+        await stalled.close()
+        await self.require_error(start, "outcome_unknown")
+        await self.require_error(stalled.start_transaction("py-unsent", "store"), "unavailable")
+
+    async def test_cancels_a_waiting_transaction(self) -> None:
+        id = "py-cancelled"
+        await self.client.start_transaction(id, "receive", "unused")
+        await self.client.cancel_transaction(id)
+        self.assertEqual((await self.client.wait_for_outcome(id)).error_code, "cancelled")
+        self.assertTrue((await self.client.cancel_transaction(id)).duplicate)
+
+    async def test_reports_a_pending_cancellation_its_refusal_and_the_sent_request(self) -> None:
+        id = "py-payment"
+        await self.client.start_transaction(id, "pay")
+        idempotency_key = await call_bank("GET", f"/keys/{id}")
+        # A node reports a pending cancellation after 5 s, and later on an overloaded machine.
+        is_pending, timeout_ms = False, 7000
+        while not is_pending:
+            error = await self.require_error(self.client.cancel_transaction(id, timeout_ms=timeout_ms), "outcome_unknown")
+            is_pending, timeout_ms = error.is_cancellation_pending, 2 * timeout_ms
+        self.assertTrue((await self.client.lookup_transaction(id)).cancellation_pending)
+        await call_bank("POST", f"/replies/{id}")
+        await self.require_error(self.create_faulty_client("lose-response").cancel_transaction(id), "failed_precondition")
+        await self.client.terminate_transaction(id)
+        outcome = await self.client.wait_for_outcome(id)
+        self.assertEqual(outcome.error_code, "terminated")
+        self.assertEqual([(request.endpoint, request.idempotency_key) for request in outcome.sent_requests], [("bank", idempotency_key)])
+
+    async def test_resumes_the_stream_after_each_batch(self) -> None:
+        outcomes: list[Transaction] = []
+
+        async def read_batch(cursors: list[int]) -> list[int]:
+            async with aclosing(self.client.stream_outcomes(cursors=cursors, from_latest=not cursors, include_audit=True)) as batches:
+                while True:
+                    batch = await anext(batches)
+                    matches = [outcome for outcome in batch.transactions if outcome.id.startswith("py-streamed")]
+                    outcomes.extend(matches)
+                    if matches or not cursors:
+                        return batch.cursors
+
+        cursors = await read_batch([])
+        ids = [f"py-streamed-{index}" for index in range(8)]
+        await asyncio.gather(*(self.client.start_transaction(id, "store", {"amount": MAX_INT64}) for id in ids))
+        await asyncio.gather(*map(self.wait_for_result, ids))
+        while len(outcomes) < len(ids):
+            cursors = await read_batch(cursors)
+        self.assertEqual(sorted(outcome.id for outcome in outcomes), ids)
+        self.assertEqual({outcome.group for outcome in outcomes}, {0, 1})
+        assert outcomes[0].audit
+        self.assertEqual(outcomes[0].audit.counter_changes, [CounterChange("accounts", outcomes[0].id, MAX_INT64)])
+        await self.require_error(read_batch([0]), "invalid_argument")
+        await self.require_error(read_batch([0, MAX_INT64]), "failed_precondition")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,5 @@
+// A Node.js client for Reprise. See docs/clients.md.
+
+export { Client } from "./client.js";
+export { type ErrorCode, RepriseError } from "./errors.js";
+export type * from "./types.js";
