@@ -39,6 +39,8 @@ type Options struct {
 	SegmentBytes int64
 	// AddressHashBits is that of replica.Config.
 	AddressHashBits int
+	// MemoryBytes is that of replica.Config.
+	MemoryBytes int
 	// WorkBudget, unless zero, replaces the engine's bound on the work of one entry.
 	WorkBudget int
 	// HasProtocol1Programs makes the first deployments report the worker protocol of the first release.

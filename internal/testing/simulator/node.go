@@ -83,7 +83,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		SegmentBytes:     c.options.SegmentBytes,
 		DataCacheBytes:   n.getDataCacheBytes(),
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
-		AddressHashBits: c.options.AddressHashBits,
+		AddressHashBits: c.options.AddressHashBits, MemoryBytes: c.options.MemoryBytes,
 	})
 	if err != nil {
 		c.logEvent("replica does not open", "node", n.ID, "error", err)

@@ -21,6 +21,10 @@ type abortState struct {
 	// hasClaim is set once a request with effects was claimed, and processedKeys lists those that took effect.
 	hasClaim      bool
 	processedKeys []string
+	// hasRequestAtDeadline is set with isOverdue if such a request was then unresolved or may have been processed.
+	isOverdue, hasRequestAtDeadline bool
+	// hasHeldPanic is the result of isHeldPanic for the last step.
+	hasHeldPanic bool
 	// followUp is the transaction that the abort has started.
 	followUp *transaction
 }

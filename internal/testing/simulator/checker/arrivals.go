@@ -24,6 +24,17 @@ func (o *issuedOperation) getArrival(owner int) (arrival, bool) {
 	return found, exists
 }
 
+// getFirstArrival is getArrival for the request that preceded all rejections of the wait, and has set its timeout.
+func (o *issuedOperation) getFirstArrival(owner int) (arrival, bool) {
+	if rejected := o.findRejected(); rejected != nil {
+		return rejected.getFirstArrival(owner)
+	}
+	if first, exists := o.firstArrivals[owner]; exists {
+		return first, true
+	}
+	return o.getArrival(owner)
+}
+
 // noteArrivals is called before the group applies chunks.
 func (c *Checker) noteArrivals(g *groupLog, chunks []*enginepb.Chunk, start timerStart) {
 	appliedCounts := make([]uint64, len(c.groups))
@@ -66,9 +77,12 @@ func (c *Checker) noteArrival(home *groupLog, owner int, request *enginepb.Group
 			wait.Id, t.id, owner, request.Timeout, maxTimeout)
 	}
 	if wait.arrivals == nil {
-		wait.arrivals = map[int]arrival{}
+		wait.arrivals, wait.firstArrivals = map[int]arrival{}, map[int]arrival{}
 	}
 	wait.arrivals[owner] = arrival{start, request.Timeout, start.logTime + request.Timeout}
+	if _, hasArrived := wait.firstArrivals[owner]; !hasArrived {
+		wait.firstArrivals[owner] = wait.arrivals[owner]
+	}
 	wait.requestEntry, wait.lockWait = c.entryCount, lockWait{}
 }
 

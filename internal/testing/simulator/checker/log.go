@@ -248,6 +248,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	now := max(entry.Time, g.state.GetTime())
 	g.time = logTime{now, g.time.monotonic + entry.ElapsedTime}
 	c.markOverdueLockWaits(g)
+	c.markOverdueTransactions(g)
 	timerStart := c.newTimerStart(entry, g.time)
 	c.noteArrivals(g, entry.Chunks, timerStart)
 	for _, start := range entry.Starts {
@@ -260,7 +261,9 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 		if step.StartPosition != 0 {
 			c.addOperations(c.transactions[entry.Starts[step.StartPosition-1].Id], step, timerStart)
 		} else if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.Ending == nil {
-			c.addOperations(c.transactions[stored.Id], step, timerStart)
+			t := c.transactions[stored.Id]
+			c.addOperations(t, step, timerStart)
+			t.hasHeldPanic = t.isHeldPanic(stored, entry, step)
 		} else {
 			c.countEvent("voided step")
 		}

@@ -31,6 +31,8 @@ type issuedOperation struct {
 	// issueTime is the time of the first of those entries, and arrivals is keyed by the other groups that own its keys.
 	issueTime int64
 	arrivals  map[int]arrival
+	// firstArrivals omits the requests that follow a rejection.
+	firstArrivals map[int]arrival
 	lockWait
 }
 
@@ -50,6 +52,7 @@ func (c *Checker) addOperations(t *transaction, step *enginepb.Step, start timer
 	for _, issued := range t.operations {
 		issued.isCancelled = issued.isCancelled || slices.Contains(progress.CancelledOperations, issued.Id)
 	}
+	t.hasLoggedDisabling = t.hasLoggedDisabling || progress.CancellationDisabled
 	c.addAttemptedStarts(progress.Completion)
 }
 

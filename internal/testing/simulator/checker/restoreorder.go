@@ -45,7 +45,7 @@ func (c *Checker) checkOrderAfterRestore(r *restoredCluster) {
 		}
 	}
 	for _, wait := range waits {
-		c.checkRestoredAnswer(r.findOpen(wait.transaction), wait)
+		c.checkRestoredAnswer(wait.transaction.findOpen(r.states[wait.transaction.home]), wait)
 	}
 }
 
@@ -53,31 +53,26 @@ func (c *Checker) checkOrderAfterRestore(r *restoredCluster) {
 func (c *Checker) listTimedReceives(r *restoredCluster) (waits []*issuedOperation) {
 	for _, id := range c.transactionIDs {
 		t := c.transactions[id]
-		stored := r.findOpen(t)
+		stored := t.findOpen(r.states[t.home])
 		if stored == nil {
 			continue
 		}
 		for _, pending := range stored.Pending {
 			wait := t.operations[operationKey{engine.GetOperationID(pending.Id), pending.Digest}]
-			if len(wait.Cases) == 0 || wait.Timeout == 0 || wait.continuedOperation != 0 || pending.Id != wait.Id {
+			if len(wait.Cases) == 0 || wait.Timeout == 0 {
 				continue
 			}
 			owner := c.getOwner(wait.Cases[0].Address)
-			arrival, hasArrived := wait.getArrival(owner)
+			arrival, hasArrived := wait.getFirstArrival(owner)
 			if !hasArrived || arrival.start.getOverdueTime(arrival.timeout, logTime{r.states[owner].GetTime(), c.groups[owner].time.monotonic}) < 0 {
 				waits = append(waits, wait)
+				if wait.continuedOperation != 0 || pending.Id != wait.Id {
+					c.countEvent("restored wait with a rejection")
+				}
 			}
 		}
 	}
 	return waits
-}
-
-func (r *restoredCluster) findOpen(t *transaction) *engine.Transaction {
-	number, isOpen := r.states[t.home].FindTransactionNumber(t.id)
-	if !isOpen {
-		return nil
-	}
-	return r.states[t.home].FindTransaction(number)
 }
 
 // checkRestoredAnswer accepts nil for a transaction whose deadline has passed.

@@ -69,6 +69,8 @@ type transaction struct {
 
 	// hasDisabledCancellation is set once an applied step has executed a script.KindDisableCancellation.
 	hasDisableInstruction, hasDisabledCancellation bool
+	// hasLoggedDisabling is set once a step or a migration, which may be void, has reported a disabled cancellation.
+	hasLoggedDisabling bool
 
 	abortState
 	// isCancelled is set if the entry of a cancellation has aborted the transaction.
@@ -106,6 +108,15 @@ func (c *Checker) getTransaction(id string) *transaction {
 		c.transactions[t.id] = t
 	}
 	return t
+}
+
+// findOpen returns nil unless t is open in state, which is that of its home group.
+func (t *transaction) findOpen(state *engine.State) *engine.Transaction {
+	number, isOpen := state.FindTransactionNumber(t.id)
+	if !isOpen {
+		return nil
+	}
+	return state.FindTransaction(number)
 }
 
 // ObserveExecution checks a step that a replica passes to its executor. It must run on the committed record of
@@ -166,6 +177,7 @@ func (c *Checker) addMigrationTargets(g *groupLog, migrations []*enginepb.Migrat
 		}
 		t := c.transactions[stored.Id]
 		migrating = append(migrating, t)
+		t.hasLoggedDisabling = t.hasLoggedDisabling || migration.CancellationDisabled
 		if (!t.isFinished || stored.IsHeld()) && slices.Contains(t.deployments, string(g.state.GetDeployment(migration.Source).GetDigest())) {
 			t.deployments = append(t.deployments, string(g.state.GetDeployment(migration.Target).GetDigest()))
 			c.countEvent("migration")
@@ -216,8 +228,7 @@ func (c *Checker) checkDeadlines(g *groupLog) {
 		if overdueTime < 0 {
 			continue
 		}
-		number, _ := g.state.FindTransactionNumber(t.id)
-		if stored := g.state.FindTransaction(number); stored.Phase == enginepb.Phase_PHASE_ABORTING || stored.MissedDeadline != 0 && t.hasClaim {
+		if stored := t.findOpen(g.state); stored.Phase == enginepb.Phase_PHASE_ABORTING || t.mayExceedDeadline(stored) {
 			continue
 		}
 		t.overdueEntryCount++
@@ -267,7 +278,7 @@ func (c *Checker) checkOutcome(t *transaction, now logTime) {
 
 func (c *Checker) checkCommit(t *transaction, now logTime) {
 	c.countEvent("commit of " + t.start.Program)
-	if overdueTime := t.timerStart.getOverdueTime(t.duration, now); overdueTime >= 0 && !t.hasClaim || t.isCancelled || t.isTerminated {
+	if overdueTime := t.timerStart.getOverdueTime(t.duration, now); overdueTime >= 0 && !t.hasRequestAtDeadline || t.isCancelled || t.isTerminated {
 		Fail(CheckOutcome, "transaction %q commits with %d µs left until its deadline and cancelled = %t",
 			t.id, -overdueTime, t.isCancelled)
 	}
@@ -292,12 +303,14 @@ func (c *Checker) checkCommit(t *transaction, now logTime) {
 	c.commitStarts(t, completion)
 }
 
+func (t *transaction) newTask() *programpb.Task {
+	return &programpb.Task{TransactionId: t.id, Name: t.start.Program, Input: t.start.Input, Record: t.record}
+}
+
 // checkCompletion requires that correct code gives the logged completion, and that a majority has run it.
 func (c *Checker) checkCompletion(t *transaction) *programpb.Completion {
 	var step programpb.Step
-	decodeMessage(c.config.Execute(t.audit.Deployment, &programpb.Task{
-		TransactionId: t.id, Name: t.start.Program, Input: t.start.Input, Record: t.record,
-	}).Step, &step)
+	decodeMessage(c.config.Execute(t.audit.Deployment, t.newTask()).Step, &step)
 	completion := t.decodeCompletion()
 	if !bytes.Equal(step.Completion, t.audit.Completion) || len(step.Completion) == 0 || completion.ErrorCode != t.outcome.ErrorCode {
 		Fail(CheckAttestation, "transaction %q ends with the code %q and a completion that its record does not give", t.id, t.outcome.ErrorCode)
@@ -348,8 +361,10 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 		}
 	case abortcode.Panic:
 		// A panic beside an unresolved request first holds the transaction, and so has no completion.
-		if len(t.audit.Completion) > 0 || !t.hasClaim {
+		if len(t.audit.Completion) > 0 || !t.hasHeldPanic {
 			c.checkCompletion(t)
+		} else {
+			c.countEvent("abort after a held panic")
 		}
 	default:
 		c.checkCompletion(t)
@@ -374,27 +389,25 @@ func (c *Checker) updateDisabledCancellation(t *transaction) {
 	if !t.hasDisableInstruction || t.hasDisabledCancellation {
 		return
 	}
-	state := c.groups[t.home].state
-	number, isOpen := state.FindTransactionNumber(t.id)
-	if !isOpen {
-		return
-	}
-	if stored := state.FindTransaction(number); !stored.Runnable && stored.Phase != enginepb.Phase_PHASE_ABORTING {
-		t.hasDisabledCancellation = c.replayDisablesCancellation(t, stored)
+	if stored := t.findOpen(c.groups[t.home].state); stored != nil && !stored.Runnable && stored.Phase != enginepb.Phase_PHASE_ABORTING {
+		t.hasDisabledCancellation = c.replayDisablesCancellation(t)
 	}
 }
 
-func (c *Checker) replayDisablesCancellation(t *transaction, stored *engine.Transaction) bool {
+// replayDisablesCancellation reports whether correct code disables cancellation on the present or final record of t.
+func (c *Checker) replayDisablesCancellation(t *transaction) bool {
+	deployment, task := t.audit.GetDeployment(), t.newTask()
+	if stored := t.findOpen(c.groups[t.home].state); stored != nil {
+		deployment, task = []byte(t.deployments[0]), stored.NewReplayTask()
+	}
 	var step programpb.Step
-	decodeMessage(c.config.Execute([]byte(t.deployments[0]), stored.NewReplayTask()).Step, &step)
+	decodeMessage(c.config.Execute(deployment, task).Step, &step)
 	return step.CancellationDisabled
 }
 
-// mayHaveDisabledCancellation also counts a step that is due.
+// mayHaveDisabledCancellation requires that the script reaches its instruction, and that the log has reported this.
 func (c *Checker) mayHaveDisabledCancellation(t *transaction) bool {
-	state := c.groups[t.home].state
-	number, isOpen := state.FindTransactionNumber(t.id)
-	return t.disablesCancellation() || t.hasDisableInstruction && (!isOpen || c.replayDisablesCancellation(t, state.FindTransaction(number)))
+	return t.disablesCancellation() || t.hasLoggedDisabling && c.replayDisablesCancellation(t)
 }
 
 // decodeScript returns an empty script for another program or an invalid input.

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
 func (s *scenario) waitForCheckpoints(backup *simulator.Backup) {
@@ -69,4 +70,27 @@ func TestCheckpointOfADamagedStateIsNeverOffered(t *testing.T) {
 		s.require(backup.Cuts[0] != nil && backup.Checkpoints[0] == nil, "the backup has the cut {%v} and the checkpoint {%v}", backup.Cuts[0], backup.Checkpoints[0])
 		s.requireBalances([]string{account}, 100)
 	})
+}
+
+// The checker restores the backup, and requires that a message before the resumption precedes each timeout.
+func TestRestoredWaitKeepsItsTimeoutAfterARejection(t *testing.T) {
+	result := simulator.Run(simulator.Options{Seed: 1, GroupCount: 2}, func(c *simulator.Cluster) {
+		s := &scenario{Cluster: c, t: t}
+		for owner := range c.GetGroupCount() {
+			source := script.Source{Key: s.newName("channel", owner)}
+			sendInvalid := script.Instruction{Kind: script.KindSend, Sources: []script.Source{source}, Amount: 1, IsUntyped: true}
+			s.requireOutcome(s.startScript(owner, sendInvalid), committed)
+			s.startScript(0, newSelect(2*settleTime+waitTimeout, source))
+		}
+		s.World.RunFor(settleTime)
+		s.waitForCheckpoints(s.BeginBackup(func(int) time.Duration { return 0 }))
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	for _, event := range []string{"restored wait with a rejection", "message precedes a timeout after a restore"} {
+		if count := result.Coverage[event]; count != 2 {
+			t.Errorf("the event %q occurs %d times, expected 2", event, count)
+		}
+	}
 }
