@@ -18,7 +18,7 @@ Each argument holds, and a test asserts the value, unless the last column says o
 | A cancelled wait reorders its message | `MessageOfACancelledWaitFollowsLaterOnes` | sdk | |
 | A sender's home is unreachable | `UnreachableHomeOfASenderDelaysMatchingReceivers` | guarantees | |
 | The default TTL waits for a group | `DefaultTTLWaitsForAnUnreachableGroup` | inspection | |
-| A full buffer refuses a subscribed publication | `FullBufferRefusesASubscribedPublicationUntilItHasSpace` | configuration | It asserts the admission, but not the delivery. |
+| A full buffer refuses a subscribed publication | `FullBufferRefusesASubscribedPublicationUntilItHasSpace` | configuration | It asserts the admission. `PublicationRefusedByFullBufferReachesRemoteWaiterAfterRetry` asserts the delivery. |
 | One message per round trip | `CompetingSelectsAcrossGroupsReceiveInOrder` | sdk | |
 | A payment of a restore's source has no record | `StartThatIsRepeatedAfterTheReleaseIsHeldByItsID` | backup | It asserts the case with a record. |
 | An unconfirmed refusal | `GenuineRefusalKeepsAFailureCertain` | | Gone: requests with effects reuse no HTTP/1.1 connection. |
@@ -36,16 +36,20 @@ Each argument holds, and a test asserts the value, unless the last column says o
 
 The review read the changes to both checkers, the changed numbers in the surviving fault tests, and the names of the deleted tests, of which it opened seven.
 It found no added skip, no changed seed and no raised time limit, except that restored deadlines get the half of their remaining time that the new rule gives them.
-The deleted tests concern deleted mechanisms, or have successors. These checks accept more than their rules require:
+The deleted tests concern deleted mechanisms, or have successors. These checks accepted more than their rules require, and all but the last are corrected:
 
-| Check | Accepts | The rule requires |
+| Check | Accepted | Now requires |
 |---|---|---|
-| Promise check, `checkStateHashes` | Any hashes during a conversion | One hash per index and format. This is corrected. |
-| Simulator, `checkCommit` and `checkDeadlines` | A passed deadline after any claim with effects | That such a request was unresolved at an explicit deadline |
-| Simulator, `checkAbort` | A panic without an attested completion after any such claim | That the panic first held the transaction |
-| Simulator, `mayHaveDisabledCancellation` | The refusal of a `Cancel` of any finished script that contains the instruction | That the script reached it |
-| Simulator, `listTimedReceives` | Any order after a restore for a wait that has rejected a message | The order of other waits |
+| Promise check, `checkStateHashes` | Any hashes during a conversion | One hash per index and format |
+| Simulator, `checkCommit` and `checkDeadlines` | A passed deadline after any claim with effects | That such a request was unresolved or possibly processed at the deadline. The transaction then stays open only for an answer, while it can advance as under `Cancel`, or if it forbids aborts and has the default deadline. |
+| Simulator, `checkAbort` | A panic without an attested completion after any such claim | That a request was unresolved at the panic's step, or that the transaction was protected |
+| Simulator, `mayHaveDisabledCancellation` | The refusal of a `Cancel` of any finished script that contains the instruction | That a replay of its record reaches it, and that a logged step or migration has reported it |
+| Simulator, `listTimedReceives` | Any order after a restore for a wait that has rejected a message | The order of other waits, by the timeout of its first request |
 | `TestValuesMeanWhatEncodingJSONSays` | 10 valid inputs of 60, instead of 10 of 40 | Justified: `null` for a number is now invalid. |
+
+The review had first demanded an unresolved request at the deadline. That is stricter than the manual, by which a program also runs on if the reply has just preceded the deadline.
+The corrected checks found no violation in seeds 1,300,001 to 1,300,400. Of those, 14 had a deadline after a request, 2 a restored wait with a rejection, and none an abort after a held panic;
+scripted schedules reach all three. The checks of overdue transactions and of panics each have a new planted bug. Those of commits, refusals and restored waits have none for their new conditions.
 
 The promise check releases endpoints with empty lists, so it does not test the booking of a source's payments. `TestRestoreBooksEachPaymentOnce` does.
 

@@ -123,6 +123,8 @@ var bugs = []bug{
 	{"deadline-during-payment", "replica/engine/abort_rules.go",
 		"len(t.SentRequests) == 0 && !t.HasUnresolvedRequest()",
 		"len(t.SentRequests) == 0"},
+	{"wait-after-missed-deadline", "replica/engine/abort_rules.go", "t.Phase != phaseFinished && t.isBoundByDeadline()", "false"},
+	{"unattested-panic-after-reply", "replica/engine/step.go", "t.mustHoldOnFailure()", "(t.mustHoldOnFailure() || len(t.SentRequests) > 0)"},
 	{"abort-instead-of-hold", "replica/engine/abort_rules.go",
 		"return t.IsProtected() || t.HasUnresolvedRequest()",
 		"return t.HasUnresolvedRequest()"},
