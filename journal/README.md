@@ -13,7 +13,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 | Storage | [log-segments](log-segments.md), [log-recovery](log-recovery.md), [log-compression](log-compression.md), [state-containers](state-containers.md), [one-record-per-transaction](one-record-per-transaction.md), [committed-data-cache](committed-data-cache.md), [values-before-apply](values-before-apply.md), [history-layout](history-layout.md), [history-format](history-format.md), [history-recovery](history-recovery.md), [history-outside-snapshots](history-outside-snapshots.md), [id-lookup](id-lookup.md), [message-deduplication](message-deduplication.md) |
 | Network and clients | [peer-transport](peer-transport.md), [file-transfer](file-transfer.md), [client-transport](client-transport.md), [client-batching](client-batching.md), [api-batches](api-batches.md), [leader-failure-detection](leader-failure-detection.md), [expired-outcomes](expired-outcomes.md), [stream-cursors](stream-cursors.md), [unknown-names](unknown-names.md) |
 | Structure | [package-layout](package-layout.md), [leader-components](leader-components.md), [scheduling-stage](scheduling-stage.md), [mechanisms-measured-alone](mechanisms-measured-alone.md) |
-| Performance | [cost-of-version-4](cost-of-version-4.md), [data-path-results](data-path-results.md), [reference](reference.md), [baseline](baseline.md), [version-3-cost](version-3-cost.md), [apply-cost](apply-cost.md), [apply-cache-misses](apply-cache-misses.md), [batch-interval](batch-interval.md), [self-clocked-entries](self-clocked-entries.md), [tail-latency](tail-latency.md), [event-loop-timers](event-loop-timers.md), [wake-ups](wake-ups.md), [scale-out](scale-out.md) |
+| Performance | [first-release-figures](first-release-figures.md), [cost-of-version-4](cost-of-version-4.md), [data-path-results](data-path-results.md), [reference](reference.md), [baseline](baseline.md), [version-3-cost](version-3-cost.md), [apply-cost](apply-cost.md), [apply-cache-misses](apply-cache-misses.md), [batch-interval](batch-interval.md), [self-clocked-entries](self-clocked-entries.md), [tail-latency](tail-latency.md), [event-loop-timers](event-loop-timers.md), [wake-ups](wake-ups.md), [scale-out](scale-out.md) |
 | Developer tools | [program-test-kit](program-test-kit.md), [determinism-analyzer](determinism-analyzer.md), [audit-file](audit-file.md), [releases](releases.md), [migration-readings](migration-readings.md), [release-archives](release-archives.md), [developer-trial](developer-trial.md) |
 | Operations | [credentials](credentials.md), [diagnostics](diagnostics.md), [cluster-registry](cluster-registry.md), [bring-up-and-reload](bring-up-and-reload.md), [shard-map](shard-map.md), [replicated-configuration](replicated-configuration.md), [machine-replacement](machine-replacement.md), [backup-cut](backup-cut.md), [restore-pause](restore-pause.md), [format-versions](format-versions.md), [version-2-conversion](version-2-conversion.md), [monitoring](monitoring.md), [inspection](inspection.md), [web-console](web-console.md) |
 | Testing | [cluster-simulator](cluster-simulator.md), [simulated-disk](simulated-disk.md), [scripted-schedules](scripted-schedules.md), [order-checks](order-checks.md), [recorded-format-log](recorded-format-log.md), [recorded-version-3-log](recorded-version-3-log.md), [promise-check](promise-check.md), [check-review](check-review.md), [storage-assumptions](storage-assumptions.md), [network-assumptions](network-assumptions.md), [local-cluster-processes](local-cluster-processes.md), [freight-player](freight-player.md), [freight-checker](freight-checker.md), [freight-at-scale](freight-at-scale.md), [feed-cost](feed-cost.md), [soak-run](soak-run.md), [standard-profile](standard-profile.md) |
