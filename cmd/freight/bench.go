@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/freight/bench"
 	"github.com/gendry-freight/reprise/internal/freight/generator"
 )
@@ -35,7 +36,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&fixedRate, "rate", 0, "run one trial at this many contracts per second, instead of a search")
 	flags.IntVar(&startRate, "start-rate", benchStartRate, "first rate of the search")
 	flags.Float64Var(&precisionPercent, "precision-percent", benchPrecisionPercent, "end the search when a failing rate is this close to a passing one")
-	flags.DurationVar(&config.MaxP99, "max-p99", benchMaxP99, "highest p99 from ready to commit that passes")
+	flags.Var(durationtext.NewFlag(&config.MaxP99, benchMaxP99), "max-p99", "highest p99 from ready to commit that passes")
 	flags.StringVar(&config.OutputDirectory, "out", "", "keep the output files in this `directory`")
 	flags.IntVar(&config.Workload.LoadRate, "load-rate", 0, "contracts per second in the load phase (default: as fast as the cluster accepts)")
 	flags.IntVar(&config.HistoryCount, "history", 0, "transactions to finish before the load, as deposits")

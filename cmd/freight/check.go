@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/freight/checker"
 	"github.com/gendry-freight/reprise/internal/freight/summary"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
@@ -51,9 +52,9 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.DurationVar(&options.QuoteTimeout, "quote-timeout", 0, "the contracts' limit: 5s if the feed forged quotes")
+	flags.Var(durationtext.NewFlag(&options.QuoteTimeout, 0), "quote-timeout", "the contracts' limit: 5s if the feed forged quotes")
 	flags.BoolVar(&options.IsFeedNonIdempotent, feedFlagPrefix+noDeduplicationFlag, false, "the feed ran without deduplication")
-	flags.DurationVar(&tolerance, "clock-tolerance", defaultClockTolerance, "largest difference between the clocks of two processes")
+	flags.Var(durationtext.NewFlag(&tolerance, defaultClockTolerance), "clock-tolerance", "largest difference between the clocks of two processes")
 	flags.StringVar(&summaryPath, "summary", "", "write the combined summary to this `file`")
 	return command
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
@@ -47,7 +48,7 @@ func newFeedCommand() *cobra.Command {
 	flags.StringVar(&httpsAddress, "listen-https", "",
 		"further `ip:port` to listen on, with TLS and a self-signed certificate")
 	flags.StringVar(&encodedSeed, "key", "", "Ed25519 private key as 32 bytes in `base64` (default: a random key)")
-	flags.DurationVar(&latency, "latency", trace.DefaultFeedLatency.ToDuration(), "time from a request to its reply")
+	flags.Var(durationtext.NewFlag(&latency, trace.DefaultFeedLatency.ToDuration()), "latency", "time from a request to its reply")
 	behavior := addFeedBehaviorFlags(flags, "")
 	flags.Float64Var(&behavior.ErrorPercent, "error-percent", 0, "share of requests that fail with status 503")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/gendry-freight/reprise/internal/admin/clientflags"
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -24,7 +25,7 @@ const (
 
 // addWorkloadFlags takes the defaults from options. The caller adds --rate and --load-rate.
 func addWorkloadFlags(flags *pflag.FlagSet, options *generator.Options) {
-	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the steady phase")
+	flags.Var(durationtext.NewFlag(&options.Duration, options.Duration), "duration", "length of the steady phase")
 	flags.IntVar(&options.Suspended, "suspended", options.Suspended,
 		"contracts that are loaded first; new ones replace those that proofs resume")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of all random choices")
@@ -35,9 +36,9 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *generator.Options) {
 	flags.IntVar(&options.HotReadRate, "hot-read-rate", 0,
 		"further reads per second, each of the two hottest shippers and the two hottest carriers")
 	flags.IntVar(&options.DocumentBytes, "document-bytes", 0, "length of the cargo manifest in each contract and proof")
-	flags.DurationVar(&options.ProofDelay, "proof-delay", options.ProofDelay,
+	flags.Var(durationtext.NewFlag(&options.ProofDelay, options.ProofDelay), "proof-delay",
 		"longest time from a new contract to the proof that it schedules; the shortest is half of it")
-	flags.DurationVar(&options.FeedLatency, "feed-latency", options.FeedLatency, "initial latency of the feed")
+	flags.Var(durationtext.NewFlag(&options.FeedLatency, options.FeedLatency), "feed-latency", "initial latency of the feed")
 	for _, field := range options.Percents.ListFields() {
 		flags.Float64Var(field.Value, field.Name, *field.Value, "share of "+field.Description)
 	}
@@ -47,7 +48,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *generator.Options) {
 func addScenarioFlags(flags *pflag.FlagSet, options *generator.Options) {
 	flags.IntVar(&options.WakeCount, "wake", 0, "further loaded contracts that one arrival wakes at --burst-at")
 	flags.IntVar(&options.ExpiryCount, "deadline-burst", 0, "further loaded contracts whose deadlines pass at --burst-at")
-	flags.DurationVar(&options.BurstAt, "burst-at", 0, "time of the bursts in the steady phase (default: its middle)")
+	flags.Var(durationtext.NewFlag(&options.BurstAt, 0), "burst-at", "time of the bursts in the steady phase (default: its middle)")
 	flags.Func("event", "a fault or feed event at a time in the steady phase, as `TIME,ACTION,FIELD=VALUE,...`; repeatable. Examples:\n"+
 		"5s,kill,group=0-3,leader,followers=1,erase  6s,pause,group=1,followers=2\n"+
 		"7s,partition,group=0,sizes=2+3  9s,recover  10s,feed,latency_ms=500,error_percent=20", func(text string) error {
@@ -70,7 +71,7 @@ const feedFlagPrefix = "feed-"
 func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	e := &environmentFlags{options: runner.Options{Log: os.Stderr}, feedFlags: pflag.NewFlagSet("", pflag.ContinueOnError)}
 	flags.IntVar(&e.options.GroupCount, "groups", defaultGroupCount, "groups of five nodes to start")
-	flags.DurationVar(&e.drainTimeout, "drain", defaultDrainTimeout, "how long to wait for due contracts after the last event")
+	flags.Var(durationtext.NewFlag(&e.drainTimeout, defaultDrainTimeout), "drain", "how long to wait for due contracts after the last event")
 	flags.StringSliceVar(&e.options.ClusterAddresses, "cluster", nil, "use the running cluster with nodes at these `host:port` addresses")
 	clientflags.Register(flags, &e.options.Credentials)
 	flags.BoolVar(&e.options.Secure, "secure", false, "run the started nodes with TLS and tokens")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/soak"
 )
@@ -33,8 +34,8 @@ func newSoakCommand() *cobra.Command {
 	flags.IntVar(&config.Workload.Rate, "rate", soakRate, "contracts per second")
 	flags.IntVar(&config.Workload.LoadRate, "load-rate", 0, "suspended contracts to load, and to settle, per second "+
 		"(default: loaded without a limit, and settled at twice --rate, at least 10000)")
-	flags.DurationVar(&config.Interval, "interval", soakInterval, "length of each checked trace, and of each row of the report")
-	flags.DurationVar(&config.FaultGap, "fault-gap", soakFaultGap, "mean time from a recovery to the next fault; 0 disables faults")
+	flags.Var(durationtext.NewFlag(&config.Interval, soakInterval), "interval", "length of each checked trace, and of each row of the report")
+	flags.Var(durationtext.NewFlag(&config.FaultGap, soakFaultGap), "fault-gap", "mean time from a recovery to the next fault; 0 disables faults")
 	environment := addEnvironmentFlags(flags)
 	addWorkloadFlags(flags, &config.Workload)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

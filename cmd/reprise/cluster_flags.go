@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/admin/clientflags"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 )
 
 const (
@@ -33,7 +34,7 @@ type clusterFlags struct {
 
 func (f *clusterFlags) registerFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) {
 	f.registerConnection(flags)
-	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "the time limit")
+	flags.Var(durationtext.NewFlag(&f.timeout, defaultTimeout), "timeout", "the time limit")
 	flags.BoolVar(&f.printsJSON, "json", false, "print the result as JSON")
 }
 

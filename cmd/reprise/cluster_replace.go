@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -49,7 +50,7 @@ history. It is safe to interrupt and to repeat.`,
 	}
 	flags := command.Flags()
 	options.registerConnection(flags)
-	flags.DurationVar(&options.timeout, "timeout", defaultReplaceTimeout, "the time limit")
+	flags.Var(durationtext.NewFlag(&options.timeout, defaultReplaceTimeout), "timeout", "the time limit")
 	flags.StringVar(&options.topologyPath, "topology", "", "the cluster's topology `FILE`, which is updated")
 	flags.IntVar(&options.clientPort, "client-port", 0, "the new client `PORT` (default: unchanged)")
 	flags.IntVar(&options.peerPort, "peer-port", 0, "the new peer `PORT` (default: unchanged)")

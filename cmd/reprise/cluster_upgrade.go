@@ -12,6 +12,7 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/admin/upgrade"
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
@@ -70,7 +71,7 @@ resumes it. It can be interrupted and repeated at any time. Until it has committ
 	flags.registerFlags(command.Flags(), defaultUpgradeTimeout)
 	command.Flags().StringVar(&versionText, "to", "", "convert the cluster to the format `VERSION`")
 	command.Flags().BoolVar(&aborts, "abort", false, "end an interrupted upgrade, and serve the earlier format version again")
-	command.Flags().DurationVar(&drainTimeout, "drain-timeout", upgrade.DefaultDrainTimeout, "how long the paused cluster waits for requests and commits in progress")
+	command.Flags().Var(durationtext.NewFlag(&drainTimeout, upgrade.DefaultDrainTimeout), "drain-timeout", "how long the paused cluster waits for requests and commits in progress")
 	command.MarkFlagsMutuallyExclusive("to", "abort")
 	parent.AddCommand(command)
 }

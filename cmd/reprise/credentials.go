@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -42,7 +43,7 @@ Copy nodes/GROUP-SLOT to that node's machine, and keep ca.key and token.key off 
 		flags.StringVar(&options.topologyPath, "topology", "", "the cluster's topology `FILE`")
 		flags.StringVar(&options.directory, "credentials", defaultCredentialsDirectory, "the cluster's credentials `DIRECTORY`")
 		flags.StringSliceVar(&options.nodes.Hosts, "host", nil, "a further `NAME` or IP address under which curl and browsers reach the nodes; repeatable")
-		flags.Var((*lifetimeValue)(&options.nodes.Lifetime), "lifetime", "how long the nodes' certificates are valid, as in 90d or 12h")
+		flags.Var(lifetimeValue{(*durationtext.Flag)(&options.nodes.Lifetime)}, "lifetime", "how long the nodes' certificates are valid, as in 90d or 12h")
 		cobra.CheckErr(subcommand.MarkFlagRequired("topology"))
 		command.AddCommand(subcommand)
 	}

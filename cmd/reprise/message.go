@@ -10,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
@@ -58,7 +59,7 @@ func (m *messageScan) completeCommand(command *cobra.Command, flags *clusterFlag
 	options.StringArrayVar(&m.filter.KeyPrefix, "key", nil, "the first `PART` of the key; repeat it for further parts")
 	options.StringVar(&m.filter.Sender, "sender", "", "the sender's `NAME`")
 	options.StringVar(&m.filter.Id, "id", "", "the message's `ID`")
-	options.DurationVar(&m.olderThan, "older-than", 0, "the least time since the message was accepted, such as 90m or 48h")
+	options.Var(durationtext.NewFlag(&m.olderThan, 0), "older-than", "the least time since the message was accepted, such as 90m or 2d")
 	options.Uint32Var(&m.group, "group", 0, "the `GROUP` that owns the key")
 	options.UintVar(&m.limit, "limit", m.limit, "at most `COUNT` messages; 0 selects all")
 	command.MarkFlagsMutuallyExclusive("channel", "topic")

@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/token"
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
@@ -84,7 +85,7 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&scopeTexts, "scope", nil, "a `SCOPE` that the token allows; repeatable")
-	flags.Var((*lifetimeValue)(&request.Lifetime), "lifetime", "the time until the token expires, as in 90d or 12h")
+	flags.Var(lifetimeValue{(*durationtext.Flag)(&request.Lifetime)}, "lifetime", "the time until the token expires, as in 90d or 12h")
 	flags.StringVar(&directory, "credentials", defaultCredentialsDirectory, "the `DIRECTORY` that holds ca.crt and token.key")
 	flags.StringVarP(&outputPath, "output", "o", "", "write to `FILE`, which only its owner can read (default: standard output)")
 	flags.StringSliceVar(&addresses, "address", credentials.GetEnvironmentAddresses(), "the client `HOST:PORT` of a node that reports the subject's generation; $"+credentials.AddressVariable+" sets the default")

@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/admin/inspection"
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
@@ -76,8 +77,8 @@ func newTransactionListCommand(flags *clusterFlags) *cobra.Command {
 	options.StringVar(&list.filter.IdPrefix, "id-prefix", "", "the `PREFIX` of the transaction ID")
 	options.StringVar(&list.filter.ErrorCode, "error-code", "", "the `CODE` of the abort")
 	options.BoolVar(&list.filter.Overdue, "overdue", false, "only those that are open after their deadline")
-	options.DurationVar(&list.olderThan, "older-than", 0, "the least time since the start, such as 90m or 48h")
-	options.DurationVar(&list.newerThan, "newer-than", 0, "the greatest time since the start")
+	options.Var(durationtext.NewFlag(&list.olderThan, 0), "older-than", "the least time since the start, such as 90m or 2d")
+	options.Var(durationtext.NewFlag(&list.newerThan, 0), "newer-than", "the greatest time since the start")
 	options.UintSliceVar(&list.groups, "group", nil, "any of the home `GROUPS`")
 	options.Lookup("group").DefValue = ""
 	options.UintVar(&list.limit, "limit", 50, "list at most `COUNT` transactions; 0 lists all")

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/platform/textfile"
@@ -124,7 +125,7 @@ func newStartCommand(flags *clusterFlags) *cobra.Command {
 		},
 	}
 	input.registerFlags(command, "input")
-	command.Flags().DurationVar(&request.Deadline, "deadline", 0,
+	command.Flags().Var(durationtext.NewFlag(&request.Deadline, 0), "deadline",
 		"the time after which the transaction aborts (default 7 days, which a longer wait extends)")
 	command.Flags().BoolVar(&waits, "wait", false, "wait for the outcome, like 'tx wait'")
 	return command
@@ -173,7 +174,7 @@ func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
 	command.Flags().StringVar(&message.ID, "id", "", "the message's `ID`; a repeated one has no second effect (default: random)")
 	command.Flags().StringVar(&message.Sender, "sender", "", "the sender's `NAME`")
 	command.Flags().StringArrayVar(&attributes, "attribute", nil, "an attribute as `NAME=VALUE`; repeatable")
-	command.Flags().DurationVar(&message.TTL, "ttl", 0, "the time for which the message is kept "+
+	command.Flags().Var(durationtext.NewFlag(&message.TTL, 0), "ttl", "the time for which the message is kept "+
 		"(default: 7 days, and beyond that while a part of KEY is the ID of an open transaction)")
 	return command
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -72,12 +73,12 @@ func (e Endpoint) IsIdempotent() bool { return e.Idempotent || e.IsReadOnly() }
 // Duration is a time.Duration that is written as text, such as "250ms".
 type Duration time.Duration
 
-// MarshalText implements encoding.TextMarshaler.
+// MarshalText implements encoding.TextMarshaler. It writes no days, which the third release cannot read.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
-	parsed, err := time.ParseDuration(string(text))
+	parsed, err := durationtext.Parse(string(text))
 	*d = Duration(parsed)
 	return err
 }

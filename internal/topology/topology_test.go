@@ -138,3 +138,18 @@ func TestValidateLimitsGroupCount(t *testing.T) {
 		t.Fatalf("Validate = %v", err)
 	}
 }
+
+// The third release reads saved files during an upgrade, and has no unit for days.
+func TestDaysAreLoadedAndSavedAsHours(t *testing.T) {
+	loaded, err := loadDocument(t, validDocument+`retention = "30d12h"`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "saved.toml")
+	if err := loaded.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if saved, err := os.ReadFile(path); err != nil || !strings.Contains(string(saved), "retention = '732h0m0s'") {
+		t.Fatalf("error %v, expected a retention of 732h0m0s in:\n%s", err, saved)
+	}
+}

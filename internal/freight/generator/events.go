@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -24,7 +24,7 @@ func ParseEvents(text string) ([]trace.Event, error) {
 }
 
 func parseEventParts(parts []string) ([]trace.Event, error) {
-	at, err := time.ParseDuration(parts[0])
+	at, err := durationtext.Parse(parts[0])
 	if err != nil || len(parts) < 2 {
 		return nil, fmt.Errorf("expected TIME,ACTION,FIELD=VALUE,... such as 5s,kill,group=0,leader")
 	}
