@@ -9,7 +9,7 @@ import (
 )
 
 // ListMessages returns one page of the buffered messages and publications, by group and then from the oldest. A page
-// may be short or empty; the list ends with the page that has no cursor. It is for administrators.
+// may be short or empty; the list ends with the page that has no cursor. It requires the scope inspect.
 func (c *Client) ListMessages(ctx context.Context, request *reprisev1.ListMessagesRequest) (*reprisev1.ListMessagesResponse, error) {
 	return runCoordinatedCall(ctx, c, inspection.Coordinator{Router: c.router}.ListMessages,
 		reprisev1connect.NewBufferServiceClient, reprisev1connect.BufferServiceClient.ListMessages, request)

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,10 +11,11 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/admin/inspection"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
-// The methods of this file are for administrators, because they show tentative state or all keys.
+// The methods of this file require the scope inspect, because they show tentative state or all keys.
 
 const (
 	// inspectionRetryTimeout is just below the 10 s for which a node waits for a required group, so that the resulting
@@ -76,12 +79,45 @@ func (c *Client) ExportCounters(ctx context.Context, name string, callback func(
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
 	var callbackErr error
-	err := inspection.Coordinator{Router: c.router}.ExportCounters(ctx, &reprisev1.ExportCountersRequest{Counter: name}, func(batch *reprisev1.CounterBatch) error {
-		callbackErr = callback(batch)
+	request, hasBatches := &reprisev1.ExportCountersRequest{Counter: name}, false
+	handleBatch := func(batch *reprisev1.CounterBatch) error {
+		hasBatches, callbackErr = true, callback(batch)
 		return callbackErr
-	})
+	}
+	err := inspection.Coordinator{Router: c.router}.ExportCounters(ctx, request, handleBatch)
+	if err != nil && !hasBatches && errors.Is(convertError(ctx, err), ErrPermissionDenied) {
+		err = c.exportCountersThroughNode(ctx, request, handleBatch)
+	}
 	if err == nil || callbackErr != nil {
 		return callbackErr
 	}
 	return convertError(ctx, err)
+}
+
+// exportCountersThroughNode lets a node coordinate an export. A coordinator raises the groups' clocks to a timestamp
+// that it selects, so a client needs the scope administer to be one. The stream is released when ctx ends.
+func (c *Client) exportCountersThroughNode(ctx context.Context, request *reprisev1.ExportCountersRequest, handleBatch func(*reprisev1.CounterBatch) error) error {
+	// An attempt ends with the first batch, because another node would select another timestamp.
+	stream, err := routing.CallAnyNodeWithRetryTimeout(ctx, c.router, inspectionAttemptTimeout, inspectionRetryTimeout, reprisev1connect.NewInspectionServiceClient,
+		func(attemptContext context.Context, service reprisev1connect.InspectionServiceClient) (*connect.ServerStreamForClient[reprisev1.CounterBatch], error) {
+			streamContext, cancel := context.WithCancel(ctx)
+			defer context.AfterFunc(attemptContext, cancel)()
+			stream, err := service.ExportCounters(streamContext, request)
+			if err == nil && !stream.Receive() {
+				err = stream.Err()
+			}
+			return stream, cmp.Or(attemptContext.Err(), err)
+		})
+	if err != nil {
+		return err
+	}
+	for hasBatch := true; hasBatch; hasBatch = stream.Receive() {
+		if err := handleBatch(stream.Msg()); err != nil {
+			return err
+		}
+	}
+	if err := stream.Err(); err != nil {
+		return rpc.DecodeError(err)
+	}
+	return nil
 }

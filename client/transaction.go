@@ -75,7 +75,7 @@ type Transaction struct {
 	// Result and Timestamp are set for a commit.
 	Result    Value
 	Timestamp int64
-	// ErrorCode and ErrorMessage are set for an abort. Only administrators get the part of a message that quotes a
+	// ErrorCode and ErrorMessage are set for an abort. Only tokens with the scope inspect get the part of a message that quotes a
 	// panic, a worker's output or a replay mismatch.
 	ErrorCode    string
 	ErrorMessage string

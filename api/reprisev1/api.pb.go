@@ -885,7 +885,7 @@ type Transaction struct {
 	Group     uint32   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	Result    *Payload `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	ErrorCode string   `protobuf:"bytes,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	// Only administrators get the part that quotes a panic, a worker's output or a replay mismatch.
+	// Only the scope inspect gets the part that quotes a panic, a worker's output or a replay mismatch.
 	ErrorMessage string `protobuf:"bytes,6,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// The commit timestamp.
 	Timestamp int64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -895,7 +895,7 @@ type Transaction struct {
 	Audit *Audit `protobuf:"bytes,9,opt,name=audit,proto3" json:"audit,omitempty"`
 	// The transaction is open, and waits for an operator after a failure that must not abort it.
 	Held *bool `protobuf:"varint,10,opt,name=held,proto3,oneof" json:"held,omitempty"`
-	// The cause, such as a panic's value and stack, while the transaction is held. Only administrators get it.
+	// The cause, such as a panic's value and stack, while the transaction is held. Only the scope inspect gets it.
 	Diagnostic string `protobuf:"bytes,11,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	// The deployment of an open transaction, if it is held or the request includes the audit.
 	Deployment string `protobuf:"bytes,12,opt,name=deployment,proto3" json:"deployment,omitempty"`

@@ -46,7 +46,10 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
   send:sender=PATTERN[,channel=PATTERN|topic=PATTERN,key=PATTERN]
   read[:id=PATTERN]  or  read:counter=PATTERN|map=PATTERN[,key=PATTERN]
   cancel[:id=PATTERN]
+  terminate[:id=PATTERN]
   metrics
+  inspect
+  backup
   administer`,
 		Example: `  reprise token create carrier-7 --output carrier-7.token --scope send:sender=carrier-7 \
     --scope 'read:id=carrier-7/*' --scope read:counter=accounts,key=carrier-7`,

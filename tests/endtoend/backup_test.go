@@ -176,7 +176,7 @@ func (h *harness) checkRestoredCluster(c *programCluster, acknowledged acknowled
 	time.Sleep(200 * time.Millisecond)
 }
 
-func TestBackupOutlastsItsLeaderAndNeedsAnAdministrator(t *testing.T) {
+func TestBackupOutlastsItsLeaderAndNeedsItsScope(t *testing.T) {
 	config := localcluster.Config{Secure: true}
 	h := startCluster(t, config)
 	h.depositFunds("account", 7)

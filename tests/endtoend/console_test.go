@@ -160,7 +160,7 @@ func TestConsoleShowsActivityAndKilledNodes(t *testing.T) {
 	b.requireCleanLog(baseURL, "GetClusterStatus: Failed to load resource: net::")
 }
 
-func TestConsoleRequiresAnAdministratorToken(t *testing.T) {
+func TestConsoleRequiresTheScopeInspect(t *testing.T) {
 	findBrowser(t)
 	h := startCluster(t, localcluster.Config{Secure: true})
 	h.depositFunds("acme", 5)
@@ -185,13 +185,13 @@ func TestConsoleRequiresAnAdministratorToken(t *testing.T) {
 	signIn("é")
 	b.waitForTexts("#sign-in-error", "This is not a token")
 	signIn(issueToken(token.Read, time.Hour))
-	b.waitForTexts("#sign-in-error", "insufficient", "requires the scope administer")
+	b.waitForTexts("#sign-in-error", "insufficient", "requires the scope inspect")
 	b.checkLayout("sign-in")
 	signIn(issueToken(token.Administer, time.Second))
 	b.waitForTexts("#sign-in-error", "expired at")
 	b.waitForCount("main *", 0)
 
-	validToken := issueToken(token.Administer, time.Hour)
+	validToken := issueToken(token.Inspect, time.Hour)
 	signIn(" " + validToken + " ")
 	b.waitForTexts(".timeline", "the transaction commits")
 	b.waitForCondition(fmt.Sprintf(`localStorage.length + sessionStorage.length === 0 && !document.cookie && !document.querySelector("#token").value &&

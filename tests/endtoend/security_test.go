@@ -253,7 +253,7 @@ func TestThreeRestartedNodesAcceptTokensUntilTheyExpire(t *testing.T) {
 		status, _ := h.callWithToken(nodes[0], h.cluster.GetCredentials().Token, reprisev1connect.MonitoringServiceGetNodeReportProcedure, "{}")
 		return status == http.StatusOK
 	})
-	h.requireAnswer(nodes[0], token, reprisev1connect.MonitoringServiceGetNodeReportProcedure, "{}", http.StatusForbidden, "administer")
+	h.requireAnswer(nodes[0], token, reprisev1connect.MonitoringServiceGetNodeReportProcedure, "{}", http.StatusForbidden, "scope inspect")
 	h.requireAnswer(nodes[0], "", "/livez", "", http.StatusOK, "ok")
 	h.requireAnswer(nodes[0], token, readPath, readOwnKey, http.StatusServiceUnavailable, "may not know every revoked token")
 	for _, node := range nodes[1:platform.Majority] {

@@ -1,4 +1,4 @@
-// Server versions and the replicated format version, for administrators. docs/upgrade.md describes them.
+// Server versions and the replicated format version, for operators. docs/upgrade.md describes them.
 // No call is forwarded: each concerns the node that receives it, or that node's group.
 // The format 4 bridge implements this service at a fixed commit, so no field may change its number or meaning.
 

@@ -13,7 +13,7 @@ import (
 // Action is the kind of call that a Scope allows.
 type Action string
 
-// The actions. Administer includes all others.
+// The actions. Administer includes all others, and Inspect includes Read and Metrics.
 const (
 	Start      Action = "start"
 	Send       Action = "send"
@@ -21,6 +21,8 @@ const (
 	Cancel     Action = "cancel"
 	Terminate  Action = "terminate"
 	Metrics    Action = "metrics"
+	Inspect    Action = "inspect"
+	Backup     Action = "backup"
 	Administer Action = "administer"
 )
 
@@ -43,7 +45,13 @@ var fieldsByAction = map[Action][]string{
 	Cancel:     {fieldID},
 	Terminate:  {fieldID},
 	Metrics:    nil,
+	Inspect:    nil,
+	Backup:     nil,
 	Administer: nil,
+}
+
+func (a Action) includesAction(other Action) bool {
+	return a == other || a == Administer || a == Inspect && (other == Read || other == Metrics)
 }
 
 // Scope allows an action on the objects that match all of its limits.
@@ -143,7 +151,7 @@ func (s Scope) matchFields(values []fieldValue) bool {
 
 func (s Scopes) allowRequest(action Action, values ...fieldValue) bool {
 	for _, scope := range s {
-		if (scope.Action == action || scope.Action == Administer) && scope.matchFields(values) {
+		if scope.Action.includesAction(action) && scope.matchFields(values) {
 			return true
 		}
 	}

@@ -22,18 +22,30 @@ type access uint8
 const (
 	// accessAdminister is the zero value, so it also applies to every route that names no other.
 	accessAdminister access = iota
+	// accessInspect is for routes that change nothing, whatever their request contains.
+	accessInspect
+	accessBackup
 	// accessScoped requires a valid token. The handler compares each request with the token's scopes.
 	accessScoped
 	// accessLongPoll is accessScoped for a call that must end with its token.
 	accessLongPoll
 	// accessStatus requires a valid token, accessMetrics also the scope metrics, and accessDiagnosis the scope
-	// administer. These three are served while the registry is not current, so that a cluster without a
+	// inspect. These three are served while the registry is not current, so that a cluster without a
 	// majority can be diagnosed. Their routes change nothing.
 	accessStatus
 	accessMetrics
 	accessDiagnosis
 	accessPublic
 )
+
+// actionByAccess has the scope that is checked before the handler runs.
+var actionByAccess = map[access]token.Action{
+	accessAdminister: token.Administer,
+	accessInspect:    token.Inspect,
+	accessBackup:     token.Backup,
+	accessMetrics:    token.Metrics,
+	accessDiagnosis:  token.Inspect,
+}
 
 // caller is the authenticated origin of a request.
 type caller struct {
@@ -100,7 +112,7 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 			return
 		}
 		body = &authenticatedBody{ReadCloser: body, authenticator: a, request: request, required: required, response: response}
-		if required == accessLongPoll || required == accessAdminister {
+		if required == accessLongPoll || required == accessAdminister || required == accessInspect || required == accessBackup {
 			var cancel context.CancelCauseFunc
 			ctx, cancel = context.WithCancelCause(ctx)
 			defer cancel(nil)
@@ -168,10 +180,9 @@ func (a *authenticator) authenticateRequest(request *http.Request, required acce
 		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", claims.NewExpiryError())
 	case err != nil:
 		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", err)
-	case (required == accessAdminister || required == accessDiagnosis) && !claims.Scopes.AllowsAll(token.Administer):
-		return nil, nil, origin.newDenial("this call, which requires the scope %s", token.Administer)
-	case required == accessMetrics && !claims.Scopes.AllowsAll(token.Metrics):
-		return nil, nil, origin.newDenial("this call, which requires the scope %s", token.Metrics)
+	}
+	if action, isRequired := actionByAccess[required]; isRequired && !claims.Scopes.AllowsAll(action) {
+		return nil, nil, origin.newDenial("this call, which requires the scope %s", action)
 	}
 	return origin, claims, nil
 }

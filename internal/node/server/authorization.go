@@ -89,7 +89,7 @@ func (c *caller) checkRead(keys []*reprisev1.ReadKey) *reprisev1.Error {
 // counts show the volume of other users' business.
 func (c *caller) filterStatus(status *reprisev1.NodeStatus) *reprisev1.NodeStatus {
 	switch {
-	case c.scopes.AllowsAll(token.Administer):
+	case c.scopes.AllowsAll(token.Inspect):
 		return status
 	case c.scopes.AllowsAll(token.Metrics):
 		status.Alarms, status.Reason = nil, ""

@@ -13,12 +13,12 @@ import (
 )
 
 // A diagnostic is text that a program did not address to its clients: a panic's value and stack, a worker's output,
-// or the description of a diverged replay. It can hold any transaction's data, so only administrators get it.
+// or the description of a diverged replay. It can hold any transaction's data, so it requires the scope inspect.
 //
 // The history and deployed executables have diagnostics inside error messages. The node that answers a client
 // therefore recognizes them by the abort code or by the text that precedes them.
 
-const withheldSuffix = "; the details require the scope " + string(token.Administer)
+const withheldSuffix = "; the details require the scope " + string(token.Inspect)
 
 // publicMessages replace the whole error message of an abort with these codes.
 var publicMessages = map[string]string{
@@ -78,7 +78,7 @@ func hasPanicInError(encoded []byte) bool {
 
 // filterTransactions removes the diagnostics that the caller may not see. An element may be nil.
 func (c *caller) filterTransactions(transactions ...*reprisev1.Transaction) {
-	if c.scopes.AllowsAll(token.Administer) {
+	if c.scopes.AllowsAll(token.Inspect) {
 		return
 	}
 	for _, transaction := range transactions {
@@ -105,7 +105,7 @@ func (c *caller) filterTransactions(transactions ...*reprisev1.Transaction) {
 // filterWriteResults is filterTransactions for failed writes. It replaces an error instead of modifying it, because
 // writes may share one. A denial quotes only the caller's own request.
 func (c *caller) filterWriteResults(results []request.WriteResult) {
-	if c.scopes.AllowsAll(token.Administer) {
+	if c.scopes.AllowsAll(token.Inspect) {
 		return
 	}
 	for index, result := range results {

@@ -32,6 +32,35 @@ var accessByProcedure = map[string]access{
 
 	reprisev1connect.MonitoringServiceGetNodeReportProcedure:    accessDiagnosis,
 	reprisev1connect.MonitoringServiceGetClusterStatusProcedure: accessDiagnosis,
+
+	reprisev1connect.AdminServiceListDeploymentsProcedure:               accessInspect,
+	reprisev1connect.AdminServiceFindNameProcedure:                      accessInspect,
+	reprisev1connect.InspectionServiceDescribeTransactionProcedure:      accessInspect,
+	reprisev1connect.InspectionServiceListTransactionsProcedure:         accessInspect,
+	reprisev1connect.InspectionServiceListReservationsProcedure:         accessInspect,
+	reprisev1connect.InspectionServiceExportCountersProcedure:           accessInspect,
+	reprisev1connect.GroupInspectionServiceInspectHomeProcedure:         accessInspect,
+	reprisev1connect.GroupInspectionServiceReplayWaitsProcedure:         accessInspect,
+	reprisev1connect.GroupInspectionServiceInspectParticipantProcedure:  accessInspect,
+	reprisev1connect.GroupInspectionServiceResolveTransactionsProcedure: accessInspect,
+	reprisev1connect.GroupInspectionServiceScanTransactionsProcedure:    accessInspect,
+	reprisev1connect.GroupInspectionServiceScanReservationsProcedure:    accessInspect,
+	reprisev1connect.BufferServiceListMessagesProcedure:                 accessInspect,
+	reprisev1connect.GroupBufferServiceScanMessagesProcedure:            accessInspect,
+	reprisev1connect.QuarantineServiceListQuarantineProcedure:           accessInspect,
+	reprisev1connect.RegistryServiceListEntriesProcedure:                accessInspect,
+	reprisev1connect.RequestServiceListUnresolvedRequestsProcedure:      accessInspect,
+	reprisev1connect.RestoreServiceGetRestoreStatusProcedure:            accessInspect,
+	reprisev1connect.RestoreServiceFindSourceRequestsProcedure:          accessInspect,
+	reprisev1connect.UpgradeServiceGetNodeVersionProcedure:              accessInspect,
+	reprisev1connect.UpgradeServiceGetUpgradeStatusProcedure:            accessInspect,
+
+	reprisev1connect.BackupServiceGetBackupCutProcedure:      accessBackup,
+	reprisev1connect.BackupServiceBeginBackupProcedure:       accessBackup,
+	reprisev1connect.BackupServiceGetCheckpointProcedure:     accessBackup,
+	reprisev1connect.BackupServiceDownloadFileProcedure:      accessBackup,
+	reprisev1connect.BackupServiceDownloadHistoryProcedure:   accessBackup,
+	reprisev1connect.BackupServiceReleaseCheckpointProcedure: accessBackup,
 }
 
 // getMethodsByService returns the names of the API's methods by paths such as "/reprise.v1.RepriseService/".
