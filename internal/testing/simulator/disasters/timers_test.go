@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/program/execution"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 var entries = reprise.NewMap[string, int]("entries")
@@ -147,6 +148,21 @@ func TestOnlyMessageBeforeTheCutoffWinsWhileTheTimerClockLags(t *testing.T) {
 		c.advanceTime(time.Second)
 		c.requireOutcome(id, test.expected)
 	}
+}
+
+func TestKnownIssueLateMessageWinsAnUntilThatPrecedesTheResumption(t *testing.T) {
+	c := newWaitCluster(t).restoreCluster()
+	id := c.startWait("wait", 1, waitInput{ReceiveKey: "key", Cutoff: c.time + time.Minute.Microseconds()}, 0)
+	c.advanceTime(30 * time.Second)
+	c.logResumption()
+	c.advanceTime(40 * time.Second)
+	c.sendMessage("key", "value", time.Hour)
+	c.advanceTime(time.Second)
+	var violation error
+	if c.outcomes[id] == committed {
+		violation = errors.New("the Select received a message that was accepted 10 s after its cutoff")
+	}
+	testkit.ExpectFailure(t, violation)
 }
 
 func TestMessageKeepsItsTTLWhileTheTimersAreStopped(t *testing.T) {
