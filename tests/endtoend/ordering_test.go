@@ -108,8 +108,16 @@ func TestLockReleasedAfterTheTimeoutIsNotGrantedAfterARestart(t *testing.T) {
 	h.requireResults("lock_timeout", waiters...)
 }
 
+// restartAfterOutage first lets the waits of all started transactions reach their owners, where their timeouts begin.
 func (h orderingHarness) restartAfterOutage(duration time.Duration) {
 	h.Helper()
+	// Streams are ordered, so the answer to a poll shows that its group's earlier requests have arrived.
+	var pollers []client.StartRequest
+	for home := range 2 {
+		pollers = append(pollers, newWaiter(h.findName("poller", home), "receive", 0, h.findName("empty", 1-home)))
+	}
+	h.programs.startAll(pollers...)
+	h.requireResults("timeout", pollers...)
 	for group := range 2 {
 		h.changeGroup(group, h.cluster.Kill)
 	}
