@@ -1,15 +1,12 @@
 package engine
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// This file has the queries by which a leader admits messages and cancellations. Apply uses none of them.
+// This file has the queries by which a leader admits messages. Apply uses none of them.
 
 // GetBufferedBytes returns the approximate size of the listed messages of sender.
 func (s *State) GetBufferedBytes(sender string) int {
@@ -43,35 +40,4 @@ func (s *State) ListSubscribedGroups(address []byte) (groups []int) {
 		groups = append(groups, int(subscriber.Group))
 	}
 	return groups
-}
-
-// WakeUpSet holds the address hashes of the keys with an unfinished wake-up.
-type WakeUpSet map[uint64]bool
-
-// ListWakeUps returns the argument of AwaitsWakeUp for the present state.
-func (s *State) ListWakeUps() WakeUpSet {
-	wakeUps := WakeUpSet{}
-	for turn, exists := s.wakeUps.Seek(memory.Item{}); exists; turn, exists = s.wakeUps.Seek(getSuccessor(turn)) {
-		if turn.Rank&keyTurnFlag != 0 {
-			wakeUps[turn.Value] = true
-		} else if m := s.messages.findRecord(turn.Rank); m != nil {
-			wakeUps[s.hashAddress(m.Content.Address)] = true
-		}
-	}
-	return wakeUps
-}
-
-// AwaitsWakeUp reports whether this group has accepted a message that it may still offer to a waiting operation of t.
-func (s *State) AwaitsWakeUp(t *Transaction, wakeUps WakeUpSet) bool {
-	return slices.ContainsFunc(t.local.holds, func(h *hold) bool {
-		if h.kind != operationSelect || h.position == 0 {
-			return false
-		}
-		for c := range h.visitCases {
-			if wakeUps[s.hashAddress(c.address)] {
-				return true
-			}
-		}
-		return h.isScanning()
-	})
 }
