@@ -5,7 +5,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 | Area | Entries |
 |---|---|
-| Rules of format 5, which replace earlier entries on their subjects | [cancellation-in-apply](cancellation-in-apply.md), [claimed-attempts](claimed-attempts.md), [credential-generations](credential-generations.md), [cursors-inside-blocks](cursors-inside-blocks.md), [http-transports](http-transports.md), [migration-rule](migration-rule.md), [one-apply-and-logical-rows](one-apply-and-logical-rows.md), [owner-decides-waits](owner-decides-waits.md), [restore-holds-and-timer-clock](restore-holds-and-timer-clock.md), [sealed-state-upgrade](sealed-state-upgrade.md), [secret-fingerprints](secret-fingerprints.md), [sorted-map-iteration](sorted-map-iteration.md), [unknown-map-fields](unknown-map-fields.md) |
+| Rules of format 5, which replace earlier entries on their subjects | [cancellation-in-apply](cancellation-in-apply.md), [claimed-attempts](claimed-attempts.md), [cost-of-version-5](cost-of-version-5.md), [credential-generations](credential-generations.md), [cursors-inside-blocks](cursors-inside-blocks.md), [first-release-figures](first-release-figures.md), [http-transports](http-transports.md), [independent-release-and-bank-checks](independent-release-and-bank-checks.md), [migration-rule](migration-rule.md), [one-apply-and-logical-rows](one-apply-and-logical-rows.md), [owner-decides-waits](owner-decides-waits.md), [python-and-typescript-clients](python-and-typescript-clients.md), [restore-holds-and-timer-clock](restore-holds-and-timer-clock.md), [review-of-limits-and-checks](review-of-limits-and-checks.md), [sealed-state-upgrade](sealed-state-upgrade.md), [secret-fingerprints](secret-fingerprints.md), [sorted-map-iteration](sorted-map-iteration.md), [unknown-map-fields](unknown-map-fields.md) |
 | Execution | [step-function](step-function.md), [matching-in-apply](matching-in-apply.md), [executing-ahead](executing-ahead.md), [replay-before-commit](replay-before-commit.md), [faulty-follower-latency](faulty-follower-latency.md), [worker-exchange](worker-exchange.md), [worker-isolation](worker-isolation.md), [payload-encoding](payload-encoding.md), [output-confirmation](output-confirmation.md) |
 | Transactions | [cross-group-commit](cross-group-commit.md), [home-commit](home-commit.md), [snapshot-reads](snapshot-reads.md), [group-time](group-time.md), [background-budget](background-budget.md), [bounded-apply](bounded-apply.md), [id-conflicts](id-conflicts.md), [timeout-order](timeout-order.md), [channel-order](channel-order.md), [deadlock-detection](deadlock-detection.md), [rejected-messages](rejected-messages.md), [default-ttl](default-ttl.md) |
 | Fetches | [fetch-claims](fetch-claims.md), [fetch-client](fetch-client.md), [socket-loops](socket-loops.md), [signature-verification](signature-verification.md), [endpoint-misconfiguration](endpoint-misconfiguration.md), [fetch-certainty](fetch-certainty.md), [fetch-attestation](fetch-attestation.md), [leader-lease](leader-lease.md) |
