@@ -14,3 +14,9 @@ Developers, all models, repeated the tests with several suites at once on a few 
 
 An independent check, by a model, found that the old and new versions of the two changed end-to-end tests catch the same four planted defects.
 With a delay of 2.5 s, the old test of expiry failed in 3 of 3 runs, and the new one in none.
+
+## A suspended virtual machine
+
+Both promise checks once failed with thousands of violations of `time-accurate`. The host had suspended the machine for 16 s: the kernel's log and a gap in
+all nodes' logs show it. The nodes followed the stepped wall clock, while the recorder's monotonic clock stayed 16 s behind, also in the next test.
+The tests now measure such a step, and repeat that run once, whatever its result. No claim or limit has changed.

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/checker"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
@@ -48,6 +49,19 @@ func checkScenarios(t *testing.T, isSelected func(scenario) bool, optionalClaims
 	if testing.Short() {
 		t.Skip("the check starts ten node processes and takes up to two minutes")
 	}
+	report, clockStep := recordScenarios(t, isSelected)
+	// The claims assume correct clocks. Whether a run is repeated does not depend on its report.
+	if clockStep.Abs() > time.Second {
+		t.Logf("the machine's wall clock was stepped by %v, so the run is repeated", clockStep)
+		report, _ = recordScenarios(t, isSelected)
+	}
+	if failures := checker.GetFailures(report.Claims, optionalClaims); len(failures) > 0 {
+		t.Errorf("violated or without evidence: %v", failures)
+	}
+}
+
+func recordScenarios(t *testing.T, isSelected func(scenario) bool) (report checker.Report, clockStep time.Duration) {
+	record.ResetClock()
 	directory, err := os.MkdirTemp("", "promise-check-")
 	if err != nil {
 		t.Fatal(err)
@@ -67,9 +81,7 @@ func checkScenarios(t *testing.T, isSelected func(scenario) bool, optionalClaims
 	if err != nil {
 		t.Fatal(err)
 	}
-	report := checker.CheckHistory(history)
+	report = checker.CheckHistory(history)
 	report.Print(t.Output())
-	if failures := checker.GetFailures(report.Claims, optionalClaims); len(failures) > 0 {
-		t.Errorf("violated or without evidence: %v", failures)
-	}
+	return report, record.ResetClock()
 }

@@ -20,10 +20,18 @@ const (
 // Time is in microseconds since the Unix epoch, on the clock of the process that records.
 type Time int64
 
-var processStart = time.Now()
+var clockOrigin = time.Now()
 
-// GetTime returns the current time. It is monotonic within a process.
-func GetTime() Time { return Time(processStart.UnixMicro()).Add(time.Since(processStart)) }
+// GetTime returns the current time. It is monotonic between calls of ResetClock.
+func GetTime() Time { return Time(clockOrigin.UnixMicro()).Add(time.Since(clockOrigin)) }
+
+// ResetClock sets GetTime to the wall clock, and returns how far that has been stepped since the previous call, as
+// after the suspension of a virtual machine. Nothing may be recording meanwhile.
+func ResetClock() (step time.Duration) {
+	previous := clockOrigin
+	clockOrigin = time.Now()
+	return clockOrigin.Round(0).Sub(previous.Round(0)) - clockOrigin.Sub(previous)
+}
 
 // Add returns t + duration.
 func (t Time) Add(duration time.Duration) Time { return t + Time(duration.Microseconds()) }
