@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/node"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -73,6 +74,8 @@ majority of the group has loaded them. SIGTERM hands over leadership and stops t
 	}
 	flags := command.Flags()
 	flags.BoolVar(&options.config.EnableFaultInjection, "enable-fault-injection", false, "serve POST /debug/partition, which cuts the node off from peers")
+	flags.Var(durationtext.NewFlag(&options.config.InjectedRoundTrip, 0), "inject-round-trip", "for benchmarks: delay each message from a node by half of this")
+	flags.Var(durationtext.NewFlag(&options.config.InjectedSyncDelay, 0), "inject-fsync-delay", "for benchmarks: add this to each fsync")
 	flags.BoolVar(&options.config.EnableProfiling, "enable-profiling", false, "serve Go profiles under /debug/pprof/")
 	flags.BoolVar(&options.config.AllowInsecureNetwork, "allow-insecure-network", false, "listen beyond loopback without --credentials, so that anyone who reaches the node can run code on it")
 	command.AddCommand(newNodeInitCommand(options), newNodeVouchCommand(options), newNodeReinstateCommand(options))

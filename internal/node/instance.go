@@ -82,7 +82,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		GetDisconnectCount: n.transport.GetDisconnectCount,
 		Executor:           workers, SchedulingExecutor: workers.BindTo(scheduling.Post),
 		Fetcher:    n.metrics.MeasureFetcher(fetcher),
-		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory,
+		FileSystem: n.metrics.MeasureFileSystem(delaySyncs(config.InjectedSyncDelay, disk.OS{})), Directory: config.DataDirectory,
 		Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
 		MemoryBytes:      int(getAvailableMemoryBytes()),
 		DataCacheBytes:   getDataCacheBytes(configured.settings.DataCacheBytes),

@@ -11,6 +11,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,9 @@ type Config struct {
 	RuntimeDirectory string
 	// EnableFaultInjection serves POST /debug/partition, and EnableProfiling serves /debug/pprof/.
 	EnableFaultInjection, EnableProfiling bool
+	// InjectedRoundTrip and InjectedSyncDelay imitate a slower network and disk in benchmarks. Each message from another
+	// node is delayed by half of the former, and each sync of a replica's file by the latter.
+	InjectedRoundTrip, InjectedSyncDelay time.Duration
 	// CredentialsDirectory, unless empty, holds the node's credentials. It turns on TLS and tokens.
 	CredentialsDirectory string
 	// AllowInsecureNetwork allows addresses other than loopback without credentials.
@@ -153,9 +157,13 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	if err != nil {
 		return err
 	}
+	// The node keeps running after ctx has ended: first to hand over leadership, then to answer the requests in progress.
+	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
 	addresses := n.addresses
 	transportConfig := transport.Config{
-		Self: config.Self, Topology: config.Topology, Listener: peerListener, Logger: config.Logger, Deliver: n.deliverMessage,
+		Self: config.Self, Topology: config.Topology, Listener: peerListener, Logger: config.Logger,
+		Deliver: delayMessages(runContext, config.InjectedRoundTrip/2, n.deliverMessage),
 	}
 	if n.credentials != nil {
 		transportConfig.TLS, transportConfig.VerifyPeer = n.credentials.NewMutualTLSConfig(), n.credentials.VerifyPeer
@@ -176,9 +184,6 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	addressesChanged := n.applyAddresses(api)
 	config.Logger.Info("node is listening", "version", buildinfo.GetVersion(), "client", addresses.Client, "peer", addresses.Peer, "tls", n.credentials != nil)
 
-	// The node keeps running after ctx has ended: first to hand over leadership, then to answer the requests in progress.
-	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
 	group, groupContext := errgroup.WithContext(runContext)
 	serveContext, stopServing := context.WithCancel(groupContext)
 	defer stopServing()

@@ -47,6 +47,8 @@ type Options struct {
 	Secure           bool
 	EnableProfiling  bool
 	FetchConcurrency int
+	// RoundTrip and SyncDelay are added to the network and the disks of a cluster that is started.
+	RoundTrip, SyncDelay time.Duration
 	// ClusterDirectory, if not empty, receives the files of a cluster that is started, and Close keeps them.
 	ClusterDirectory string
 	// Shard is the part of each trace that this process plays.
@@ -66,6 +68,10 @@ func (o *Options) Validate() error {
 		return errors.New("--cluster requires --feed, the feed that the cluster fetches its quotes from")
 	case isClusterGiven && o.Settings != topology.Settings{}:
 		return errors.New("--setting does not apply with --cluster; edit the cluster's topology file")
+	case o.RoundTrip < 0 || o.SyncDelay < 0:
+		return fmt.Errorf("--round-trip is %v and --fsync-delay is %v; the minimum is 0s", o.RoundTrip, o.SyncDelay)
+	case isClusterGiven && o.RoundTrip+o.SyncDelay != 0:
+		return errors.New("--round-trip and --fsync-delay do not apply with --cluster")
 	case isClusterGiven && o.Secure:
 		return errors.New("--secure does not apply with --cluster; pass --ca and --token-file")
 	case !isClusterGiven && o.Credentials != credentials.ClientSource{}:
@@ -235,6 +241,9 @@ func (e *Environment) startCluster(ctx context.Context, binary string, endpoint 
 	}
 	if e.EnableProfiling {
 		config.NodeArguments = []string{"--enable-profiling"}
+	}
+	if e.RoundTrip+e.SyncDelay != 0 {
+		config.NodeArguments = append(config.NodeArguments, "--inject-round-trip="+e.RoundTrip.String(), "--inject-fsync-delay="+e.SyncDelay.String())
 	}
 	e.Logf("starting %d node processes in groups of %d", e.GroupCount*platform.GroupSize, platform.GroupSize)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
