@@ -169,6 +169,63 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_reprise_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
+// The writes to which an OVERLOADED refusal applies. A caller slows down these, and no others.
+type OverloadScope int32
+
+const (
+	// Only the refused write is known to be affected.
+	OverloadScope_OVERLOAD_SCOPE_UNSPECIFIED OverloadScope = 0
+	// The group's writes of the same class: starts, messages, or cancellations and terminations.
+	OverloadScope_OVERLOAD_SCOPE_CLASS OverloadScope = 1
+	// The group's writes of the same class with the same program, channel or topic.
+	OverloadScope_OVERLOAD_SCOPE_PROGRAM OverloadScope = 2
+	// The group's writes of the same class that need the group destination_group.
+	OverloadScope_OVERLOAD_SCOPE_DESTINATION OverloadScope = 3
+)
+
+// Enum value maps for OverloadScope.
+var (
+	OverloadScope_name = map[int32]string{
+		0: "OVERLOAD_SCOPE_UNSPECIFIED",
+		1: "OVERLOAD_SCOPE_CLASS",
+		2: "OVERLOAD_SCOPE_PROGRAM",
+		3: "OVERLOAD_SCOPE_DESTINATION",
+	}
+	OverloadScope_value = map[string]int32{
+		"OVERLOAD_SCOPE_UNSPECIFIED": 0,
+		"OVERLOAD_SCOPE_CLASS":       1,
+		"OVERLOAD_SCOPE_PROGRAM":     2,
+		"OVERLOAD_SCOPE_DESTINATION": 3,
+	}
+)
+
+func (x OverloadScope) Enum() *OverloadScope {
+	p := new(OverloadScope)
+	*p = x
+	return p
+}
+
+func (x OverloadScope) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OverloadScope) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_api_proto_enumTypes[2].Descriptor()
+}
+
+func (OverloadScope) Type() protoreflect.EnumType {
+	return &file_reprise_v1_api_proto_enumTypes[2]
+}
+
+func (x OverloadScope) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OverloadScope.Descriptor instead.
+func (OverloadScope) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
 type TransactionStatus int32
 
 const (
@@ -206,11 +263,11 @@ func (x TransactionStatus) String() string {
 }
 
 func (TransactionStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_v1_api_proto_enumTypes[2].Descriptor()
+	return file_reprise_v1_api_proto_enumTypes[3].Descriptor()
 }
 
 func (TransactionStatus) Type() protoreflect.EnumType {
-	return &file_reprise_v1_api_proto_enumTypes[2]
+	return &file_reprise_v1_api_proto_enumTypes[3]
 }
 
 func (x TransactionStatus) Number() protoreflect.EnumNumber {
@@ -219,7 +276,7 @@ func (x TransactionStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionStatus.Descriptor instead.
 func (TransactionStatus) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 type DeploymentAction int32
@@ -263,11 +320,11 @@ func (x DeploymentAction) String() string {
 }
 
 func (DeploymentAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_v1_api_proto_enumTypes[3].Descriptor()
+	return file_reprise_v1_api_proto_enumTypes[4].Descriptor()
 }
 
 func (DeploymentAction) Type() protoreflect.EnumType {
-	return &file_reprise_v1_api_proto_enumTypes[3]
+	return &file_reprise_v1_api_proto_enumTypes[4]
 }
 
 func (x DeploymentAction) Number() protoreflect.EnumNumber {
@@ -276,7 +333,7 @@ func (x DeploymentAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeploymentAction.Descriptor instead.
 func (DeploymentAction) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 // Payload is a value of a program's own type. In the JSON encoding of the API it is written as the
@@ -357,8 +414,14 @@ type Error struct {
 	CancellationPending *bool `protobuf:"varint,5,opt,name=cancellation_pending,json=cancellationPending,proto3,oneof" json:"cancellation_pending,omitempty"`
 	// With cancellation_pending: no earlier attempt had requested it. was_cancelled in a retry refers to this attempt.
 	BeganCancellation *bool `protobuf:"varint,6,opt,name=began_cancellation,json=beganCancellation,proto3,oneof" json:"began_cancellation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With OVERLOADED: the minimum delay of a retry.
+	RetryAfterMs *uint32 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3,oneof" json:"retry_after_ms,omitempty"`
+	// With OVERLOADED: the other writes that would be refused too.
+	Scope *OverloadScope `protobuf:"varint,8,opt,name=scope,proto3,enum=reprise.v1.OverloadScope,oneof" json:"scope,omitempty"`
+	// With OVERLOAD_SCOPE_DESTINATION.
+	DestinationGroup *uint32 `protobuf:"varint,9,opt,name=destination_group,json=destinationGroup,proto3,oneof" json:"destination_group,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -431,6 +494,27 @@ func (x *Error) GetBeganCancellation() bool {
 		return *x.BeganCancellation
 	}
 	return false
+}
+
+func (x *Error) GetRetryAfterMs() uint32 {
+	if x != nil && x.RetryAfterMs != nil {
+		return *x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *Error) GetScope() OverloadScope {
+	if x != nil && x.Scope != nil {
+		return *x.Scope
+	}
+	return OverloadScope_OVERLOAD_SCOPE_UNSPECIFIED
+}
+
+func (x *Error) GetDestinationGroup() uint32 {
+	if x != nil && x.DestinationGroup != nil {
+		return *x.DestinationGroup
+	}
+	return 0
 }
 
 type StartRequest struct {
@@ -3181,7 +3265,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04cbor\x18\x01 \x01(\fR\x04cbor\x127\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x1b.reprise.v1.PayloadEncodingR\bencoding\x12\x12\n" +
-	"\x04json\x18\x03 \x01(\fR\x04json\"\xd7\x02\n" +
+	"\x04json\x18\x03 \x01(\fR\x04json\"\x9d\x04\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.reprise.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3189,11 +3273,17 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"leaderSlot\x88\x01\x01\x12&\n" +
 	"\fcaused_abort\x18\x04 \x01(\bH\x01R\vcausedAbort\x88\x01\x01\x126\n" +
 	"\x14cancellation_pending\x18\x05 \x01(\bH\x02R\x13cancellationPending\x88\x01\x01\x122\n" +
-	"\x12began_cancellation\x18\x06 \x01(\bH\x03R\x11beganCancellation\x88\x01\x01B\x0e\n" +
+	"\x12began_cancellation\x18\x06 \x01(\bH\x03R\x11beganCancellation\x88\x01\x01\x12)\n" +
+	"\x0eretry_after_ms\x18\a \x01(\rH\x04R\fretryAfterMs\x88\x01\x01\x124\n" +
+	"\x05scope\x18\b \x01(\x0e2\x19.reprise.v1.OverloadScopeH\x05R\x05scope\x88\x01\x01\x120\n" +
+	"\x11destination_group\x18\t \x01(\rH\x06R\x10destinationGroup\x88\x01\x01B\x0e\n" +
 	"\f_leader_slotB\x0f\n" +
 	"\r_caused_abortB\x17\n" +
 	"\x15_cancellation_pendingB\x15\n" +
-	"\x13_began_cancellation\"\x84\x01\n" +
+	"\x13_began_cancellationB\x11\n" +
+	"\x0f_retry_after_msB\b\n" +
+	"\x06_scopeB\x14\n" +
+	"\x12_destination_group\"\x84\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12)\n" +
@@ -3447,7 +3537,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x12\x17\n" +
 	"\x13ERROR_CODE_CONFLICT\x10\v\x12\x1b\n" +
 	"\x17ERROR_CODE_ALREADY_USED\x10\f\x12\x18\n" +
-	"\x14ERROR_CODE_DATA_LOSS\x10\r*\x94\x01\n" +
+	"\x14ERROR_CODE_DATA_LOSS\x10\r*\x85\x01\n" +
+	"\rOverloadScope\x12\x1e\n" +
+	"\x1aOVERLOAD_SCOPE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14OVERLOAD_SCOPE_CLASS\x10\x01\x12\x1a\n" +
+	"\x16OVERLOAD_SCOPE_PROGRAM\x10\x02\x12\x1e\n" +
+	"\x1aOVERLOAD_SCOPE_DESTINATION\x10\x03*\x94\x01\n" +
 	"\x11TransactionStatus\x12 \n" +
 	"\x1cTRANSACTION_STATUS_NOT_FOUND\x10\x00\x12\x1b\n" +
 	"\x17TRANSACTION_STATUS_OPEN\x10\x01\x12 \n" +
@@ -3493,136 +3588,138 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(PayloadEncoding)(0),                // 0: reprise.v1.PayloadEncoding
 	(ErrorCode)(0),                      // 1: reprise.v1.ErrorCode
-	(TransactionStatus)(0),              // 2: reprise.v1.TransactionStatus
-	(DeploymentAction)(0),               // 3: reprise.v1.DeploymentAction
-	(*Payload)(nil),                     // 4: reprise.v1.Payload
-	(*Error)(nil),                       // 5: reprise.v1.Error
-	(*StartRequest)(nil),                // 6: reprise.v1.StartRequest
-	(*MessageRequest)(nil),              // 7: reprise.v1.MessageRequest
-	(*CancelRequest)(nil),               // 8: reprise.v1.CancelRequest
-	(*WriteResult)(nil),                 // 9: reprise.v1.WriteResult
-	(*SubmitRequest)(nil),               // 10: reprise.v1.SubmitRequest
-	(*SubmitResponse)(nil),              // 11: reprise.v1.SubmitResponse
-	(*Transaction)(nil),                 // 12: reprise.v1.Transaction
-	(*SideEffects)(nil),                 // 13: reprise.v1.SideEffects
-	(*SentRequest)(nil),                 // 14: reprise.v1.SentRequest
-	(*Audit)(nil),                       // 15: reprise.v1.Audit
-	(*CounterChange)(nil),               // 16: reprise.v1.CounterChange
-	(*WaitRequest)(nil),                 // 17: reprise.v1.WaitRequest
-	(*LookupRequest)(nil),               // 18: reprise.v1.LookupRequest
-	(*LookupResponse)(nil),              // 19: reprise.v1.LookupResponse
-	(*StreamOutcomesRequest)(nil),       // 20: reprise.v1.StreamOutcomesRequest
-	(*OutcomeBatch)(nil),                // 21: reprise.v1.OutcomeBatch
-	(*ReadKey)(nil),                     // 22: reprise.v1.ReadKey
-	(*ReadRequest)(nil),                 // 23: reprise.v1.ReadRequest
-	(*ReadValue)(nil),                   // 24: reprise.v1.ReadValue
-	(*ReadResponse)(nil),                // 25: reprise.v1.ReadResponse
-	(*FindNameRequest)(nil),             // 26: reprise.v1.FindNameRequest
-	(*FindNameResponse)(nil),            // 27: reprise.v1.FindNameResponse
-	(*GetTopologyRequest)(nil),          // 28: reprise.v1.GetTopologyRequest
-	(*Topology)(nil),                    // 29: reprise.v1.Topology
-	(*GroupAddresses)(nil),              // 30: reprise.v1.GroupAddresses
-	(*DeployRequest)(nil),               // 31: reprise.v1.DeployRequest
-	(*StageDeploymentRequest)(nil),      // 32: reprise.v1.StageDeploymentRequest
-	(*ActivateDeploymentRequest)(nil),   // 33: reprise.v1.ActivateDeploymentRequest
-	(*Deployment)(nil),                  // 34: reprise.v1.Deployment
-	(*ListDeploymentsRequest)(nil),      // 35: reprise.v1.ListDeploymentsRequest
-	(*ListDeploymentsResponse)(nil),     // 36: reprise.v1.ListDeploymentsResponse
-	(*MapSchema)(nil),                   // 37: reprise.v1.MapSchema
-	(*DeploymentStatus)(nil),            // 38: reprise.v1.DeploymentStatus
-	(*GroupDeploymentStatus)(nil),       // 39: reprise.v1.GroupDeploymentStatus
-	(*ChangeDeploymentRequest)(nil),     // 40: reprise.v1.ChangeDeploymentRequest
-	(*MigrateTransactionsRequest)(nil),  // 41: reprise.v1.MigrateTransactionsRequest
-	(*MigrateTransactionsResponse)(nil), // 42: reprise.v1.MigrateTransactionsResponse
-	(*MigrationFailure)(nil),            // 43: reprise.v1.MigrationFailure
-	(*GetNodeStatusRequest)(nil),        // 44: reprise.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                  // 45: reprise.v1.NodeStatus
-	nil,                                 // 46: reprise.v1.MessageRequest.AttributesEntry
+	(OverloadScope)(0),                  // 2: reprise.v1.OverloadScope
+	(TransactionStatus)(0),              // 3: reprise.v1.TransactionStatus
+	(DeploymentAction)(0),               // 4: reprise.v1.DeploymentAction
+	(*Payload)(nil),                     // 5: reprise.v1.Payload
+	(*Error)(nil),                       // 6: reprise.v1.Error
+	(*StartRequest)(nil),                // 7: reprise.v1.StartRequest
+	(*MessageRequest)(nil),              // 8: reprise.v1.MessageRequest
+	(*CancelRequest)(nil),               // 9: reprise.v1.CancelRequest
+	(*WriteResult)(nil),                 // 10: reprise.v1.WriteResult
+	(*SubmitRequest)(nil),               // 11: reprise.v1.SubmitRequest
+	(*SubmitResponse)(nil),              // 12: reprise.v1.SubmitResponse
+	(*Transaction)(nil),                 // 13: reprise.v1.Transaction
+	(*SideEffects)(nil),                 // 14: reprise.v1.SideEffects
+	(*SentRequest)(nil),                 // 15: reprise.v1.SentRequest
+	(*Audit)(nil),                       // 16: reprise.v1.Audit
+	(*CounterChange)(nil),               // 17: reprise.v1.CounterChange
+	(*WaitRequest)(nil),                 // 18: reprise.v1.WaitRequest
+	(*LookupRequest)(nil),               // 19: reprise.v1.LookupRequest
+	(*LookupResponse)(nil),              // 20: reprise.v1.LookupResponse
+	(*StreamOutcomesRequest)(nil),       // 21: reprise.v1.StreamOutcomesRequest
+	(*OutcomeBatch)(nil),                // 22: reprise.v1.OutcomeBatch
+	(*ReadKey)(nil),                     // 23: reprise.v1.ReadKey
+	(*ReadRequest)(nil),                 // 24: reprise.v1.ReadRequest
+	(*ReadValue)(nil),                   // 25: reprise.v1.ReadValue
+	(*ReadResponse)(nil),                // 26: reprise.v1.ReadResponse
+	(*FindNameRequest)(nil),             // 27: reprise.v1.FindNameRequest
+	(*FindNameResponse)(nil),            // 28: reprise.v1.FindNameResponse
+	(*GetTopologyRequest)(nil),          // 29: reprise.v1.GetTopologyRequest
+	(*Topology)(nil),                    // 30: reprise.v1.Topology
+	(*GroupAddresses)(nil),              // 31: reprise.v1.GroupAddresses
+	(*DeployRequest)(nil),               // 32: reprise.v1.DeployRequest
+	(*StageDeploymentRequest)(nil),      // 33: reprise.v1.StageDeploymentRequest
+	(*ActivateDeploymentRequest)(nil),   // 34: reprise.v1.ActivateDeploymentRequest
+	(*Deployment)(nil),                  // 35: reprise.v1.Deployment
+	(*ListDeploymentsRequest)(nil),      // 36: reprise.v1.ListDeploymentsRequest
+	(*ListDeploymentsResponse)(nil),     // 37: reprise.v1.ListDeploymentsResponse
+	(*MapSchema)(nil),                   // 38: reprise.v1.MapSchema
+	(*DeploymentStatus)(nil),            // 39: reprise.v1.DeploymentStatus
+	(*GroupDeploymentStatus)(nil),       // 40: reprise.v1.GroupDeploymentStatus
+	(*ChangeDeploymentRequest)(nil),     // 41: reprise.v1.ChangeDeploymentRequest
+	(*MigrateTransactionsRequest)(nil),  // 42: reprise.v1.MigrateTransactionsRequest
+	(*MigrateTransactionsResponse)(nil), // 43: reprise.v1.MigrateTransactionsResponse
+	(*MigrationFailure)(nil),            // 44: reprise.v1.MigrationFailure
+	(*GetNodeStatusRequest)(nil),        // 45: reprise.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                  // 46: reprise.v1.NodeStatus
+	nil,                                 // 47: reprise.v1.MessageRequest.AttributesEntry
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.Payload.encoding:type_name -> reprise.v1.PayloadEncoding
 	1,  // 1: reprise.v1.Error.code:type_name -> reprise.v1.ErrorCode
-	4,  // 2: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
-	4,  // 3: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
-	46, // 4: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
-	5,  // 5: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
-	6,  // 6: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
-	7,  // 7: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
-	7,  // 8: reprise.v1.SubmitRequest.publications:type_name -> reprise.v1.MessageRequest
-	8,  // 9: reprise.v1.SubmitRequest.cancellations:type_name -> reprise.v1.CancelRequest
-	8,  // 10: reprise.v1.SubmitRequest.terminations:type_name -> reprise.v1.CancelRequest
-	9,  // 11: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
-	9,  // 12: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
-	9,  // 13: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
-	9,  // 14: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
-	9,  // 15: reprise.v1.SubmitResponse.terminations:type_name -> reprise.v1.WriteResult
-	2,  // 16: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
-	4,  // 17: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
-	15, // 18: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
-	13, // 19: reprise.v1.Transaction.side_effects:type_name -> reprise.v1.SideEffects
-	14, // 20: reprise.v1.SideEffects.sent_requests:type_name -> reprise.v1.SentRequest
-	4,  // 21: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
-	16, // 22: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
-	12, // 23: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
-	12, // 24: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
-	22, // 25: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
-	4,  // 26: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
-	24, // 27: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
-	30, // 28: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
-	38, // 29: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
-	37, // 30: reprise.v1.ListDeploymentsResponse.map_fields:type_name -> reprise.v1.MapSchema
-	39, // 31: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
-	37, // 32: reprise.v1.DeploymentStatus.map_schemas:type_name -> reprise.v1.MapSchema
-	3,  // 33: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
-	43, // 34: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
-	6,  // 35: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
-	7,  // 36: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
-	7,  // 37: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
-	8,  // 38: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	8,  // 39: reprise.v1.RepriseService.Terminate:input_type -> reprise.v1.CancelRequest
-	10, // 40: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	17, // 41: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
-	18, // 42: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
-	20, // 43: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
-	23, // 44: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
-	28, // 45: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
-	31, // 46: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
-	32, // 47: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
-	33, // 48: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
-	35, // 49: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
-	40, // 50: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
-	41, // 51: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
-	44, // 52: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
-	26, // 53: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
-	9,  // 54: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
-	9,  // 55: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
-	9,  // 56: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
-	9,  // 57: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
-	9,  // 58: reprise.v1.RepriseService.Terminate:output_type -> reprise.v1.WriteResult
-	11, // 59: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	12, // 60: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
-	19, // 61: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
-	21, // 62: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
-	25, // 63: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
-	29, // 64: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
-	34, // 65: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
-	34, // 66: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
-	34, // 67: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
-	36, // 68: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
-	34, // 69: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
-	42, // 70: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
-	45, // 71: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
-	27, // 72: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
-	54, // [54:73] is the sub-list for method output_type
-	35, // [35:54] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	2,  // 2: reprise.v1.Error.scope:type_name -> reprise.v1.OverloadScope
+	5,  // 3: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
+	5,  // 4: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
+	47, // 5: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
+	6,  // 6: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
+	7,  // 7: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
+	8,  // 8: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
+	8,  // 9: reprise.v1.SubmitRequest.publications:type_name -> reprise.v1.MessageRequest
+	9,  // 10: reprise.v1.SubmitRequest.cancellations:type_name -> reprise.v1.CancelRequest
+	9,  // 11: reprise.v1.SubmitRequest.terminations:type_name -> reprise.v1.CancelRequest
+	10, // 12: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
+	10, // 13: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
+	10, // 14: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
+	10, // 15: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
+	10, // 16: reprise.v1.SubmitResponse.terminations:type_name -> reprise.v1.WriteResult
+	3,  // 17: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
+	5,  // 18: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
+	16, // 19: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
+	14, // 20: reprise.v1.Transaction.side_effects:type_name -> reprise.v1.SideEffects
+	15, // 21: reprise.v1.SideEffects.sent_requests:type_name -> reprise.v1.SentRequest
+	5,  // 22: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
+	17, // 23: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
+	13, // 24: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
+	13, // 25: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
+	23, // 26: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
+	5,  // 27: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
+	25, // 28: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
+	31, // 29: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
+	39, // 30: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
+	38, // 31: reprise.v1.ListDeploymentsResponse.map_fields:type_name -> reprise.v1.MapSchema
+	40, // 32: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
+	38, // 33: reprise.v1.DeploymentStatus.map_schemas:type_name -> reprise.v1.MapSchema
+	4,  // 34: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
+	44, // 35: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
+	7,  // 36: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
+	8,  // 37: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
+	8,  // 38: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
+	9,  // 39: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	9,  // 40: reprise.v1.RepriseService.Terminate:input_type -> reprise.v1.CancelRequest
+	11, // 41: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	18, // 42: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
+	19, // 43: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
+	21, // 44: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
+	24, // 45: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
+	29, // 46: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
+	32, // 47: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
+	33, // 48: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
+	34, // 49: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
+	36, // 50: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
+	41, // 51: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
+	42, // 52: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
+	45, // 53: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
+	27, // 54: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
+	10, // 55: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
+	10, // 56: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
+	10, // 57: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
+	10, // 58: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
+	10, // 59: reprise.v1.RepriseService.Terminate:output_type -> reprise.v1.WriteResult
+	12, // 60: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	13, // 61: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
+	20, // 62: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
+	22, // 63: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
+	26, // 64: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
+	30, // 65: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
+	35, // 66: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
+	35, // 67: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
+	35, // 68: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
+	37, // 69: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
+	35, // 70: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
+	43, // 71: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
+	46, // 72: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
+	28, // 73: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
+	55, // [55:74] is the sub-list for method output_type
+	36, // [36:55] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -3641,7 +3738,7 @@ func file_reprise_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   2,

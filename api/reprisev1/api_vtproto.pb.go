@@ -101,6 +101,21 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DestinationGroup != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DestinationGroup))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.Scope != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Scope))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.RetryAfterMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RetryAfterMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.BeganCancellation != nil {
 		i--
 		if *m.BeganCancellation {
@@ -2746,6 +2761,15 @@ func (m *Error) SizeVT() (n int) {
 	if m.BeganCancellation != nil {
 		n += 2
 	}
+	if m.RetryAfterMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RetryAfterMs))
+	}
+	if m.Scope != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Scope))
+	}
+	if m.DestinationGroup != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DestinationGroup))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4070,6 +4094,66 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.BeganCancellation = &b
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetryAfterMs = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
+			}
+			var v OverloadScope
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= OverloadScope(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scope = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DestinationGroup", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DestinationGroup = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10764,6 +10848,66 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.BeganCancellation = &b
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetryAfterMs = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
+			}
+			var v OverloadScope
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= OverloadScope(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scope = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DestinationGroup", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DestinationGroup = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,9 @@
 package rpc
 
 import (
+	"math"
+	"time"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
@@ -14,10 +17,20 @@ func ToAPIError(err *request.Error) *reprisev1.Error {
 	if err == nil {
 		return nil
 	}
-	return &reprisev1.Error{
+	converted := &reprisev1.Error{
 		Code: reprisev1.ErrorCode(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot, CausedAbort: ToOptionalFlag(err.CausedAbort),
 		CancellationPending: ToOptionalFlag(err.IsCancellationPending), BeganCancellation: ToOptionalFlag(err.BeganCancellation),
 	}
+	if err.RetryAfter > 0 {
+		converted.RetryAfterMs = new(uint32(min((err.RetryAfter-1).Milliseconds()+1, math.MaxUint32)))
+	}
+	if err.Scope != request.ScopeWrite {
+		converted.Scope = new(reprisev1.OverloadScope(err.Scope))
+	}
+	if err.Scope == request.ScopeDestination {
+		converted.DestinationGroup = new(uint32(err.DestinationGroup))
+	}
+	return converted
 }
 
 // ToOptionalFlag returns nil for false, so that JSON omits the field.
@@ -36,6 +49,8 @@ func FromAPIError(err *reprisev1.Error) *request.Error {
 	return &request.Error{
 		Code: request.Code(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot, CausedAbort: err.GetCausedAbort(),
 		IsCancellationPending: err.GetCancellationPending(), BeganCancellation: err.GetBeganCancellation(),
+		RetryAfter: time.Duration(err.GetRetryAfterMs()) * time.Millisecond,
+		Scope:      request.Scope(err.GetScope()), DestinationGroup: int(err.GetDestinationGroup()),
 	}
 }
 

@@ -3,6 +3,7 @@ package rpc
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -41,5 +42,22 @@ func TestResultsKeepTheIndexesOfTheirWrites(t *testing.T) {
 	_, err = FromSubmitResponse(writes, response)
 	if DecodeError(err).GetCode() != Internal {
 		t.Errorf("a response without the last result gives %v, expected INTERNAL", err)
+	}
+}
+
+func TestRefusalKeepsItsScopeAndRetryDelay(t *testing.T) {
+	refusal := request.NewOverloadError(request.ScopeDestination, 1500*time.Millisecond-time.Microsecond, "congested")
+	refusal.DestinationGroup = 2
+	encoded := EncodeError(ToAPIError(refusal))
+	if actual := encoded.Meta().Get("Retry-After"); actual != "2" {
+		t.Errorf("Retry-After is %q, expected 2", actual)
+	}
+	if actual := DecodeError(encoded).GetScope(); actual != reprisev1.OverloadScope_OVERLOAD_SCOPE_DESTINATION {
+		t.Errorf("the scope is %v, expected the destination", actual)
+	}
+	expected := *refusal
+	expected.RetryAfter = 1500 * time.Millisecond
+	if actual := *FromAPIError(DecodeError(encoded)); actual != expected {
+		t.Errorf("got %+v, expected %+v", actual, expected)
 	}
 }

@@ -3,9 +3,11 @@ package rpc
 import (
 	"errors"
 	"net"
+	"strconv"
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -49,19 +51,21 @@ func IsRetryable(err *reprisev1.Error) bool { return request.Code(err.GetCode())
 // IsRefusal reports whether err proves that the request had no effect.
 func IsRefusal(err *reprisev1.Error) bool { return request.Code(err.GetCode()).IsRefusal() }
 
-// EncodeError returns the Connect error that carries err as a detail.
+// EncodeError returns the Connect error that carries err as a detail. OVERLOADED also gets a Retry-After header.
 func EncodeError(err *reprisev1.Error) *connect.Error {
 	code, isKnown := connectCodes[err.Code]
 	if !isKnown {
 		code = connect.CodeInternal
 	}
-	err = &reprisev1.Error{
-		Code: err.Code, Message: strings.ToValidUTF8(err.Message, "\ufffd"), LeaderSlot: err.LeaderSlot,
-		CausedAbort: err.CausedAbort, CancellationPending: err.CancellationPending, BeganCancellation: err.BeganCancellation,
-	}
+	err = proto.CloneOf(err)
+	err.Message = strings.ToValidUTF8(err.Message, "\ufffd")
 	encoded := connect.NewError(code, err)
 	if detail, detailErr := connect.NewErrorDetail(err); detailErr == nil {
 		encoded.AddDetail(detail)
+	}
+	if err.Code == Overloaded {
+		retryAfterSeconds := max(1, (uint64(err.GetRetryAfterMs())+999)/1000)
+		encoded.Meta().Set("Retry-After", strconv.FormatUint(retryAfterSeconds, 10))
 	}
 	return encoded
 }

@@ -2,7 +2,10 @@
 // independent of the API's messages; package rpc converts between the two.
 package request
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Code classifies an Error. The values are those of ErrorCode in proto/reprise/v1/api.proto, which documents them.
 type Code int32
@@ -34,6 +37,22 @@ func (c Code) IsRefusal() bool {
 	return c >= InvalidArgument && c <= DataLoss && c != OutcomeUnknown && c != Internal
 }
 
+// Scope is the set of writes to which an Overloaded refusal applies. The values are those of OverloadScope in
+// proto/reprise/v1/api.proto.
+type Scope int32
+
+// The scopes of a refusal. Each is limited to one group, and to one class: starts, messages or aborts.
+const (
+	// ScopeWrite means that the cause is specific to the write, such as its ID, key or sender.
+	ScopeWrite Scope = iota
+	// ScopeClass is the whole class.
+	ScopeClass
+	// ScopeProgram is the writes with the same Write.Name.
+	ScopeProgram
+	// ScopeDestination is the writes that need Error.DestinationGroup.
+	ScopeDestination
+)
+
 // Error is the failure of a request. Several writes may share one, so it is immutable once it has been returned.
 type Error struct {
 	Code    Code
@@ -46,11 +65,22 @@ type Error struct {
 	IsCancellationPending bool
 	// BeganCancellation, with IsCancellationPending, means that no earlier attempt had requested it.
 	BeganCancellation bool
+	// RetryAfter, with Overloaded, is the minimum delay of a retry. The API rounds it up to milliseconds.
+	RetryAfter time.Duration
+	// Scope, with Overloaded, identifies the other writes that would be refused too.
+	Scope Scope
+	// DestinationGroup, with ScopeDestination, is the congested group.
+	DestinationGroup int
 }
 
 // NewError returns an Error with the given code and a formatted message.
 func NewError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewOverloadError returns an Overloaded refusal of the writes in scope, with a formatted message.
+func NewOverloadError(scope Scope, retryAfter time.Duration, format string, arguments ...any) *Error {
+	return &Error{Code: Overloaded, Message: fmt.Sprintf(format, arguments...), Scope: scope, RetryAfter: retryAfter}
 }
 
 // Error implements the error interface.
