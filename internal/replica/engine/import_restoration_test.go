@@ -26,3 +26,18 @@ func TestUnfinishedRestoreOfAnEarlierFormatIsHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestScheduledStartThatTheSourceMayHaveRunHoldsTheEndpoints(t *testing.T) {
+	for _, mayHaveRunInSource := range []bool{true, false} {
+		c := newCluster(t, 1)
+		c.next[0].Configuration = &enginepb.Configuration{Endpoints: []*enginepb.EndpointDeclaration{{Name: "bank"}}}
+		c.applyNext(0)
+		c.convertStates(func(rows *exportpb.Batch) {
+			rows.Header.Restorations = []*exportpb.Restoration{{BackupId: "backup", BackupTime: c.time - second}}
+			rows.ScheduledStarts = []*exportpb.ScheduledStart{{Sequence: 1, Id: "child", Program: "pay", MayHaveRunInSource: mayHaveRunInSource}}
+		})
+		if isHeld := c.states[0].IsEndpointHeld("bank"); isHeld != mayHaveRunInSource {
+			t.Errorf("IsEndpointHeld returns %t, expected %t", isHeld, mayHaveRunInSource)
+		}
+	}
+}

@@ -123,4 +123,7 @@ func (s *State) importScheduledStart(row *exportpb.ScheduledStart) {
 		s.reserveID(start)
 	}
 	s.storeScheduledStart(row.Sequence, start)
+	if s.root.Restoration != nil && row.MayHaveRunInSource {
+		s.holdNewEndpoints(nil, s.root.Configuration) // See importRestoreHolds.
+	}
 }
