@@ -169,7 +169,7 @@ func visitWaits(t *enginepb.Transaction, isPaused bool, visit func(kind reprisev
 func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *enginepb.PendingOperation) *reprisev1.TransactionWait {
 	wait := &reprisev1.TransactionWait{Kind: kind}
 	if pending != nil {
-		wait.Operation, wait.Groups, wait.TimeoutTimeMicros = new(engine.GetOperationID(pending.Id)), pending.Groups, pending.TimeoutTime
+		wait.Operation, wait.Groups, wait.TimeoutTimeMicros = new(engine.GetOperationID(pending.Id)), pending.Groups, engine.RemoveCutoffMark(pending.TimeoutTime)
 		for _, returned := range home.Open.QuarantinedRequests {
 			if returned.Operation == pending.Id {
 				return describeQuarantinedRequest(pending, returned)

@@ -16,6 +16,7 @@ func (s *State) extendDefaultDeadline(t *Transaction, timeout dueTime) {
 	if !t.HasDefaultDeadline {
 		return
 	}
+	timeout.time = RemoveCutoffMark(timeout.time)
 	deadline := newTimer(t.getDeadline(), timerDeadline, 0, t.Number)
 	deadlineDelay := s.getDelay(s.findDueTime(deadline))
 	timeoutDelay := s.getDelay(timeout)

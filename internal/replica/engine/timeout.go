@@ -16,19 +16,6 @@ func getTimeout(pending *enginepb.PendingOperation) dueTime {
 	return dueTime{pending.TimeoutTime, pending.MonotonicTimeoutTime}
 }
 
-// convertCutoff returns the time of this group's timer clock for the log time of an Until. A cutoff after the backup of a
-// restore follows the messages that clients have repeated while the clock was stopped.
-func (s *State) convertCutoff(cutoff int64) int64 {
-	restoration := s.root.Restoration
-	switch {
-	case restoration == nil || cutoff <= restoration.BackupTime:
-		return cutoff
-	case restoration.ResumptionTime == 0:
-		return s.getDueTime(max(1, cutoff-s.root.Time))
-	}
-	return max(restoration.BackupTime+1, s.convertLogTime(cutoff))
-}
-
 // getLocalTimeout returns the timeout of a wait for a key of this group. Each owner converts a cutoff to its own clock.
 func (s *State) getLocalTimeout(pending *enginepb.PendingOperation) dueTime {
 	if pending.HasFixedTimeout {
@@ -71,7 +58,11 @@ func (s *State) startTimeout(t *Transaction, pending *enginepb.PendingOperation,
 		timeout = s.newDueTime(issued.timeout)
 	}
 	isSleep, cutoff := pending.Kind == operationSelect && len(issued.cases) == 0, s.convertCutoff(issued.timeoutTime)
-	pending.HasFixedTimeout = cutoff > 0 && (timeout.time == 0 || cutoff <= timeout.time)
+	latestCutoff := cutoff
+	if cutoff >= unconvertedCutoff {
+		latestCutoff = s.getDueTime(issued.timeoutTime - s.root.Time) // That of an immediate resumption.
+	}
+	pending.HasFixedTimeout = cutoff > 0 && (timeout.time == 0 || latestCutoff <= timeout.time)
 	if pending.HasFixedTimeout && isSleep {
 		timeout = dueTime{time: cutoff}
 	} else if pending.HasFixedTimeout {

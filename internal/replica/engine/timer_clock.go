@@ -85,7 +85,7 @@ func (s *State) resumeAllGroups() {
 	if s.group != 0 || restoration.ResumptionTime != 0 {
 		return
 	}
-	restoration.ResumptionTime = s.root.Time + resumptionDelay.Microseconds()
+	s.setResumptionTime(s.root.Time + resumptionDelay.Microseconds())
 	message := s.newGroupMessage(kindResume, 0)
 	message.timestamp, message.operationID = restoration.ResumptionTime, uint32(len(restoration.Predecessors))
 	for group := 1; group < s.groupCount; group++ {
@@ -97,6 +97,6 @@ func (s *State) resumeAllGroups() {
 // is late, the clock starts now: a jump would fire the timers that were set meanwhile too early.
 func (s *State) handleResume(message *groupMessage) {
 	if restoration := s.root.Restoration; restoration != nil && int(message.operationID) == len(restoration.Predecessors) {
-		restoration.ResumptionTime = max(message.timestamp, s.root.Time)
+		s.setResumptionTime(max(message.timestamp, s.root.Time))
 	}
 }

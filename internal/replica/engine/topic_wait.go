@@ -73,7 +73,7 @@ func (s *State) handleStarted(owner int, reply *groupMessage) {
 	if w == nil || reply.startTime == 0 {
 		return
 	}
-	w.startTime, w.timeout = reply.startTime, dueTime{reply.timestamp, reply.monotonicTime}
+	w.startTime, w.timeout = reply.startTime, dueTime{s.convertMarkedCutoff(reply.timestamp), reply.monotonicTime}
 	if h.isScanning() {
 		clear(h.scanRanks)
 	} else if s.retryReceiver(p, h) == receiveGranted {

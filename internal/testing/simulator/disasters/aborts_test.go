@@ -63,17 +63,22 @@ func TestKnownIssueRestorePaysForATransactionThatTheSourceAborted(t *testing.T) 
 	testkit.ExpectFailure(t, o.checkProcessedCount(1))
 }
 
-func TestKnownIssueFollowUpRefundsAHeldRequestThatNeverLeft(t *testing.T) {
+// The restored cluster has equal inputs whether or not its source has paid, so it can report the request only as unconfirmed.
+func TestFollowUpGetsAHeldRequestAsUnconfirmed(t *testing.T) {
+	var sentRequests []reprise.SentRequest
 	o := newOperator(newCluster(t, execution.NewRuntime(reprise.NewProgram("series", func(tx *reprise.Tx, input seriesInput) (int, error) {
-		if abort, isFollowUp := tx.GetParentAbort(); !isFollowUp {
-			tx.StartOnAbort(reprise.FollowUp{Program: "series", Input: seriesInput{Jobs: []string{"refund"}}})
-		} else if len(abort.SentRequests) == 0 {
+		if abort, isFollowUp := tx.GetParentAbort(); isFollowUp {
+			sentRequests = abort.SentRequests
 			return 0, nil
 		}
+		tx.StartOnAbort(reprise.FollowUp{Program: "series", Input: seriesInput{}})
 		return paySeries(tx, input)
 	})), newBank(false)).restoreCluster())
 	o.startSeries("t", "a")
 	o.terminateTransaction("t")
 	o.completeRestore()
-	testkit.ExpectFailure(t, o.checkProcessedCount(0))
+	o.requireRequestCounts(0, 0)
+	if len(sentRequests) != 1 || sentRequests[0].HasReply || sentRequests[0].IdempotencyKey == "" {
+		t.Errorf("the follow-up gets the requests %+v, expected one with a key and without a reply", sentRequests)
+	}
 }

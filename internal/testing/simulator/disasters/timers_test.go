@@ -9,7 +9,6 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/program/execution"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 var entries = reprise.NewMap[string, int]("entries")
@@ -150,19 +149,24 @@ func TestOnlyMessageBeforeTheCutoffWinsWhileTheTimerClockLags(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLateMessageWinsAnUntilThatPrecedesTheResumption(t *testing.T) {
-	c := newWaitCluster(t).restoreCluster()
-	id := c.startWait("wait", 1, waitInput{ReceiveKey: "key", Cutoff: c.time + time.Minute.Microseconds()}, 0)
-	c.advanceTime(30 * time.Second)
-	c.logResumption()
-	c.advanceTime(40 * time.Second)
-	c.sendMessage("key", "value", time.Hour)
-	c.advanceTime(time.Second)
-	var violation error
-	if c.outcomes[id] == committed {
-		violation = errors.New("the Select received a message that was accepted 10 s after its cutoff")
+func TestUntilThatPrecedesTheResumptionEndsAtItsCutoff(t *testing.T) {
+	for owner := range groupCount {
+		c := newWaitCluster(t).restoreCluster()
+		startTime, earlyKey, lateKey := c.time, findName("early", owner), findName("late", owner)
+		startUntil := func(prefix, key string) string {
+			return c.startWait(prefix, 1, waitInput{ReceiveKey: key, Cutoff: startTime + time.Minute.Microseconds()}, 0)
+		}
+		early, late, sleeper := startUntil("early", earlyKey), startUntil("late", lateKey), startUntil("sleeper", "")
+		c.advanceTime(30 * time.Second)
+		c.logResumption()
+		c.advanceTime(20 * time.Second)
+		c.sendMessage(earlyKey, "value", time.Hour)
+		c.requireEnd(sleeper, startTime, time.Minute, committed)
+		c.sendMessage(lateKey, "value", time.Hour)
+		c.advanceTime(time.Second)
+		c.requireOutcome(early, committed)
+		c.requireOutcome(late, abortcode.ProgramError)
 	}
-	testkit.ExpectFailure(t, violation)
 }
 
 func TestMessageKeepsItsTTLWhileTheTimersAreStopped(t *testing.T) {
