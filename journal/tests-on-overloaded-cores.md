@@ -19,4 +19,5 @@ With a delay of 2.5 s, the old test of expiry failed in 3 of 3 runs, and the new
 
 Both promise checks once failed with thousands of violations of `time-accurate`. The host had suspended the machine for 16 s: the kernel's log and a gap in
 all nodes' logs show it. The nodes followed the stepped wall clock, while the recorder's monotonic clock stayed 16 s behind, also in the next test.
-The tests now measure such a step, and repeat that run once, whatever its result. No claim or limit has changed.
+The tests now measure such a step, and repeat that run once, whatever its result. The first version discarded all violations of the first run, which a review rejected.
+Now only four claims that compare the two clocks are left to the second run.

@@ -100,7 +100,7 @@ var rules = []struct {
 		func(e evidence) bool {
 			return e.hasCode(uncertainCodes...) || e.hasCode("fetch_failed", schema.AbandonedCode, string(e.payment.Ending)) ||
 				e.hasCode("cancelled") && e.interruption == byCancel || e.hasCode("deadline") && e.interruption == byDeadline ||
-				e.hasCode("terminated") && (e.interruption == byTerminate || e.wasHeld)
+				e.hasCode("terminated") && (e.interruption == byTerminate || e.wasHeld && !e.allowsAbort())
 		},
 	},
 	{
@@ -158,7 +158,7 @@ var rules = []struct {
 		func(e evidence) bool { return e.interruption == byCancel || e.interruption == byTerminate },
 		func(e evidence) bool {
 			if e.interruptionErr == nil {
-				return !e.isCommitted() && !e.wasHeld
+				return !e.isCommitted() && (!e.wasHeld || e.allowsAbort())
 			}
 			return e.isCommitted() || e.interruption == byCancel && !e.allowsAbort() && !e.hasCode("cancelled")
 		},

@@ -36,7 +36,7 @@ type contract struct {
 	delay        time.Duration
 
 	interruptionErr error
-	// wasHeld means that the client has found the transaction held, and has terminated it.
+	// wasHeld means that the client has found the transaction held. It has then terminated it, unless it allows an abort.
 	wasHeld           bool
 	outcome, followUp client.Transaction
 }
@@ -145,9 +145,11 @@ func (c *check) waitForOutcome(ctx context.Context, current *contract) (err erro
 			return err
 		}
 		states, err := c.client.Lookup(ctx, current.id)
-		if err == nil && states[0].Held && !current.allowsAbort() {
+		if err == nil && states[0].Held {
 			current.wasHeld = true
-			_, err = c.client.Terminate(ctx, current.id)
+			if !current.allowsAbort() {
+				_, err = c.client.Terminate(ctx, current.id)
+			}
 		}
 		if err != nil {
 			return err

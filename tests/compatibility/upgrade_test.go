@@ -77,10 +77,13 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 
 	c.requireMigration(newBuild, 0, 2, unchangedTypesFlag)
 	// The new SDK would read another offset and another type of number from this input.
-	c.requireDryRun(newBuild, true, 1, 1, "input")
+	c.requireDryRun(newBuild, true, 1, 1, "Due")
 	c.requireReceipt(newBuild, "exact-input", oldOrder, oldOrder, mixedOrder, oldOrder)
 	c.requireMigration(newRenamedBuild, 0, 1, unchangedTypesFlag)
 	c.requireMigration(newSwappedBuild, 0, 1, unchangedTypesFlag)
+	// Protocol 1 reports no types, so nothing can refute a false declaration.
+	c.requireDryRun(newRenamedBuild, true, 1, 0, "")
+	c.requireDryRun(newSwappedBuild, true, 1, 0, "")
 	address := c.getAddressFlag()
 	c.runReprise("deploy", newBuild, "--migrate", unchangedTypesFlag, address)
 	c.requireMigration(newRenamedBuild, 0, 1, `"Surcharge"`)

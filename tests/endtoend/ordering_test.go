@@ -108,16 +108,21 @@ func TestLockReleasedAfterTheTimeoutIsNotGrantedAfterARestart(t *testing.T) {
 	h.requireResults("lock_timeout", waiters...)
 }
 
-// restartAfterOutage first lets the waits of all started transactions reach their owners, where their timeouts begin.
-func (h orderingHarness) restartAfterOutage(duration time.Duration) {
+// flushWaits lets the waits of all started transactions reach their owners, where their timeouts begin.
+func (h orderingHarness) flushWaits(uniquePrefix string) {
 	h.Helper()
 	// Streams are ordered, so the answer to a poll shows that its group's earlier requests have arrived.
 	var pollers []client.StartRequest
 	for home := range 2 {
-		pollers = append(pollers, newWaiter(h.findName("poller", home), "receive", 0, h.findName("empty", 1-home)))
+		pollers = append(pollers, newWaiter(h.findName(uniquePrefix, home), "receive", 0, h.findName("empty", 1-home)))
 	}
 	h.programs.startAll(pollers...)
 	h.requireResults("timeout", pollers...)
+}
+
+func (h orderingHarness) restartAfterOutage(duration time.Duration) {
+	h.Helper()
+	h.flushWaits("poller")
 	for group := range 2 {
 		h.changeGroup(group, h.cluster.Kill)
 	}
@@ -142,6 +147,7 @@ func TestMessageBeforeTheTimeoutWinsWhileItsOwnerIsUnreachable(t *testing.T) {
 		undelivered, _ = newReceiver("undelivered")
 		startTime := time.Now()
 		h.programs.startAll(delivered, undelivered)
+		h.flushWaits(fmt.Sprint("poller", timeout))
 		h.changeGroup(home, h.cluster.Kill)
 		h.programs.sendAll(newProofFrom("carrier", key))
 		isInTime = time.Since(startTime) < timeout

@@ -44,6 +44,7 @@ func (h orderingHarness) checkOverdueTimeouts(expectedRepetitionError error) {
 	buffered := newProofFrom("buffered", "buffered")
 	buffered.TTL = time.Hour
 	h.programs.sendAll(buffered)
+	h.flushWaits("poller")
 	backupDirectory, directory := t.TempDir(), t.TempDir()
 	h.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
 	h.cluster.Stop()

@@ -18,6 +18,9 @@ var longScenarioClaims = []string{
 	"monitoring.alarms-end", "releases.pause-stops", "restore.holds-timers", "retention.*", "overload.*",
 }
 
+// clockDependentClaims compare the recorder's monotonic clock with the times and deadlines of the nodes' wall clock.
+var clockDependentClaims = []string{"time-accurate", "aborts-justified", "6.choices-valid", "operations.no-abort"}
+
 // getShortCheckRate returns the operations per second. The load is open loop and must stay below the machine's capacity,
 // and 200 per second saturate two CPUs. GOMAXPROCS, unlike NumCPU, follows a container's CPU limit.
 func getShortCheckRate() int {
@@ -50,8 +53,13 @@ func checkScenarios(t *testing.T, isSelected func(scenario) bool, optionalClaims
 		t.Skip("the check starts ten node processes and takes up to two minutes")
 	}
 	report, clockStep := recordScenarios(t, isSelected)
-	// The claims assume correct clocks. Whether a run is repeated does not depend on its report.
+	// Whether a run is repeated does not depend on its report.
 	if clockStep.Abs() > time.Second {
+		for _, name := range checker.GetFailures(report.Claims, []string{"*"}) {
+			if !slices.Contains(clockDependentClaims, name) {
+				t.Errorf("the claim %s is violated in the first run", name)
+			}
+		}
 		t.Logf("the machine's wall clock was stepped by %v, so the run is repeated", clockStep)
 		report, _ = recordScenarios(t, isSelected)
 	}
