@@ -11,6 +11,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
+	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 )
 
 const (
@@ -147,7 +149,7 @@ func (r *Replica) listAlarms() (list alarmList) {
 	// Only the leader reports the alarms that concern the whole group.
 	if r.IsLeading() {
 		list.addGroupAlarms(state, r.leadership.leader)
-		list.addCause(alarmMemory, leader.NewMemoryLimits(r.config.MemoryBytes).CheckUsage(state.GetUsage(), state.GetLargestBufferShare()))
+		list.addCause(alarmMemory, admission.NewMemoryLimits(r.config.MemoryBytes).CheckUsage(state.GetUsage(), state.GetLargestBufferShare()))
 	}
 	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
 	if status.IsHalted || isVoter(status.Role) && !status.IsReceivingSnapshot && status.Reason != "" {
@@ -189,9 +191,9 @@ func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) 
 			"see 'reprise tx requests' and 'reprise tx resolve'", count))
 	}
 	l.addCause(alarmStalled, serving.GetReport().Stall)
-	for fault, kind := range [leader.EndpointFaultCount]alarmKind{
-		leader.EndpointMissing: alarmEndpointMissing, leader.EndpointFailing: alarmEndpointFailing,
-		leader.EndpointSignatureInvalid: alarmSignature,
+	for fault, kind := range [fetches.EndpointFaultCount]alarmKind{
+		fetches.EndpointMissing: alarmEndpointMissing, fetches.EndpointFailing: alarmEndpointFailing,
+		fetches.EndpointSignatureInvalid: alarmSignature,
 	} {
 		for _, text := range serving.GetReport().EndpointFaults[fault] {
 			l.addAlarm(kind, text)

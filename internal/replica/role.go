@@ -64,7 +64,7 @@ func (r *Replica) startLeading(term uint64) {
 	r.clock.BeginTerm()
 	proposer := r.consensus.NewProposer(config.Stages[platform.StageScheduling])
 	l.leader = leader.New(leader.Config{
-		SchedulerConfig: leader.SchedulerConfig{
+		DispatcherConfig: leader.DispatcherConfig{
 			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount,
 			Settings: config.Settings,
 			Logger:   config.Logger, Log: newObservedLog(proposer, config.Observer),

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/executables"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/migration"
 )
 
 const (
@@ -257,7 +258,7 @@ func (s *DeploymentService) proposeChange(change *enginepb.DeploymentChange, don
 
 // MigrateTransactions performs one chunk of a migration to the deployment targetID.
 func (s *DeploymentService) MigrateTransactions(
-	targetID string, chunk leader.MigrationRequest, done func(*leader.MigrationResult, *request.Error),
+	targetID string, chunk migration.Request, done func(*migration.Result, *request.Error),
 ) {
 	switch target, err := s.findDeployment(targetID); {
 	case err != nil:

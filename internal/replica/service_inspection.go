@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
@@ -72,7 +73,7 @@ type HomeCopy struct {
 	Open       *enginepb.Transaction
 	Number     uint64
 	Deployment DeploymentCopy
-	Fetches    map[uint32]leader.FetchProgress
+	Fetches    map[uint32]fetches.Progress
 	// These three fields belong to Open.
 	CancellationWaits engine.CancellationWaits
 	SentRequests      []*programpb.SentRequest
@@ -98,10 +99,10 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 		t := i.machine.state.FindTransaction(number)
 		home.CancellationWaits, home.IsProtected = t.GetCancellationWaits(), t.IsProtected()
 		home.SentRequests = i.machine.state.ListSentRequests(t)
-		home.Fetches = map[uint32]leader.FetchProgress{}
+		home.Fetches = map[uint32]fetches.Progress{}
 		for _, pending := range t.Pending {
 			if engine.IsFetch(pending) {
-				home.Fetches[pending.Id] = leader.FetchProgress{IdempotencyKey: i.machine.state.GetIdempotencyKey(t, pending)}
+				home.Fetches[pending.Id] = fetches.Progress{IdempotencyKey: i.machine.state.GetIdempotencyKey(t, pending)}
 			}
 		}
 		serving.InspectScheduler(home.addProgress, func() { done(home, nil) })

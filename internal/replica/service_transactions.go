@@ -11,7 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -77,7 +77,7 @@ func (s *TransactionService) pollTransactions(
 			case s.loop.Now() < deadline:
 				s.loop.After(reservedIDPollInterval, func() { s.pollTransactions(ids, includeAudit, deadline, done) })
 			default:
-				answer(nil, leader.NewReservedIDError(ids[reservedIndexes[0]]))
+				answer(nil, admission.NewReservedIDError(ids[reservedIndexes[0]]))
 			}
 		})
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 )
 
 // WriteService accepts writes. Unlike the other services, it is called on the scheduling stage.
@@ -28,7 +29,7 @@ func newWriteService(
 
 // SubmitWrites performs validated writes whose home or owner is this group. The results have the indexes of the writes.
 // done runs on any stage.
-func (s *WriteService) SubmitWrites(batch *leader.Request, done func([]request.WriteResult, *request.Error)) {
+func (s *WriteService) SubmitWrites(batch *admission.Request, done func([]request.WriteResult, *request.Error)) {
 	answer := func(results []request.WriteResult, err *request.Error) {
 		s.statistics.recordWriteErrors(results)
 		done(results, err)

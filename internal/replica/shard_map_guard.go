@@ -9,7 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -181,7 +181,7 @@ func newOwnershipError(cause error) *request.Error {
 }
 
 // checkWrites returns an error unless this group is the home or owner of all writes of batch. Any stage may call it.
-func (g *shardMapGuard) checkWrites(batch *leader.Request) *request.Error {
+func (g *shardMapGuard) checkWrites(batch *admission.Request) *request.Error {
 	return newOwnershipError(batch.CheckOwnership(g.shardMap, g.self.Group))
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -86,7 +86,7 @@ func TestLeaderAcceptsOnlyItsOwnIDsAndKeys(t *testing.T) {
 			{Kind: request.Send, Name: "n", Key: []string{key}},
 			{Kind: request.Publication, Name: "n", Key: []string{key}},
 		} {
-			err := leader.NewRequest([]request.Write{write}).CheckOwnership(shardMap, group)
+			err := admission.NewRequest([]request.Write{write}).CheckOwnership(shardMap, group)
 			if (err == nil) != isOwner {
 				t.Errorf("group %d has the error %v for %v", group, err, write)
 			}

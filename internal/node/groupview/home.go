@@ -13,7 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 )
@@ -209,7 +209,7 @@ func describeQuarantinedRequest(pending *enginepb.PendingOperation, returned *en
 	return wait
 }
 
-func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperation, progress leader.FetchProgress) {
+func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperation, progress fetches.Progress) {
 	failure := progress.Failure
 	fetch := &reprisev1.FetchProgress{
 		Endpoint: pending.Endpoint, Body: toValidText(string(pending.Body)),

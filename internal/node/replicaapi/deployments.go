@@ -4,7 +4,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/migration"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
@@ -52,7 +52,7 @@ func MigrateTransactions(
 	r *replica.Replica, chunk *reprisev1.MigrateTransactionsRequest,
 	done Callback[*reprisev1.MigrateTransactionsResponse],
 ) {
-	migration := leader.MigrationRequest{Cursor: chunk.Cursor, IsDryRun: chunk.DryRun, HasUnchangedTypes: chunk.UnchangedTypes}
+	migration := migration.Request{Cursor: chunk.Cursor, IsDryRun: chunk.DryRun, HasUnchangedTypes: chunk.UnchangedTypes}
 	r.Deployments.MigrateTransactions(chunk.Id, migration, convertAnswer(done, convertMigrationResult))
 }
 
@@ -86,7 +86,7 @@ func convertDeploymentStatus(status *replica.DeploymentStatus) *reprisev1.Deploy
 	}
 }
 
-func convertMigrationResult(result *leader.MigrationResult) *reprisev1.MigrateTransactionsResponse {
+func convertMigrationResult(result *migration.Result) *reprisev1.MigrateTransactionsResponse {
 	response := &reprisev1.MigrateTransactionsResponse{
 		Cursor: result.Cursor, MigratedCount: result.MigratedCount, OtherProgramCount: result.OtherProgramCount,
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
@@ -37,7 +37,7 @@ func convertAnswer[Answer, Response any](
 // PrepareWrites hashes validated writes on the calling goroutine, and returns the function that submits them on the
 // scheduling stage.
 func PrepareWrites(writes []request.Write) func(*replica.Replica, Callback[[]request.WriteResult]) {
-	batch := leader.NewRequest(writes)
+	batch := admission.NewRequest(writes)
 	return func(r *replica.Replica, done Callback[[]request.WriteResult]) {
 		r.Writes.SubmitWrites(batch, ConvertError(done))
 	}

@@ -28,11 +28,11 @@ const (
 
 // ChangeDeployment proposes change. done gets true once it is applied, or false if the term ends first.
 func (l *Leader) ChangeDeployment(change *enginepb.DeploymentChange, done func(isApplied bool)) {
-	callScheduler(l, func(s *scheduler, answer func(bool)) { s.proposeDeploymentChange(change, answer) }, done)
+	callDispatcher(l, func(d *dispatcher, answer func(bool)) { d.proposeDeploymentChange(change, answer) }, done)
 }
 
-func (s *scheduler) proposeDeploymentChange(change *enginepb.DeploymentChange, done func(isApplied bool)) {
-	entry := s.proposals.reserveEntryWithCallback(change.SizeVT(), done)
+func (d *dispatcher) proposeDeploymentChange(change *enginepb.DeploymentChange, done func(isApplied bool)) {
+	entry := d.proposals.ReserveEntryWithCallback(change.SizeVT(), done)
 	entry.DeploymentChanges = append(entry.DeploymentChanges, change)
 }
 
@@ -48,13 +48,13 @@ func (l *Leader) RemoveDeployment(deployment *enginepb.Deployment, done func(Rem
 		Digest: bytes.Clone(deployment.Digest), Revision: deployment.Revision,
 		Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE,
 	}
-	callScheduler(l, func(s *scheduler, answer func(Removal)) {
+	callDispatcher(l, func(d *dispatcher, answer func(Removal)) {
 		usesDeployment := func(start *enginepb.Start) bool { return start.Deployment == number }
-		if s.tasks.HasTasks(number) || s.admission.hasStart(usesDeployment) {
+		if d.tasks.HasTasks(number) || d.admission.HasStart(usesDeployment) {
 			answer(RemovalRefused)
 			return
 		}
-		s.proposeDeploymentChange(change, func(isApplied bool) {
+		d.proposeDeploymentChange(change, func(isApplied bool) {
 			if isApplied {
 				answer(RemovalApplied)
 			} else {

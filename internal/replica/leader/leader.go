@@ -1,21 +1,3 @@
-// Package leader does what only the leader of a group does: it admits writes, executes steps, sends
-// fetches, collects attestations, streams chunks to other groups and serves reads.
-//
-// A Leader exists for one term, from the moment that all earlier entries are applied. It holds no state
-// that matters afterwards: it only proposes commands, which Apply validates, and acts on applied state.
-// Nothing therefore leaves the node before its cause is committed, and attestation.OutputGate holds it back until a
-// peer has confirmed that state.
-//
-// # Stages
-//
-// The Leader runs on the state stage, with the reads and the migrations. Everything else belongs to its scheduler,
-// which runs on the scheduling stage and never touches the state. The scheduler gets one stateview.AppliedEntry per
-// entry, and the answers to its queries, in one ordered stream; see stateLink. It therefore sees the state as it was
-// after some applied entry, and to it every later entry is still in flight.
-//
-// The scheduler's components form layers, and each gets those that it uses through its constructor. All add their
-// commands to the proposalQueue, at the bottom. The proposer, at the top, appends the queued entries to the log.
-// admission.go follows a write from SchedulingStage.Submit to its acknowledgment.
 package leader
 
 import (
@@ -31,6 +13,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
+	"github.com/gendry-freight/reprise/internal/replica/leader/migration"
+	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
+	"github.com/gendry-freight/reprise/internal/replica/leader/term"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -48,7 +35,7 @@ type Log interface {
 
 // Config holds the dependencies of a Leader.
 type Config struct {
-	SchedulerConfig
+	DispatcherConfig
 	// Stage is the state stage, to which the remaining fields are confined.
 	Stage      platform.Stage
 	Scheduling *SchedulingStage
@@ -71,14 +58,14 @@ type Config struct {
 	EnsureDeployment func(digest []byte, sourceGroup int) bool
 }
 
-// SchedulerConfig holds the dependencies that are constant, or confined to the scheduling stage.
-type SchedulerConfig struct {
+// DispatcherConfig holds the dependencies that are constant, or confined to the scheduling stage.
+type DispatcherConfig struct {
 	ClusterID  string
 	Self       platform.NodeID
 	GroupCount int
 	// Settings has its defaults applied.
 	Settings topology.Settings
-	// MemoryBytes is the argument of NewMemoryLimits.
+	// MemoryBytes is the argument of admission.NewMemoryLimits.
 	MemoryBytes int
 	Logger      *slog.Logger
 	Log         Log
@@ -86,7 +73,7 @@ type SchedulerConfig struct {
 	Fetcher     platform.Fetcher
 }
 
-// GroupStatus is what the scheduler needs to know besides the state.
+// GroupStatus is what the dispatcher needs to know besides the state.
 type GroupStatus struct {
 	Members [platform.GroupSize]attestation.Member
 	// BackupSlot is the replica that should write the checkpoint of a backup.
@@ -100,14 +87,14 @@ type GroupStatus struct {
 type Leader struct {
 	config Config
 	copier *stateview.Copier
-	link   stateLink
-	// outputs gets its confirmations from the scheduler. No answer therefore reveals an entry before the scheduler has
+	link   term.StateLink
+	// outputs gets its confirmations from the dispatcher. No answer therefore reveals an entry before the dispatcher has
 	// revoked the fetches that the entry has ended.
 	outputs  *attestation.OutputGate
 	reads    *read.Server
-	migrator *migrator
+	migrator *migration.Migrator
 
-	// report is the scheduler's answer to the last call of UpdateGroupStatus.
+	// report is the dispatcher's answer to the last call of UpdateGroupStatus.
 	report                               Report
 	isClosed, acceptsWrites              bool
 	nextHoldLogTime, nextExpiryCheckTime time.Duration
@@ -119,52 +106,52 @@ type Leader struct {
 func New(c Config) *Leader {
 	l := &Leader{config: c, copier: stateview.NewCopier(c.State, c.GroupCount)}
 	l.link = l.newLink()
-	l.outputs = attestation.NewOutputGate(maxUnappliedEntries, c.Data.GetHash)
+	l.outputs = attestation.NewOutputGate(proposals.MaxUnappliedEntries, c.Data.GetHash)
 	l.reads = read.NewServer(read.ServerConfig{
 		Self: c.Self, GroupCount: c.GroupCount, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers,
 		ReadIndex: c.ReadIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
 	})
-	l.migrator = newMigrator(migratorConfig{
-		group: c.Self.Group, state: c.State, tasks: c.Tasks, proposeMigration: l.proposeMigration,
+	l.migrator = migration.New(migration.Config{
+		Group: c.Self.Group, State: c.State, Tasks: c.Tasks, ProposeMigration: l.proposeMigration,
 	})
 	l.startScheduler()
 	return l
 }
 
-func (l *Leader) newLink() stateLink {
+func (l *Leader) newLink() term.StateLink {
 	scheduling := l.config.Scheduling.stage
-	return stateLink{
-		postToState: func(callback func(*stateview.Copier)) {
+	return term.StateLink{
+		PostToState: func(callback func(*stateview.Copier)) {
 			scheduling.PostTo(platform.StageState, func() {
 				if !l.isClosed {
 					callback(l.copier)
 				}
 			})
 		},
-		postToScheduling: func(callback func()) { l.postToScheduler(func(*scheduler) { callback() }) },
-		ensureDeployment: l.config.EnsureDeployment,
+		PostToScheduling: func(callback func()) { l.postToDispatcher(func(*dispatcher) { callback() }) },
+		EnsureDeployment: l.config.EnsureDeployment,
 	}
 }
 
 func (l *Leader) startScheduler() {
 	c := &l.config
 	initial := initialState{
-		link: l.link, archive: &c.Scheduling.archive, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
-		work: copyInheritedWork(l.copier), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
+		link: l.link, archive: c.Scheduling.archive, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
+		work: scheduler.CopyInheritedWork(l.copier), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
 		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
 	}
 	if !c.State.IsShardMapReplicated() {
 		initial.unloggedShardMap = c.State.EncodeShardMap()
 	}
 	c.Stage.PostTo(platform.StageScheduling, func() {
-		c.Scheduling.scheduler = newScheduler(c.SchedulerConfig, c.Scheduling.stage, initial)
+		c.Scheduling.dispatcher = newDispatcher(c.DispatcherConfig, c.Scheduling.stage, initial)
 	})
 }
 
-// postToScheduler runs callback on the scheduling stage. It has no effect after Close.
-func (l *Leader) postToScheduler(callback func(*scheduler)) {
+// postToDispatcher runs callback on the scheduling stage. It has no effect after Close.
+func (l *Leader) postToDispatcher(callback func(*dispatcher)) {
 	if scheduling := l.config.Scheduling; !l.isClosed {
-		l.config.Stage.PostTo(platform.StageScheduling, func() { callback(scheduling.scheduler) })
+		l.config.Stage.PostTo(platform.StageScheduling, func() { callback(scheduling.dispatcher) })
 	}
 }
 
@@ -172,13 +159,13 @@ func (l *Leader) postToScheduler(callback func(*scheduler)) {
 func (l *Leader) SetAcceptsWrites(acceptsWrites bool) {
 	if acceptsWrites != l.acceptsWrites {
 		l.acceptsWrites = acceptsWrites
-		l.postToScheduler(func(s *scheduler) { s.acceptsWrites = acceptsWrites })
+		l.postToDispatcher(func(d *dispatcher) { d.acceptsWrites = acceptsWrites })
 	}
 }
 
 // Submit is SchedulingStage.TrySubmit for a caller on the state stage, who has checked that the replica serves.
-func (l *Leader) Submit(r *Request, done func([]request.WriteResult, *request.Error)) {
-	l.postToScheduler(func(s *scheduler) { s.submitRequest(r, done) })
+func (l *Leader) Submit(r *admission.Request, done func([]request.WriteResult, *request.Error)) {
+	l.postToDispatcher(func(d *dispatcher) { d.submitRequest(r, done) })
 }
 
 // HandleApplied must be called for each applied entry that has a payload, after its block was appended to the history.
@@ -189,12 +176,12 @@ func (l *Leader) HandleApplied(
 ) {
 	applied := l.copier.CopyEntry(index, stateHash, entry, result)
 	storeBacklog := l.getStoreBacklog()
-	l.postToScheduler(func(s *scheduler) {
+	l.postToDispatcher(func(d *dispatcher) {
 		if observeDelay != nil {
-			observeDelay(s.stage.Now(), s.proposals.getCommitDelay())
+			observeDelay(d.stage.Now(), d.proposals.GetCommitDelay())
 		}
-		s.storeBacklog = storeBacklog
-		s.handleApplied(applied)
+		d.storeBacklog = storeBacklog
+		d.handleApplied(applied)
 	})
 	if result.DeploymentsChanged || entry.Configuration != nil || entry.Exclusion != nil {
 		l.UpdateGroupStatus()
@@ -215,23 +202,23 @@ func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChange
 	// The streams need the probes of other groups, and the answers to their own.
 	hasReads := len(frame.ReadRequests)+len(frame.ReadReplies) > 0
 	if from.Group != l.config.Self.Group && (leaderChanged || !hasReads) {
-		l.postToScheduler(func(s *scheduler) { s.receiveFrame(from, frame) })
+		l.postToDispatcher(func(d *dispatcher) { d.receiveFrame(from, frame) })
 	}
 	for _, received := range frame.ReadRequests {
 		l.reads.ReceiveRequest(from, received)
 	}
 }
 
-// UpdateGroupStatus passes Config.DescribeGroup and the clock's samples to the scheduler, and requests a new Report.
+// UpdateGroupStatus passes Config.DescribeGroup and the clock's samples to the dispatcher, and requests a new Report.
 func (l *Leader) UpdateGroupStatus() {
 	c := &l.config
 	status, clock := c.DescribeGroup(), c.Clock.Clone(c.Scheduling.stage)
 	shardMapDigest, storeBacklog := c.Peers.GetShardMapDigest(), l.getStoreBacklog()
-	callScheduler(l, func(s *scheduler, answer func(Report)) {
-		s.status, *s.clock, s.storeBacklog = status, *clock, storeBacklog
-		s.peers.SetShardMapDigest(shardMapDigest)
-		s.collector.SetAttestationTimeout(status.AttestationTimeout)
-		answer(s.newReport())
+	callDispatcher(l, func(d *dispatcher, answer func(Report)) {
+		d.status, *d.clock, d.storeBacklog = status, *clock, storeBacklog
+		d.peers.SetShardMapDigest(shardMapDigest)
+		d.collector.SetAttestationTimeout(status.AttestationTimeout)
+		answer(d.newReport())
 	}, func(report Report) { l.report = report })
 }
 
@@ -247,17 +234,22 @@ func (l *Leader) Flush() { l.config.Tasks.Flush() }
 
 // Close ends the term. Unfinished requests are answered as refused or of unknown outcome.
 func (l *Leader) Close() {
-	l.postToScheduler(func(s *scheduler) {
-		l.config.Scheduling.scheduler = nil
-		s.endTerm()
+	l.postToDispatcher(func(d *dispatcher) {
+		l.config.Scheduling.dispatcher = nil
+		d.endTerm()
 	})
 	l.isClosed = true
 	// The gate is closed before the answers below pass it, because no further confirmation arrives.
 	l.outputs.Close()
 	l.config.Tasks.Close()
-	l.migrator.failRequests()
+	l.migrator.FailRequests()
 	l.reads.Close()
 	// Until here, an answer from confirmed state still passes the gate. A query that is still running may see later
 	// entries, which nobody confirms to this Leader.
 	l.outputs.StopTracking()
+}
+
+// HandleConfirmationEntry releases the outputs of the entries up to confirmedIndex.
+func (l *Leader) HandleConfirmationEntry(confirmedIndex uint64) {
+	l.postToDispatcher(func(d *dispatcher) { d.outputs.ReleaseOutputs(confirmedIndex) })
 }

@@ -2,27 +2,29 @@ package leader
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // ExecutorFailureTimeout is how long workers may fail before that is reported.
 const ExecutorFailureTimeout = 2 * time.Second
 
-// Report is the status of the scheduler.
+// Report is the status of the dispatcher.
 type Report struct {
 	// Settings.MaxBacklog limits both: the unfinished writes, and the transactions that wait for a step or a decision.
 	WriteBacklog, TransactionBacklog int
 	SkippedReplicas                  []attestation.SkippedReplica
 	// EndpointFaults has, for each fault, one text for each endpoint that has it.
-	EndpointFaults [EndpointFaultCount][]string
+	EndpointFaults [fetches.EndpointFaultCount][]string
 	// HeldRequestCount counts the requests that a restore holds.
 	HeldRequestCount int
 	// ExecutorFailure is taskqueue.Queue.GetFailure for the steps.
 	ExecutorFailure error
-	// Stall is set while a queue of the scheduler has work and finishes none.
+	// Stall is set while a queue of the dispatcher has work and finishes none.
 	Stall error
 	// ClaimantSlots has a bit for each earlier leader that has yet to report the results of its attempts.
 	ClaimantSlots uint32
@@ -30,37 +32,90 @@ type Report struct {
 	LostReplyCount int
 }
 
-func (s *scheduler) newReport() Report {
+func (d *dispatcher) newReport() Report {
 	report := Report{
-		WriteBacklog: s.admission.getBacklog().writeCount, TransactionBacklog: s.load.getBusyTransactionCount(),
-		SkippedReplicas: s.collector.ListSkippedReplicas(), ExecutorFailure: s.tasks.GetFailure(ExecutorFailureTimeout),
-		ClaimantSlots:    s.fetches.getClaimantSlots(),
-		HeldRequestCount: s.fetches.held.restoredCount, LostReplyCount: s.fetches.held.getLostReplyCount(),
+		WriteBacklog: d.admission.GetBacklog().WriteCount, TransactionBacklog: d.load.GetBusyTransactionCount(),
+		SkippedReplicas: d.collector.ListSkippedReplicas(), ExecutorFailure: d.tasks.GetFailure(ExecutorFailureTimeout),
+		ClaimantSlots: d.fetches.GetClaimantSlots(),
 	}
-	for fault := range EndpointFaultCount {
-		report.EndpointFaults[fault] = s.fetches.describeFaults(fault)
+	report.HeldRequestCount, report.LostReplyCount = d.fetches.CountHeldRequests()
+	for fault := range fetches.EndpointFaultCount {
+		report.EndpointFaults[fault] = d.fetches.DescribeFaults(fault)
 	}
-	report.Stall = s.failures.CheckProgress(stallTimeout)
-	for _, monitor := range s.monitors {
+	report.Stall = d.failures.CheckProgress(stallTimeout)
+	for _, monitor := range d.monitors {
 		report.Stall = cmp.Or(report.Stall, monitor.checkProgress())
 	}
 	return report
 }
 
-// GetReport returns the scheduler's answer to the last call of UpdateGroupStatus.
+// GetReport returns the dispatcher's answer to the last call of UpdateGroupStatus.
 func (l *Leader) GetReport() Report { return l.report }
 
-// Inspector reads the scheduler's knowledge of single transactions.
+// Inspector reads the dispatcher's knowledge of single transactions.
 type Inspector struct {
 	Attestations *attestation.Collector
 	// GetFetchProgress returns the progress of a pending fetch.
-	GetFetchProgress func(stateview.FetchKey) FetchProgress
+	GetFetchProgress func(stateview.FetchKey) fetches.Progress
 }
 
 // InspectScheduler calls inspect on the scheduling stage, once that has handled the applied entries, and then done.
 func (l *Leader) InspectScheduler(inspect func(Inspector), done func()) {
-	callScheduler(l, func(s *scheduler, answer func(struct{})) {
-		inspect(Inspector{s.collector, s.fetches.getProgress})
+	callDispatcher(l, func(d *dispatcher, answer func(struct{})) {
+		inspect(Inspector{d.collector, d.fetches.GetProgress})
 		answer(struct{}{})
 	}, func(struct{}) { done() })
+}
+
+// stallTimeout is how long a queue may finish none of its items before that is reported. It exceeds the longest step.
+const stallTimeout = 10 * time.Second
+
+// progressMonitor detects that a queue has items and finishes none, whatever the cause.
+type progressMonitor struct {
+	// description follows the number of items in a report.
+	description string
+	// getCounts returns the number of waiting items, and a counter of the finished ones.
+	getCounts         func() (waitingCount int, finishedCount uint64)
+	lastFinishedCount uint64
+	// stallDuration counts ticks instead of elapsed time, so a pause of this process adds nothing.
+	stallDuration time.Duration
+}
+
+func (d *dispatcher) newProgressMonitors() []*progressMonitor {
+	gate := d.fetches.GetGate()
+	return []*progressMonitor{
+		{description: "tasks wait for a worker", getCounts: func() (int, uint64) {
+			taskCount, _ := d.tasks.GetBacklog()
+			return taskCount + d.tasks.GetHeldCount(), d.tasks.GetFinishedCount()
+		}},
+		{description: "transactions wait for a verdict", getCounts: func() (int, uint64) {
+			return d.collector.GetUndecidedCount(), d.collector.GetDecisionCount()
+		}},
+		{description: "fetches wait for the replay of their request", getCounts: func() (int, uint64) {
+			return gate.GetHeldCount(), gate.GetReleasedCount()
+		}},
+		{description: "fetches wait for the leader's lease, which no majority renews in time", getCounts: func() (int, uint64) {
+			if d.fetches.GetJobCount() == 0 || d.log.GetLease().IsValid() {
+				return 0, 0
+			}
+			return d.fetches.GetJobCount(), 0
+		}},
+	}
+}
+
+func (m *progressMonitor) handleTick() {
+	m.stallDuration += tickInterval
+	if waitingCount, finishedCount := m.getCounts(); waitingCount == 0 || finishedCount != m.lastFinishedCount {
+		m.stallDuration, m.lastFinishedCount = 0, finishedCount
+	}
+}
+
+// checkProgress returns an error while the queue is stalled.
+func (m *progressMonitor) checkProgress() error {
+	if m.stallDuration < stallTimeout {
+		return nil
+	}
+	waitingCount, _ := m.getCounts()
+	return fmt.Errorf("%d %s, and none has finished for %v",
+		waitingCount, m.description, m.stallDuration.Round(time.Second))
 }

@@ -4,23 +4,25 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
+	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 )
 
-// SchedulingStage passes the events of a replica's scheduling stage to the scheduler of the present term. Its methods
+// SchedulingStage passes the events of a replica's scheduling stage to the dispatcher of the present term. Its methods
 // are called on that stage.
 type SchedulingStage struct {
 	stage platform.Stage
-	// scheduler is nil unless the replica has a Leader, as far as this stage has learned.
-	scheduler *scheduler
-	archive   ledgerArchive
+	// dispatcher is nil unless the replica has a Leader, as far as this stage has learned.
+	dispatcher *dispatcher
+	archive    *fetches.LedgerArchive
 }
 
 // NewSchedulingStage takes over the flush function of stage.
 func NewSchedulingStage(stage platform.Stage) *SchedulingStage {
-	s := &SchedulingStage{stage: stage, archive: ledgerArchive{loop: stage}}
+	s := &SchedulingStage{stage: stage, archive: fetches.NewLedgerArchive(stage)}
 	stage.SetFlush(func() {
-		if s.scheduler != nil {
-			s.scheduler.flushOutputs()
+		if s.dispatcher != nil {
+			s.dispatcher.flushOutputs()
 		}
 	})
 	return s
@@ -28,37 +30,37 @@ func NewSchedulingStage(stage platform.Stage) *SchedulingStage {
 
 // TrySubmit performs the validated writes of r, which must belong to this group, and calls done once each has a
 // confirmed result. The results have the indexes of the writes. It returns false unless the replica serves.
-func (s *SchedulingStage) TrySubmit(r *Request, done func([]request.WriteResult, *request.Error)) bool {
-	isServing := s.scheduler != nil && s.scheduler.acceptsWrites
+func (s *SchedulingStage) TrySubmit(r *admission.Request, done func([]request.WriteResult, *request.Error)) bool {
+	isServing := s.dispatcher != nil && s.dispatcher.acceptsWrites
 	if isServing {
-		s.scheduler.submitRequest(r, done)
+		s.dispatcher.submitRequest(r, done)
 	}
 	return isServing
 }
 
 // CheckStartLoad returns the error with which the load refuses a start now, or nil.
 func (s *SchedulingStage) CheckStartLoad() *request.Error {
-	if s.scheduler == nil || !s.scheduler.acceptsWrites {
+	if s.dispatcher == nil || !s.dispatcher.acceptsWrites {
 		return nil
 	}
-	return s.scheduler.measureLoad(s.scheduler.admission.getBacklog()).start
+	return s.dispatcher.admission.CheckStartLoad()
 }
 
 // Receive handles a frame of platform.ChannelScheduling whose sender has this replica's shard map.
 func (s *SchedulingStage) Receive(from platform.NodeID, frame *peerpb.Frame) {
-	if s.scheduler != nil {
-		s.scheduler.receiveFrame(from, frame)
+	if s.dispatcher != nil {
+		s.dispatcher.receiveFrame(from, frame)
 	}
 }
 
 // ReportAttempts answers a later leader's queries about the claims of this replica's ended terms.
 func (s *SchedulingStage) ReportAttempts(attempts []*peerpb.AttemptReference) (reports []*peerpb.AttemptReport) {
 	for _, attempt := range attempts {
-		if serving := s.scheduler; serving != nil && serving.fetches.ledger != nil && serving.fetches.ledger.claimant == attempt.Claimant {
+		if s.dispatcher != nil && s.dispatcher.fetches.IsClaimant(attempt.Claimant) {
 			// This stage has yet to learn that the term has ended.
 			reports = append(reports, &peerpb.AttemptReport{Attempt: attempt, IsInFlight: true})
 		} else {
-			reports = append(reports, s.archive.reportAttempt(attempt))
+			reports = append(reports, s.archive.ReportAttempt(attempt))
 		}
 	}
 	return reports

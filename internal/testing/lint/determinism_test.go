@@ -26,7 +26,6 @@ var exemptions = map[string]string{
 // unorderedLoops maps each PACKAGE.FUNCTION that iterates over a map to the reason why the order has no effect.
 var unorderedLoops = map[string]string{
 	"executables.RecheckFiles":   "it sets the same fields in every value",
-	"leader.hasStart":            "it tests whether any value matches",
 	"read.readPage":              "it copies into a map",
 	"replica.GetCounts":          "it copies into a map",
 	"transfer.isDownloadingTo":   "it tests whether any value matches",

@@ -38,7 +38,13 @@ var layers = []struct{ name, imports string }{
 	{"replica/read", "replica/engine"},
 	{"replica/stateview", "replica/engine"},
 	{"replica/attestation", "replica/stateview"},
-	{"replica/leader", "replica/read replica/attestation"},
+	{"replica/leader/*", "replica/attestation"},
+	{"replica/leader/proposals", "replica/leader/*"},
+	{"replica/leader/fetches", "replica/leader/proposals"},
+	{"replica/leader/streams", "replica/leader/proposals"},
+	{"replica/leader/steps", "replica/leader/streams"},
+	{"replica/leader/admission", "replica/leader/steps"},
+	{"replica/leader", "replica/read replica/leader/admission replica/leader/fetches"},
 	{"replica", "replica/leader"},
 
 	// The API and the process. The client runs backups and inspections itself.

@@ -14,7 +14,7 @@ import (
 func (n *Node) DamageFetchJobs() {
 	n.DamageState("fetch jobs") // This only records the alteration.
 	n.PostOn(platform.StageScheduling, 0, func() {
-		slots := getField(reflect.ValueOf(n.GetReplica()), "scheduling", "scheduler", "fetches", "jobs", "slots")
+		slots := getField(reflect.ValueOf(n.GetReplica()), "scheduling", "dispatcher", "fetches", "jobs", "slots")
 		for _, slot := range slots.Seq2() {
 			if job := getField(slot, "value"); !job.IsNil() {
 				body := getField(job, "Body")

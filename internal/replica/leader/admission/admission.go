@@ -1,0 +1,410 @@
+package admission
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
+	"github.com/gendry-freight/reprise/internal/replica/leader/term"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+	"github.com/gendry-freight/reprise/internal/replica/validator"
+)
+
+// HistoryReader answers the look-ups of admission, on the state stage. *history.Store implements it.
+type HistoryReader interface {
+	Lookup(transactionIDs []string, messageDigests []messageDigest, now int64,
+		done func(transactionExists []bool, receipts []history.Receipt, err error))
+	FindOutcomes(ids []string, includeAudit bool, done func([]history.Entry, error))
+}
+
+// stepPredictor executes a step before the command that enables it is committed. *steps.Runner implements it.
+type stepPredictor interface {
+	PredictStep(t *stateview.Transaction, isConfirmed bool) *steps.Run
+	ConfirmRun(*steps.Run)
+	DiscardRun(*steps.Run)
+	HasSlowBacklog(deployment uint32, program string) bool
+}
+
+// Config holds the dependencies of a Controller.
+type Config struct {
+	Self      platform.NodeID
+	Term      *term.Term
+	Loop      platform.Loop
+	State     *stateview.Summary
+	Link      term.StateLink
+	History   HistoryReader
+	Tasks     *taskqueue.Queue
+	Outputs   *attestation.OutputGate
+	Proposals *proposals.Queue
+	Steps     stepPredictor
+	Lookahead *steps.Lookahead
+
+	// GetTime returns the group's time, and PredictWakeBudget is as in steps.Config.
+	GetTime           func() int64
+	PredictWakeBudget func() int
+	MeasureLoad       func(Backlog) OverloadStatus
+	// CheckCongestion returns the refusal of a start with the given first step, or nil.
+	CheckCongestion func(firstStep *enginepb.Step) *request.Error
+}
+
+// Controller holds the unfinished writes of a term.
+type Controller struct {
+	Config
+	starts   flatmap.Map[string, write]
+	messages flatmap.Map[messageDigest, write]
+	// requests holds the unanswered requests by their number.
+	requests    map[uint64]*Request
+	lastRequest uint64
+	// lastPublication is the last sequence that was predicted for a publication.
+	lastPublication uint64
+	// WriteCount and byteCount cover the unfinished writes.
+	writeCount, byteCount int
+	// childStartCount covers the starts of programs from AdmitChildStarts until they finish.
+	childStartCount int
+	aborts          abortWaiters
+	// congestedCount is the number of their tasks that wait for a congested program. They refuse no other write.
+	congestedCount int
+	// transactionLookups and messageLookups wait for the next call of FlushLookups.
+	transactionLookups, messageLookups []*write
+	// batches has one element for each unapplied entry with writes, in the order of the log. lastBatch is the newest.
+	batches   fifo.Queue[*proposedWrites]
+	lastBatch *proposedWrites
+	newSteps  allocator.Values[enginepb.Step]
+}
+
+// proposedWrites holds the writes of one entry. Each list is parallel to the entry's field of the same name.
+type proposedWrites struct {
+	entry                                         *enginepb.Entry
+	starts, messages, cancellations, terminations []*write
+}
+
+// New returns a Controller without writes.
+func New(config Config) *Controller {
+	return &Controller{Config: config, requests: map[uint64]*Request{}}
+}
+
+// GetBacklog counts the unfinished writes.
+func (a *Controller) GetBacklog() Backlog {
+	writeCount := max(0, a.writeCount-a.congestedCount-min(a.aborts.count, maxExemptAbortWaiters))
+	return Backlog{WriteCount: writeCount, byteCount: a.byteCount, StartCount: a.starts.Len()}
+}
+
+// Stage 1: ownership and load check.
+
+// CheckOwnership returns an error unless shardMap assigns the ID or the key of every write to group. The caller of
+// Submit checks this first.
+func (r *Request) CheckOwnership(shardMap *keyspace.ShardMap, group int) (err error) {
+	for i := 0; i < len(r.writes) && err == nil; i++ {
+		if w := &r.writes[i]; w.message != nil {
+			err = shardMap.CheckOwner(w.message.Content.Address, group)
+		} else {
+			err = shardMap.CheckHome(w.getTransactionID(), group)
+		}
+	}
+	return err
+}
+
+// AdmitRequest calls done once each write of r has a result. The caller awaits its confirmation.
+func (a *Controller) AdmitRequest(r *Request, done func([]request.WriteResult)) {
+	a.lastRequest++
+	r.number, r.done = a.lastRequest, done
+	a.requests[r.number] = r
+	overload := a.MeasureLoad(a.GetBacklog())
+	for i := range r.writes {
+		w := &r.writes[i]
+		w.checkLoad(&overload)
+		a.addWrite(w)
+	}
+	a.completeRequestPart(r)
+}
+
+// CheckStartLoad returns the error with which the load refuses a start now, or nil.
+func (a *Controller) CheckStartLoad() *request.Error { return a.MeasureLoad(a.GetBacklog()).start }
+
+func (w *write) checkLoad(overload *OverloadStatus) {
+	switch {
+	case w.start != nil:
+		w.refusal = overload.start
+	default:
+		w.refusal, w.overload = overload.resumption, overload
+	}
+}
+
+// addWrite counts w as unfinished until finishWrite.
+func (a *Controller) addWrite(w *write) {
+	if w.message != nil {
+		w.byteCount = w.message.SizeVT()
+	} else {
+		w.byteCount = len(w.cancelledID) + len(w.start.GetId()) + len(w.start.GetInput())
+	}
+	a.writeCount++
+	a.byteCount += w.byteCount
+	if w.refusal != nil {
+		a.finishWrite(w)
+	} else {
+		a.admitWrite(w)
+	}
+}
+
+// Stage 2: deduplication against the writes in flight.
+
+func (a *Controller) admitWrite(w *write) {
+	switch {
+	case w.message != nil:
+		a.admitMessage(w)
+	case w.start != nil:
+		a.admitStart(w)
+	default:
+		a.admitCancellation(w)
+	}
+}
+
+// admitMessage lets w wait for an earlier write with the same ID, or makes it the ID's owner and begins its checks.
+func (a *Controller) admitMessage(w *write) {
+	if earlier := a.messages.Get(w.idHash, w.digest); earlier != nil {
+		earlier.successors = append(earlier.successors, w)
+		return
+	}
+	a.messages.Put(w.idHash, w.digest, w)
+	w.ownsID = true
+	w.checkCount = 1
+	if w.original != nil {
+		a.handleDuplicateMessage(w, w.original)
+		return
+	}
+	if w.source.Kind == request.Publication {
+		// A sequence that follows the time is above those of earlier leaders, and leaves gaps for the publications of
+		// programs.
+		a.lastPublication = max(a.lastPublication+1, uint64(a.GetTime()))
+		w.message.PublicationSequence = a.lastPublication
+	}
+	a.pinPayload(w)
+	a.messageLookups = append(a.messageLookups, w)
+}
+
+// handleDuplicateMessage compares w with the message that has taken its ID, and completes one check of w.
+func (a *Controller) handleDuplicateMessage(w *write, original *originalWrite) {
+	w.isDuplicate, w.original = true, original
+	w.conflict = deduplication.CompareMessage(w.message, w.contentDigest, original.contentDigest)
+	a.completeCheck(w)
+}
+
+// Stage 4: validation.
+
+// validateMessage adds a check of the payload against the type that v declares, so that no receiver gets a malformed one.
+func (a *Controller) validateMessage(w *write, v validator.Validator) {
+	w.checkCount++
+	a.runTask(w, v.Deployment, v.NewTask(w.message.Content.Payload), func(result *programpb.TaskResult) {
+		w.rejection = v.CheckResult(result, w.rejection)
+		a.completeCheck(w)
+	})
+}
+
+func (w *write) rejectArgument(format string, arguments ...any) {
+	w.rejection = request.NewError(request.InvalidArgument, format, arguments...)
+}
+
+// Stage 5: prediction.
+
+// predictReceiver executes the next step of a probable receiver of w, so that the step can follow w into the log.
+func (a *Controller) predictReceiver(w *write, newest validator.Validator, receiver *stateview.Transaction) {
+	if run := a.Steps.PredictStep(receiver, false); run != nil {
+		run.Sibling, w.prediction = w.prediction, run
+	}
+	getDigest := func() []byte { return a.State.GetDeployment(receiver.Deployment).Digest }
+	if further, exists := newest.FindForReceiver(receiver.Deployment, getDigest); exists {
+		a.validateMessage(w, further)
+	}
+}
+
+// Stage 6: proposal.
+
+// completeCheck is called for each finished look-up or task of w, and continues after the last.
+func (a *Controller) completeCheck(w *write) {
+	w.checkCount--
+	switch {
+	case w.checkCount < 0 || w.isFinished:
+		panic(fmt.Sprintf("leader: %v completes a check that it did not wait for", w))
+	case w.checkCount > 0:
+	case w.message != nil:
+		a.proposeMessage(w)
+	case w.start != nil:
+		a.proposeStart(w)
+	default:
+		a.finishCancellation(w)
+	}
+}
+
+// proposeMessage finishes a message that must not enter the log, and queues any other.
+func (a *Controller) proposeMessage(w *write) {
+	if w.isDuplicate || w.refusal != nil || w.rejection != nil {
+		a.finishWrite(w)
+		return
+	}
+	batch := a.reserveCommand(w, w.byteCount)
+	batch.entry.Messages, batch.messages = append(batch.entry.Messages, w.message), append(batch.messages, w)
+	// Apply would void the predicted step if it preceded the message in the log.
+	a.Steps.ConfirmRun(w.prediction)
+}
+
+// reserveCommand returns the batch to which the caller adds w and its command of about byteCount bytes.
+func (a *Controller) reserveCommand(w *write, byteCount int) *proposedWrites {
+	entry := a.Proposals.ReserveEntry(byteCount)
+	if a.lastBatch == nil || a.lastBatch.entry != entry {
+		a.lastBatch = &proposedWrites{entry: entry}
+		a.batches.Push(a.lastBatch)
+	}
+	w.isProposed = true
+	return a.lastBatch
+}
+
+// Stage 7: acknowledgment.
+
+// HandleApplied finishes the writes of an applied entry.
+// proposed is that entry as proposals.Queue.ReserveEntry returned it.
+func (a *Controller) HandleApplied(proposed *enginepb.Entry, applied *stateview.AppliedEntry) {
+	var batch proposedWrites
+	if a.batches.Len() > 0 && a.batches.Peek().entry == proposed {
+		batch = *a.batches.Pop()
+	}
+	if a.batches.Len() == 0 {
+		a.lastBatch = nil
+	}
+	cancellations := slices.Concat(batch.cancellations, batch.terminations)
+	if len(applied.Cancellations) != len(cancellations) {
+		panic(fmt.Sprintf("leader: an entry with %d cancellations has %d results",
+			len(cancellations), len(applied.Cancellations)))
+	}
+	for _, w := range batch.starts {
+		a.finishWrite(w)
+	}
+	for _, w := range batch.messages {
+		a.finishWrite(w)
+	}
+	for i, w := range cancellations {
+		a.handleAppliedCancellation(w, applied.Cancellations[i])
+	}
+	a.queryAborts()
+}
+
+// finishWrite answers a write, and admits the writes with the same ID that waited for it.
+func (a *Controller) finishWrite(w *write) {
+	a.writeCount--
+	a.byteCount -= w.byteCount
+	if w.isFinished || a.writeCount < 0 || a.byteCount < 0 || (a.writeCount == 0 && a.byteCount != 0) {
+		panic(fmt.Sprintf("leader: finishing %v leaves %d writes with %d bytes", w, a.writeCount, a.byteCount))
+	}
+	w.isFinished = true
+	if w.ownsID && w.start != nil {
+		freeID(&a.starts, w.start.Id, w)
+	} else if w.ownsID {
+		freeID(&a.messages, w.digest, w)
+	}
+	if !w.isProposed {
+		a.Steps.DiscardRun(w.prediction)
+	}
+	switch {
+	case w.request != nil:
+		w.setResult()
+		a.completeRequestPart(w.request)
+	case w.checkSequence != 0:
+		a.finishStartCheck(w)
+	default:
+		a.finishScheduledStart(w)
+	}
+	if len(w.successors) > 0 {
+		a.admitSuccessors(w)
+	}
+}
+
+func freeID[ID comparable](owners *flatmap.Map[ID, write], id ID, w *write) {
+	if owner := owners.Delete(w.idHash, id); owner != w {
+		panic(fmt.Sprintf("leader: %v frees an ID that belongs to %v", w, owner))
+	}
+	w.ownsID = false
+}
+
+func (w *write) setResult() {
+	switch {
+	case w.conflict != nil:
+		w.result.Error = w.conflict
+	case w.isDuplicate:
+		w.result.Duplicate, w.result.Expired = true, w.start != nil && w.original.isExpired
+	case w.refusal != nil:
+		w.result.Error = w.refusal
+	default:
+		w.result.Error = w.rejection
+	}
+}
+
+// completeRequestPart decrements r.unfinishedCount, and answers r at zero.
+func (a *Controller) completeRequestPart(r *Request) {
+	r.unfinishedCount--
+	if r.unfinishedCount == 0 {
+		delete(a.requests, r.number)
+		r.done(r.results)
+	}
+}
+
+// admitSuccessors admits the writes that waited for w, until one owns the ID. The others then wait for that one.
+func (a *Controller) admitSuccessors(w *write) {
+	original := w.original
+	if w.isProposed && w.checkSequence == 0 {
+		start := deduplication.Original{Program: w.start.GetProgram(), Input: w.start.GetInput()}
+		original = &originalWrite{start: start, contentDigest: w.contentDigest}
+	}
+	for i, successor := range w.successors {
+		// The audit of w has confirmed original, so a further conflict needs no entry of its own.
+		successor.original, successor.isAudited = original, w.isAudited && w.isDuplicate
+		a.admitWrite(successor)
+		if successor.ownsID {
+			successor.successors = w.successors[i+1:]
+			return
+		}
+	}
+}
+
+// FailRequests answers the unfinished requests at the end of the term.
+func (a *Controller) FailRequests() {
+	refused := request.NewError(request.NotLeader, "node %v no longer leads its group", a.Self)
+	unknown := request.NewError(request.OutcomeUnknown,
+		"group %d lost its leader before the write was committed; retry with the same ID", a.Self.Group)
+	for _, number := range slices.Sorted(maps.Keys(a.requests)) {
+		r := a.requests[number]
+		for i := range r.writes {
+			if w := &r.writes[i]; !w.isFinished && w.isProposed {
+				w.result.Error = unknown
+			} else if !w.isFinished {
+				w.result.Error = refused
+			}
+		}
+		r.done(r.results)
+	}
+}
+
+// pinPayload makes a message that a worker of protocol 1 validates decode by that protocol's rules. Its receiver may
+// migrate to a rebuild first, which must accept what was acknowledged.
+func (a *Controller) pinPayload(w *write) {
+	kind := programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE
+	if w.source.Kind == request.Publication {
+		kind = programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION
+	}
+	if a.State.GetDeployment(a.State.FindRoute(kind, w.source.Name)).ProtocolVersion == 1 {
+		w.message.Content.Payload = payload.PinToProtocol1(w.message.Content.Payload)
+	}
+}

@@ -1,0 +1,244 @@
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/validator"
+)
+
+// This file has stage 3 of admission.go. A look-up has two answers: one from the state, which lets the tasks of the
+// messages start, and a later one from the history, which completes the write's check.
+
+// lookupBatch holds the writes of one look-up.
+type lookupBatch struct {
+	transactions, messages []*write
+	// usages is parallel to transactions, and set by the answer from the state.
+	usages []idUsage
+}
+
+// lookupQuery is what the state stage reads of a lookupBatch. Each list is parallel to one of the batch's.
+type lookupQuery struct {
+	ids                []string
+	messages           []*enginepb.Message
+	digests            []messageDigest
+	needsMessageUsages bool
+	wakeBudget         int
+}
+
+// stateAnswer has the lists of a lookupQuery. messageUsages is nil unless the query needs it.
+type stateAnswer struct {
+	usages        []idUsage
+	receivers     []stateview.Receiver
+	messageUsages []messageUsage
+}
+
+// idUsage is the open transaction that has an ID, or else its reservation. Both may be nil.
+type idUsage struct {
+	original    *originalWrite
+	reservation *enginepb.IDReservation
+}
+
+// FlushLookups looks up the IDs of the writes that were admitted since the last call, in one query.
+func (a *Controller) FlushLookups() {
+	if len(a.transactionLookups)+len(a.messageLookups) == 0 {
+		return
+	}
+	batch := &lookupBatch{transactions: a.transactionLookups, messages: a.messageLookups}
+	a.transactionLookups = make([]*write, 0, len(batch.transactions))
+	a.messageLookups = make([]*write, 0, len(batch.messages))
+	query, link, store := batch.newQuery(a.PredictWakeBudget()), a.Link, a.History
+	link.PostToState(func(copier *stateview.Copier) {
+		// The history and the state are read in one event, so no transaction moves from one to the other in between.
+		state := copier.GetState()
+		now := min(state.GetTime(), state.GetDeduplicationTimeLimit())
+		answer := query.readState(copier)
+		link.PostToScheduling(func() { a.handleStateAnswer(batch, answer) })
+		store.Lookup(query.ids, query.digests, now, func(exists []bool, receipts []history.Receipt, err error) {
+			link.PostToScheduling(func() { a.handleHistoryAnswer(batch, exists, receipts, err) })
+		})
+	})
+}
+
+func (b *lookupBatch) newQuery(wakeBudget int) *lookupQuery {
+	query := &lookupQuery{
+		ids: listTransactionIDs(b.transactions), wakeBudget: wakeBudget,
+		messages: make([]*enginepb.Message, len(b.messages)), digests: make([]messageDigest, len(b.messages)),
+	}
+	for i, w := range b.messages {
+		query.messages[i], query.digests[i] = w.message, w.digest
+		query.needsMessageUsages = query.needsMessageUsages || w.overload.needsMessageUsage()
+	}
+	return query
+}
+
+func listTransactionIDs(writes []*write) []string {
+	ids := make([]string, len(writes))
+	for i, w := range writes {
+		ids[i] = w.getTransactionID()
+	}
+	return ids
+}
+
+// readState runs on the state stage.
+func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
+	state := copier.GetState()
+	answer := &stateAnswer{
+		usages: make([]idUsage, len(q.ids)), receivers: copier.PredictReceivers(q.messages, q.wakeBudget),
+	}
+	for i, id := range q.ids {
+		if i%engine.PrefetchBatchSize == 0 {
+			state.PrefetchIDs(q.ids[i:min(len(q.ids), i+engine.PrefetchBatchSize)])
+		}
+		answer.usages[i] = findIDUsage(copier, id)
+	}
+	for i := 0; i < len(q.messages) && q.needsMessageUsages; i++ {
+		content := q.messages[i].Content
+		answer.messageUsages = append(answer.messageUsages, messageUsage{
+			hasMatchingWaiter: state.HasMatchingWaiter(content), senderBytes: state.GetBufferedBytes(content.Sender),
+			subscribedGroups: state.ListSubscribedGroups(content.Address),
+		})
+	}
+	return answer
+}
+
+func findIDUsage(copier *stateview.Copier, id string) idUsage {
+	number, isOpen := copier.GetState().FindTransactionNumber(id)
+	if !isOpen {
+		return idUsage{reservation: copier.GetState().FindIDReservation(id)}
+	}
+	t, _ := copier.GetReader().FindTransaction(number)
+	if t.ID != id {
+		panic(fmt.Sprintf("leader: the open ID %q has the number %d, which belongs to the ID %q", id, number, t.ID))
+	}
+	start := deduplication.Original{Program: strings.Clone(t.Program), Input: slices.Clone(t.Input)}
+	return idUsage{original: &originalWrite{start: start}}
+}
+
+func (a *Controller) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) {
+	batch.usages = answer.usages
+	receivers := answer.receivers
+	for i, w := range batch.messages {
+		if w.overload.needsMessageUsage() {
+			w.refusal = w.overload.checkMessage(answer.messageUsages[i])
+		}
+		newest, rejection := validator.FindNewest(a.State, w.source.Kind == request.Publication, w.source.Name)
+		if rejection != nil {
+			w.rejection = rejection
+		} else {
+			a.pinPayload(w) // The route may have changed since the look-up began.
+			a.validateMessage(w, newest)
+		}
+		for ; len(receivers) > 0 && receivers[0].MessageIndex == i; receivers = receivers[1:] {
+			if rejection == nil {
+				a.predictReceiver(w, newest, &receivers[0].Transaction)
+			}
+		}
+	}
+}
+
+func (a *Controller) handleHistoryAnswer(batch *lookupBatch, exists []bool, receipts []history.Receipt, err error) {
+	if err != nil {
+		a.failLookups(slices.Concat(batch.transactions, batch.messages), err)
+		return
+	}
+	a.completeTransactionLookups(batch, exists)
+	for i, w := range batch.messages {
+		if receipts[i].Exists {
+			a.handleDuplicateMessage(w, &originalWrite{contentDigest: receipts[i].ContentDigest})
+		} else {
+			a.completeCheck(w)
+		}
+	}
+}
+
+func (a *Controller) completeTransactionLookups(batch *lookupBatch, exists []bool) {
+	var finished []*write
+	for i, w := range batch.transactions {
+		usage := batch.usages[i]
+		if w.start == nil {
+			w.checkCancelledID(usage)
+		} else {
+			a.checkReservation(w, usage.reservation)
+		}
+		switch {
+		case w.start != nil && usage.original != nil:
+			w.needsAudit = true
+			a.handleDuplicateStart(w, usage.original)
+		case exists[i]:
+			finished = append(finished, w)
+		default:
+			a.completeCheck(w)
+		}
+	}
+	if len(finished) > 0 {
+		a.lookUpOutcomes(finished)
+	}
+}
+
+// lookUpOutcomes reads the outcomes of finished IDs in a second query, which new IDs do not wait for.
+func (a *Controller) lookUpOutcomes(finished []*write) {
+	a.lookUpOutcomeChunks(finished, len(finished))
+}
+
+// lookUpOutcomeChunks reads chunkSize outcomes at a time, and fewer if they are too large for one query.
+func (a *Controller) lookUpOutcomeChunks(remaining []*write, chunkSize int) {
+	finished := remaining[:min(chunkSize, len(remaining))]
+	handleAnswer := func(entries []history.Entry, err error) {
+		if errors.Is(err, history.ErrTooLarge) {
+			a.lookUpOutcomeChunks(remaining, len(finished)/2)
+			return
+		}
+		if err != nil {
+			a.failLookups(remaining, err)
+			return
+		}
+		for i, w := range finished {
+			a.compareWithOutcome(w, entries[i])
+		}
+		if len(finished) < len(remaining) {
+			a.lookUpOutcomeChunks(remaining[len(finished):], chunkSize)
+		}
+	}
+	ids, link, store := listTransactionIDs(finished), a.Link, a.History
+	includeAudit := slices.ContainsFunc(finished, func(w *write) bool { return w.start != nil })
+	link.PostToState(func(*stateview.Copier) {
+		store.FindOutcomes(ids, includeAudit, func(entries []history.Entry, err error) {
+			link.PostToScheduling(func() { handleAnswer(entries, err) })
+		})
+	})
+}
+
+// compareWithOutcome completes the look-up of a start or a cancellation whose transaction has finished.
+func (a *Controller) compareWithOutcome(w *write, entry history.Entry) {
+	switch {
+	case entry.Outcome == nil:
+		panic(fmt.Sprintf("leader: the history has the ID %q, but no outcome for it", w.getTransactionID()))
+	case w.start != nil:
+		start := deduplication.Original{Program: entry.Audit.GetProgram(), Input: entry.Audit.GetInput()}
+		if entry.Audit == nil {
+			start.Digest = entry.Outcome.StartDigest
+		}
+		a.handleDuplicateStart(w, &originalWrite{start: start, isExpired: entry.Audit == nil})
+	default:
+		a.handleLateCancellation(w, entry.Outcome.ErrorCode)
+	}
+}
+
+func (a *Controller) failLookups(writes []*write, err error) {
+	refusal := request.NewError(request.Unavailable,
+		"group %d cannot read its history: %v", a.Self.Group, err)
+	for _, w := range writes {
+		// A repeated look-up has left open whether the duplicate conflicts.
+		w.refusal, w.isDuplicate = refusal, false
+		a.completeCheck(w)
+	}
+}

@@ -1,0 +1,226 @@
+package admission
+
+import (
+	"bytes"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
+)
+
+// This file has the stages of admission.go in which a start differs from a message, in the same order.
+
+// These limit the time for which predicted steps delay a start, and the size that they add to its entry.
+const (
+	maxPredictedSteps     = 4
+	maxPrecedingStepBytes = 4 << 10
+)
+
+// admitStart runs the look-up and the first step concurrently. The step validates the input.
+func (a *Controller) admitStart(w *write) {
+	start := w.start
+	if w.isAudited && w.request != nil {
+		// It cannot enter the log, so it need not own the ID, and the other successors need not wait for it.
+		w.checkCount = 1
+		a.handleDuplicateStart(w, w.original)
+		return
+	}
+	if earlier := a.starts.Get(w.idHash, start.Id); earlier != nil {
+		earlier.successors = append(earlier.successors, w)
+		return
+	}
+	a.starts.Put(w.idHash, start.Id, w)
+	w.ownsID = true
+	w.checkCount = 1
+	if w.original != nil {
+		w.needsAudit = true
+		a.handleDuplicateStart(w, w.original)
+		return
+	}
+	a.transactionLookups = append(a.transactionLookups, w)
+	w.hasReservation = engine.HasReservation(start)
+	if !w.hasReservation {
+		start.Deployment = a.State.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
+	}
+	if w.scheduledSequence != 0 {
+		a.hashChildStart(w)
+	}
+	if w.checkSequence != 0 && start.Deployment != 0 {
+		a.validateChildInput(w)
+	} else {
+		a.executeFirstStep(w)
+	}
+}
+
+// hashChildStart adds a check that computes the digest off the loop, as NewRequest does for a client's start.
+func (a *Controller) hashChildStart(w *write) {
+	w.checkCount++
+	a.Loop.Submit(platform.QueueQuery, func() func() {
+		digest := deduplication.HashStart(w.start.Program, w.start.Input)
+		return func() {
+			w.start.StartDigest = digest
+			if !a.Term.HasEnded() {
+				a.completeCheck(w)
+			}
+		}
+	})
+}
+
+// handleDuplicateStart compares w with the start that has taken its ID, and completes one check of w.
+func (a *Controller) handleDuplicateStart(w *write, original *originalWrite) {
+	w.isDuplicate, w.original = true, original
+	if !original.isExpired || original.start.Digest != 0 {
+		a.compareStart(w, original.start)
+	} else if w.checkSequence != 0 {
+		w.conflict = deduplication.NewExpiredError(w.start.Id)
+	} else {
+		w.conflict = deduplication.NewAlreadyUsedError(w.start.Id)
+	}
+	a.completeCheck(w)
+}
+
+// compareStart adds a check that sets w.conflict if the starts differ. It runs off the loop, because a small
+// request can name many transactions with large inputs.
+func (a *Controller) compareStart(w *write, known deduplication.Original) {
+	if known.Digest == 0 && w.start.Program == known.Program && bytes.Equal(w.start.Input, known.Input) {
+		return
+	}
+	w.checkCount++
+	a.Loop.Submit(platform.QueueQuery, func() func() {
+		conflict := deduplication.CompareStart(w.start, known)
+		return func() {
+			if conflict != nil {
+				w.conflict = conflict
+			}
+			if !a.Term.HasEnded() {
+				a.completeCheck(w)
+			}
+		}
+	})
+}
+
+func (a *Controller) executeFirstStep(w *write) {
+	start := w.start
+	if start.Deployment == 0 {
+		w.rejectArgument("program: no active deployment has a program named %q", start.Program)
+		return
+	}
+	if w.request != nil && a.State.GetDeployment(start.Deployment).IsPaused {
+		w.rejection = a.newPausedError(start)
+		return
+	}
+	w.checkCount++
+	task := &programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input, IsNewInput: w.request != nil}
+	a.runTask(w, start.Deployment, task, func(result *programpb.TaskResult) {
+		if result.Rejection != "" {
+			w.rejectArgument("%s", result.Rejection)
+		}
+		steps.FillStep(start.Step, result)
+		if w.request != nil && w.refusal == nil {
+			w.refusal = a.CheckCongestion(start.Step)
+		}
+		a.predictNextStep(w, nil, start.Step)
+	})
+}
+
+// predictNextStep continues the check that executeFirstStep has begun, after step has run on record. The steps that
+// need no wait share the entry of their start, which saves a log round for each.
+func (a *Controller) predictNextStep(w *write, record []byte, step *enginepb.Step) {
+	mayStart := !w.isDuplicate && w.refusal == nil && w.rejection == nil && w.checkSequence == 0
+	if !mayStart || len(w.predictedSteps) == maxPredictedSteps || len(step.Progress) > maxPrecedingStepBytes {
+		a.completeCheck(w)
+		return
+	}
+	a.Lookahead.PredictRecord(record, step.Progress, func(predicted []byte) {
+		if predicted == nil {
+			a.completeCheck(w)
+		} else {
+			a.executePredictedStep(w, predicted)
+		}
+	})
+}
+
+func (a *Controller) executePredictedStep(w *write, record []byte) {
+	start, step := w.start, a.newSteps.New()
+	task := &programpb.Task{
+		TransactionId: start.Id, Name: start.Program, Input: start.Input, Record: record,
+		KnownOperationCount: uint32(1 + len(w.predictedSteps)),
+	}
+	step.Deployment, step.RecordHash = start.Deployment, engine.HashTask(task)
+	step.InputHash = engine.HashInput(start.Id, start.Program, start.Input)
+	a.runTask(w, start.Deployment, task, func(result *programpb.TaskResult) {
+		steps.FillStep(step, result)
+		if a.CheckCongestion(step) != nil {
+			a.completeCheck(w) // steps.Runner repeats the step, and blocks the transaction.
+			return
+		}
+		w.predictedSteps = append(w.predictedSteps, step)
+		a.predictNextStep(w, record, step)
+	})
+}
+
+func (a *Controller) newPausedError(start *enginepb.Start) *request.Error {
+	return request.NewError(request.FailedPrecondition,
+		"program: %q is paused with its deployment %.6x; resume it or activate another deployment",
+		start.Program, a.State.GetDeployment(start.Deployment).Digest)
+}
+
+// proposeStart is called once w has no check left. It finishes a start that must not enter the log.
+func (a *Controller) proposeStart(w *write) {
+	switch {
+	case w.conflict != nil && w.needsAudit && !w.isAudited:
+		a.auditConflict(w)
+	case w.checkSequence != 0 && w.refusal == nil:
+		a.proposeStartCheck(w)
+	case w.isDuplicate, w.refusal != nil, w.rejection != nil && w.request != nil:
+		a.finishWrite(w)
+	default:
+		if w.rejection != nil {
+			// The parent has committed without a check, before format version 3. The outcome reports the rejection.
+			failure := &enginepb.Failure{Code: abortcode.InvalidArgument, Message: w.rejection.Message}
+			w.start.Step = &enginepb.Step{Failure: failure}
+		}
+		a.queueStart(w)
+	}
+}
+
+func (a *Controller) queueStart(w *write) {
+	byteCount := w.byteCount + len(w.start.Step.Progress)
+	for _, step := range w.predictedSteps {
+		byteCount += len(step.Progress) + proposals.CommandOverheadBytes
+	}
+	batch := a.reserveCommand(w, byteCount)
+	entry := batch.entry
+	entry.Starts, batch.starts = append(entry.Starts, w.start), append(batch.starts, w)
+	for _, step := range w.predictedSteps {
+		step.StartPosition = uint32(len(entry.Starts))
+		entry.Steps = append(entry.Steps, step)
+	}
+}
+
+// auditConflict keeps a damaged input from turning a retry into a conflict, which is final. It waits until a peer has
+// confirmed a hash that covers the original, and then compares w again, because the damaged copy may have gone by then.
+func (a *Controller) auditConflict(w *write) {
+	w.isAudited, w.checkCount = true, 1
+	repeatLookup := func() {
+		w.conflict = nil
+		a.transactionLookups = append(a.transactionLookups, w)
+	}
+	entry := a.Proposals.ReserveEntryWithCallback(w.byteCount+len(w.original.start.Input), func(isApplied bool) {
+		if isApplied {
+			a.Outputs.RunIfConfirmed(repeatLookup)
+		}
+	})
+	entry.AuditedIds = append(entry.AuditedIds, w.start.Id)
+}
+
+// HasStart reports whether an admitted start that is not yet applied satisfies matches.
+func (a *Controller) HasStart(matches func(*enginepb.Start) bool) bool {
+	return a.starts.ContainsFunc(func(w *write) bool { return matches(w.start) })
+}

@@ -1,0 +1,213 @@
+package admission
+
+import (
+	"cmp"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+)
+
+// messageDigest identifies a message by its address, sender and ID.
+type messageDigest = [16]byte
+
+// Request is a client's batch of writes. It is used once.
+type Request struct {
+	number  uint64
+	writes  []write
+	results []request.WriteResult
+	// unfinishedCount counts the unfinished writes, plus one while they are being admitted.
+	unfinishedCount int
+	done            func([]request.WriteResult)
+}
+
+// write is a start, a message or a cancellation in flight into the log.
+type write struct {
+	// request, source and result are nil for a start that a program requests, which has one of the two sequences.
+	request                          *Request
+	source                           *request.Write
+	result                           *request.WriteResult
+	checkSequence, scheduledSequence uint64
+	// triedFallbackCount indexes the next result of engine.State.ListFallbacks.
+	triedFallbackCount int
+
+	// Exactly one of start, message and cancelledID is set.
+	start       *enginepb.Start
+	message     *enginepb.Message
+	cancelledID string
+	// cancelStatus is the latest result of an applied cancellation or termination.
+	cancelStatus engine.CancelStatus
+
+	// idHash is the hash of the transaction ID or of digest, for the maps of admission.
+	idHash uint64
+
+	// predictedSteps follow the first step of a start.
+	predictedSteps []*enginepb.Step
+
+	// The remaining properties of a message.
+	digest        messageDigest
+	contentDigest uint64
+	// prediction is the last of the runs that rest on the message, or nil.
+	prediction *steps.Run
+	// overload is the load at admission. The look-up decides whether it refuses the message.
+	overload *OverloadStatus
+
+	// checkCount is the number of look-ups and tasks that the write still waits for.
+	checkCount int
+	// needsAudit is set while a conflict would rest on a copy of the original that no peer has confirmed, unless
+	// isAudited is set too.
+	needsAudit, isAudited bool
+	// hasReservation is set for a scheduled start whose own parent has reserved the ID.
+	hasReservation bool
+	// byteCount is the size at admission.
+	byteCount int
+	// ownsID is set while admission lists the write under its ID.
+	ownsID, isDuplicate, isFinished bool
+	// refusal may be retried. rejection is final, unless the write turns out to be a duplicate.
+	refusal, rejection *request.Error
+	// original is set once the ID is known to be taken. conflict is final, and set if the write differs from
+	// original or from the reservation of its ID.
+	original *originalWrite
+	conflict *request.Error
+	// isProposed is set while the write is in an entry that may take effect.
+	isProposed bool
+	// successors have the same ID and wait for this write's result.
+	successors []*write
+}
+
+// originalWrite describes the applied write that has taken an ID. It is not modified.
+type originalWrite struct {
+	// If isExpired is set, start has only Digest. That is zero for a transaction that ended before format version 4.
+	start     deduplication.Original
+	isExpired bool
+	// contentDigest belongs to a message.
+	contentDigest uint64
+}
+
+// NewRequest prepares validated writes for Submit. It may run on any goroutine, which keeps the encoding and the
+// hashing off the loop. The caller must not modify writes afterwards.
+func NewRequest(writes []request.Write) *Request {
+	count, startCount := len(writes), 0
+	for i := range writes {
+		if writes[i].Kind == request.Start {
+			startCount++
+		}
+	}
+	r := &Request{writes: make([]write, count), results: make([]request.WriteResult, count), unfinishedCount: count + 1}
+	starts, steps := make([]enginepb.Start, startCount), make([]enginepb.Step, startCount)
+	messages := make([]enginepb.Message, count-startCount)
+	contents := make([]enginepb.MessageContent, count-startCount)
+	for i := range writes {
+		w, source := &r.writes[i], &writes[i]
+		w.request, w.source, w.result = r, source, &r.results[i]
+		switch source.Kind {
+		case request.Start:
+			start := &starts[0]
+			start.Id, start.Program, start.Duration = source.ID, source.Name, source.DurationMs*1000
+			start.Input, start.Step = source.EncodePayload(), &steps[0]
+			start.StartDigest = deduplication.HashStart(start.Program, start.Input)
+			w.start, starts, steps = start, starts[1:], steps[1:]
+		case request.Send, request.Publication:
+			messages[0].Content = &contents[0]
+			w.message, messages, contents = &messages[0], messages[1:], contents[1:]
+			fillMessage(w.message, source)
+			w.digest, w.contentDigest = deduplication.HashMessageID(w.message.Content), deduplication.HashMessage(w.message)
+			w.message.Digest, w.message.ContentDigest = w.digest[:], w.contentDigest
+		case request.Cancellation, request.Termination:
+			w.cancelledID = source.ID
+		}
+		w.setIDHash()
+	}
+	return r
+}
+
+// idHashSeed decides only where admission keeps an ID.
+var idHashSeed = maphash.MakeSeed()
+
+func (w *write) setIDHash() {
+	if w.message != nil {
+		w.idHash = maphash.Bytes(idHashSeed, w.digest[:])
+	} else {
+		w.idHash = maphash.String(idHashSeed, w.getTransactionID())
+	}
+}
+
+func fillMessage(message *enginepb.Message, source *request.Write) {
+	message.Ttl, message.Consumers = source.DurationMs*1000, source.Consumers
+	content := message.Content
+	content.Address, content.Id, content.Sender = source.NewAddress(), source.ID, source.Sender
+	content.Payload = source.EncodePayload()
+	if len(source.Attributes) > 0 {
+		for _, name := range slices.Sorted(maps.Keys(source.Attributes)) {
+			attribute := &programpb.Attribute{Name: name, Value: source.Attributes[name]}
+			content.Attributes = append(content.Attributes, attribute)
+		}
+	}
+}
+
+func (w *write) getTransactionID() string {
+	if w.start != nil {
+		return w.start.Id
+	}
+	return w.cancelledID
+}
+
+// String describes the write in a failed assertion.
+func (w *write) String() string {
+	return fmt.Sprintf("the write of ID %q (checkCount %d, isFinished %t)",
+		w.getTransactionID()+w.message.GetContent().GetId(), w.checkCount, w.isFinished)
+}
+
+// writeTaskTimeout is how long the task of a write may wait for a worker.
+const writeTaskTimeout = 30 * time.Second
+
+// runTask runs task as a part of one check of w, and passes the result to done. It refuses w instead, and completes that
+// check, if the program is congested, or if the task still waits after writeTaskTimeout, a pause or a change of its
+// route. A refused child start is admitted again while it is still requested.
+func (a *Controller) runTask(w *write, deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
+	kind, name := task.Kind, task.Name
+	if a.Tasks.GetProgramLoad(deployment, kind, name, taskqueue.ClassDefault).IsCongested() ||
+		w.start != nil && a.Steps.HasSlowBacklog(deployment, name) {
+		// The callers expect no result before they have returned.
+		a.Term.ScheduleCallback(0, func() { a.refuseSlowWrite(w, name) })
+		return
+	}
+	routeKind := kind
+	if w.start != nil {
+		routeKind = programpb.TaskKind_TASK_KIND_STEP
+	}
+	route, isCongested := a.State.FindRoute(routeKind, name), false
+	options := taskqueue.Options{IsNeeded: func(age time.Duration) bool {
+		if !isCongested && a.Tasks.GetProgramLoad(deployment, kind, name, taskqueue.ClassDefault).IsCongested() {
+			isCongested = true
+			a.congestedCount++
+		}
+		isPaused := w.start != nil && w.request != nil && a.State.GetDeployment(deployment).IsPaused
+		return age < writeTaskTimeout && !w.isDuplicate && !isPaused && a.State.FindRoute(routeKind, name) == route
+	}}
+	a.Tasks.AddWithOptions(deployment, task, options, func(result *programpb.TaskResult) {
+		if isCongested {
+			a.congestedCount--
+		}
+		if result.FailureCode == taskqueue.CodeWithdrawn {
+			a.refuseSlowWrite(w, name)
+		} else {
+			done(result)
+		}
+	})
+}
+
+func (a *Controller) refuseSlowWrite(w *write, name string) {
+	w.refusal = cmp.Or(w.refusal, request.NewError(request.Overloaded,
+		"group %d is overloaded: the code of %q is slow, and its tasks wait for workers", a.Self.Group, name))
+	a.completeCheck(w)
+}

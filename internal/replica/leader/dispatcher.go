@@ -1,0 +1,349 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/groupclock"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
+	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
+	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
+	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
+	"github.com/gendry-freight/reprise/internal/replica/leader/streams"
+	"github.com/gendry-freight/reprise/internal/replica/leader/term"
+	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+)
+
+// tickInterval is the precision of deadlines and timeouts on an idle group.
+const tickInterval = 10 * time.Millisecond
+
+// maxReplayRequests applies to each entry, because a replica answers once it has replayed all of an entry.
+const maxReplayRequests = 128
+
+// initialState is what the Leader hands to its dispatcher.
+type initialState struct {
+	archive *fetches.LedgerArchive
+	link    term.StateLink
+	// history and confirmOutputs may be used only on the state stage.
+	history        admission.HistoryReader
+	confirmOutputs func(index, stateHash uint64)
+
+	shardMap *keyspace.ShardMap
+	// unloggedShardMap is nil if the log has the shard map.
+	unloggedShardMap *enginepb.ShardMap
+	summary          stateview.Summary
+	work             scheduler.InheritedWork
+	status           GroupStatus
+	clock            *groupclock.Clock
+	peers            *peers.Directory
+}
+
+// dispatcher passes the events of a term to its components. It is confined to the scheduling stage.
+type dispatcher struct {
+	self           platform.NodeID
+	stage          platform.Stage
+	log            Log
+	link           term.StateLink
+	confirmOutputs func(index, stateHash uint64)
+	peers          *peers.Directory
+
+	// The state stage updates these. The components share state and clock.
+	state         *stateview.Summary
+	clock         *groupclock.Clock
+	status        GroupStatus
+	storeBacklog  int
+	acceptsWrites bool
+
+	// Each component depends only on components above it.
+	term          *term.Term
+	tasks         *taskqueue.Queue
+	proposals     *proposals.Queue
+	background    *scheduler.BackgroundBudget
+	outputs       *attestation.OutputGate
+	configuration *proposals.ConfigurationWriter
+	backups       *proposals.BackupManager
+	congestion    *streams.CongestionControl
+	inspector     *engine.StepInspector
+	lookahead     *steps.Lookahead
+	steps         *steps.Runner
+	collector     *attestation.Collector
+	failures      *attestation.FailureGate
+	fetches       *fetches.Scheduler
+	chunks        *streams.ChunkPacer
+	streams       *streams.Manager
+	load          *admission.LoadMeter
+	admission     *admission.Controller
+	resumer       *scheduler.Resumer
+	proposer      *proposals.Proposer
+	monitors      []*progressMonitor
+}
+
+func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialState) *dispatcher {
+	d := &dispatcher{
+		self: c.Self, stage: stage, link: initial.link, confirmOutputs: initial.confirmOutputs, peers: initial.peers,
+		log: c.Log, state: new(initial.summary), clock: initial.clock, status: initial.status,
+		term: term.New(stage), background: scheduler.NewBackgroundBudget(stage.Now()),
+		proposals: proposals.NewQueue(stage, time.Duration(c.Settings.BatchInterval)),
+	}
+	d.tasks = taskqueue.New(taskqueue.Config{
+		Loop: stage, Executor: c.Executor, Interval: c.Settings.GetWorkerBatchInterval(),
+		IsRemoved: func(deployment uint32) bool { return d.state.GetDeployment(deployment).Number == 0 },
+		FindExecutable: func(deployment uint32) (string, bool) {
+			path, isStored := d.status.ExecutablePaths[deployment]
+			return path, isStored
+		},
+	})
+	// No output of this stage is derived from the data store.
+	d.outputs = attestation.NewOutputGate(proposals.MaxUnappliedEntries, func() uint64 { return 0 })
+	d.configuration = proposals.NewConfigurationWriter(d.state, d.proposals, initial.unloggedShardMap)
+	d.backups = proposals.NewBackupManager(d.proposals, d.state.BackupEpoch, func() int { return d.status.BackupSlot })
+	d.congestion = streams.NewCongestionControl(d.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
+	d.inspector = engine.NewStepInspector(initial.shardMap, c.Self.Group)
+	d.lookahead = steps.NewLookahead(d.link, d.inspector)
+	d.createExecutionComponents(c, initial.archive)
+	d.createEntryComponents(c, initial.history)
+	d.monitors = d.newProgressMonitors()
+
+	d.resumer.TakeOverWork(&initial.work, stage.Now())
+	d.handleTick()
+	return d
+}
+
+// createExecutionComponents creates the components that advance open transactions.
+func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetches.LedgerArchive) {
+	d.steps = steps.New(steps.Config{
+		State: d.state, Link: d.link, Tasks: d.tasks, Proposals: d.proposals, Congestion: d.congestion,
+		Lookahead: d.lookahead, MaxBacklog: c.Settings.MaxBacklog, PredictWakeBudget: d.predictWakeBudget,
+	})
+	d.collector = attestation.NewCollector(attestation.CollectorConfig{
+		Self: c.Self, Loop: d.stage, Logger: c.Logger, State: d.state, RequestReplay: d.requestReplay,
+		AttestationTimeout: d.status.AttestationTimeout, ReserveEntry: d.proposals.ReserveEntry,
+		DescribeMember: func(slot int) attestation.Member { return d.status.Members[slot] },
+		ReserveEntryWithCallback: func(done func(isApplied bool)) *enginepb.Entry {
+			return d.proposals.ReserveEntryWithCallback(0, done)
+		},
+	})
+	d.failures = attestation.NewFailureGate(d.collector, d.peers, d.tasks, d.inspector.IsMalformed)
+	d.fetches = fetches.New(fetches.Config{
+		ClusterID: c.ClusterID, Term: d.term, Loop: d.stage, Logger: c.Logger, Clock: d.clock, Lease: c.Log.GetLease(),
+		Fetcher: c.Fetcher, State: d.state, Outputs: d.outputs, Proposals: d.proposals,
+		GetBacklogBudget: d.background.GetFetchBudget, Self: c.Self, Archive: archive,
+		PredictStep: func(t *stateview.Transaction) { d.steps.PredictStep(t, true) },
+		Tasks:       d.tasks, Link: d.link, SendFrame: d.peers.Send,
+	}, attestation.FetchGateConfig[*fetches.Job]{
+		Collector: d.collector, Outputs: d.outputs, Peers: d.peers,
+	})
+	d.chunks = streams.NewChunkPacer(streams.ChunkPacerConfig{
+		MaxBacklog: c.Settings.MaxBacklog, Proposals: d.proposals, PredictAnswers: d.steps.PredictAnswers,
+		GetFreeCapacity: func() int { return d.load.GetFreeCapacity() },
+	}, c.GroupCount)
+	d.streams = streams.New(streams.Config{
+		GroupCount: c.GroupCount, Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
+		Chunks: d.chunks,
+	})
+}
+
+// createEntryComponents creates the components that decide, by the load, what else enters the log.
+func (d *dispatcher) createEntryComponents(c DispatcherConfig, history admission.HistoryReader) {
+	d.load = admission.NewLoadMeter(admission.LoadConfig{
+		Group: c.Self.Group, State: d.state, Proposals: d.proposals, Congestion: d.congestion,
+		MaxBacklog: c.Settings.MaxBacklog, MaxOpenTransactions: c.Settings.MaxOpenTransactions,
+		Steps: d.steps, GetUndecidedCount: d.collector.GetUndecidedCount,
+		GetStoreBacklog: func() int { return d.storeBacklog },
+		GetPacedCount:   func() int { return d.chunks.GetQueuedCount() + d.resumer.GetWaitingStartCount() },
+		GetStartGauge:   func() (int, int) { return d.resumer.GetStartGauge(d.stage.Now()) },
+		GetFetchCount:   d.fetches.GetJobCount, Memory: admission.NewMemoryLimits(c.MemoryBytes),
+	})
+	d.admission = admission.New(admission.Config{
+		Self: c.Self, Term: d.term, Loop: d.stage, State: d.state, Link: d.link, History: history, Tasks: d.tasks,
+		Outputs: d.outputs, Proposals: d.proposals, Steps: d.steps, Lookahead: d.lookahead,
+		GetTime: d.clock.GetTime, PredictWakeBudget: d.predictWakeBudget,
+		MeasureLoad: d.load.MeasureLoad, CheckCongestion: d.congestion.CheckStart,
+	})
+	d.resumer = scheduler.NewResumer(scheduler.ResumerConfig{
+		Link: d.link, StartSlice: d.startSlice, AdmitChildStarts: d.admission.AdmitChildStarts,
+		GetChildCapacity: func() int {
+			// The children of a slow program must not use up the capacity of all others.
+			admittedCount := max(0, d.admission.GetChildStartCount()-d.tasks.GetSlowCount())
+			return min(scheduler.MaxAdmittedChildStarts, 1+c.Settings.MaxBacklog/2, d.load.GetFreeCapacity()) - admittedCount
+		},
+		GetBusyCount: func() int {
+			return d.load.GetBusyTransactionCount() + d.admission.GetBacklog().StartCount
+		},
+		GetHeldFetchCount: func() int { return d.fetches.GetGate().GetHeldCount() },
+	})
+	d.proposer = proposals.NewProposer(proposals.ProposerConfig{
+		Loop: d.stage, Propose: c.Log.Propose, Clock: d.clock, State: d.state, Proposals: d.proposals,
+		Background: d.background, Configuration: d.configuration, Backups: d.backups,
+		HasRecoveringPeer: d.streams.HasRecoveringPeer, AppendAcknowledgments: d.streams.AppendAcknowledgments,
+		GetBusyTransactionCount: d.load.GetBusyTransactionCount, HasFetchBacklog: d.fetches.HasBacklog,
+		SelectFetchAttester: d.fetches.GetGate().SelectAttester,
+	})
+}
+
+// PredictWakeBudget implements steps.Config.PredictWakeBudget. An unfinished wake-up would use a share of the budget.
+func (d *dispatcher) predictWakeBudget() int {
+	if d.state.HasWakeUps || d.streams.HasRecoveringPeer() {
+		return 0
+	}
+	return max(0, min(scheduler.MaxPredictedWakeItems, scheduler.WakeWindow-d.load.GetBusyTransactionCount()))
+}
+
+// startWork passes all of work except the fetches to the components.
+func (d *dispatcher) startWork(work *stateview.Work) {
+	d.resumer.AddChildStarts(work.StartChecks, work.ScheduledStarts)
+	d.steps.ScheduleSteps(work.Runnable)
+}
+
+// StartSlice implements dispatcher.ResumerConfig.StartSlice. The components may already have some of the work.
+func (d *dispatcher) startSlice(slice *stateview.BacklogSlice) {
+	for _, number := range slice.Runnable {
+		d.steps.DeferStep(number)
+	}
+	for _, t := range slice.Undecided {
+		d.collector.AddInherited(t.Number, t.ByteCount)
+	}
+	d.fetches.TakeOverFetches(slice.Fetches)
+}
+
+// requestReplay implements attestation.CollectorConfig.RequestReplay. A request counts as much as its record towards
+// the size of the entry, which bounds the replays of one entry.
+func (d *dispatcher) requestReplay(number uint64, byteCount int) {
+	entry := d.proposals.ReserveEntry(byteCount)
+	entry.ReplayRequests = append(entry.ReplayRequests, number)
+	if len(entry.ReplayRequests) == maxReplayRequests {
+		d.proposals.SealEntry()
+	}
+}
+
+func (d *dispatcher) submitRequest(r *admission.Request, done func([]request.WriteResult, *request.Error)) {
+	if d.state.IsQuiesced {
+		done(nil, request.NewError(request.Unavailable, "group %d is paused for an upgrade; see 'reprise cluster upgrade --help'", d.self.Group))
+		return
+	}
+	d.admission.AdmitRequest(r, func(results []request.WriteResult) {
+		d.outputs.AwaitConfirmation(func(isConfirmed bool) {
+			if isConfirmed {
+				done(results, nil)
+			} else {
+				done(nil, NewUnconfirmedError(request.OutcomeUnknown, d.self))
+			}
+		})
+	})
+}
+
+// NewUnconfirmedError replaces an answer that was still waiting for its confirmation when the term of node ended.
+func NewUnconfirmedError(code request.Code, node platform.NodeID) *request.Error {
+	return request.NewError(code, "node %v stopped leading its group before a peer had confirmed the answer", node)
+}
+
+// flushOutputs sends what the last batch of events has produced.
+func (d *dispatcher) flushOutputs() {
+	d.chunks.ProposeChunks(d.stage.Now())
+	d.resumer.AdmitStarts(d.stage.Now())
+	d.admission.FlushLookups()
+	d.steps.FlushQueries()
+	d.lookahead.FlushQueries()
+	// Starting a fetch can add a task, a claim or a reply, so the tasks and the proposer follow.
+	d.fetches.StartQueuedFetches()
+	d.tasks.Flush()
+	d.streams.FlushStreams()
+	d.outputs.ProposeConfirmation(d.log.Propose)
+	d.proposer.ProposeEntries()
+	d.peers.Flush()
+}
+
+func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
+	index, stateHash := applied.Index, applied.StateHash
+	if d.state.IsQuiesced && !applied.Summary.IsQuiesced {
+		d.resumer.RestartScan()
+	}
+	*d.state = applied.Summary
+	d.clock.ObserveEntry(d.state.Time)
+	// The fetches are revoked before any answer can tell that they have ended.
+	d.fetches.EndOperations(applied)
+	d.outputs.RequireLoggedConfirmations()
+	// The gate is next, so that the outputs of the other components wait for the confirmation of this entry.
+	d.outputs.HandleApplied(index, stateHash)
+	d.outputs.RunIfConfirmed(func() {
+		d.link.PostToState(func(*stateview.Copier) { d.confirmOutputs(index, stateHash) })
+	})
+	// The outboxes are measured before the entry's callbacks and admission, which may propose a step.
+	d.congestion.HandleApplied()
+	// The proposer verifies that the entry is the oldest proposal before admission acknowledges its writes. It also
+	// adapts the background budget, from which fetches renews its credit.
+	entry := d.proposer.HandleApplied(applied)
+	d.admission.HandleApplied(entry, applied)
+	d.steps.HandleApplied(entry)
+	// Any order of the remaining calls is correct. It affects only which commands are queued first.
+	d.startWork(&applied.Work)
+	d.resumer.HandleApplied(entry)
+	d.chunks.HandleApplied(entry)
+	d.fetches.HandleApplied(entry, applied)
+	d.collector.HandleApplied(entry, applied)
+	d.streams.HandleApplied(applied)
+}
+
+func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
+	if from.Group != d.self.Group {
+		// The entry that gets the frame's chunks or acknowledgment must cut for the frame's epoch; see proposals.BackupManager.
+		d.backups.ObserveEpoch(frame.BackupEpoch)
+		d.streams.ReceiveFrame(from, frame, d.peers.LearnLeader(from, frame))
+		return
+	}
+	if frame.Confirmation != nil && from != d.self {
+		d.outputs.ReceiveConfirmation(frame.Confirmation.Index, frame.Confirmation.Hash)
+		d.collector.RecordConfirmation(from.Slot)
+	}
+	for _, received := range frame.FetchAttestations {
+		d.fetches.GetGate().ReceiveAttestation(from.Slot, received)
+	}
+	for _, report := range frame.AttemptReports {
+		d.fetches.ReceiveReport(report)
+	}
+	for _, received := range frame.TaskCheckResults {
+		d.failures.ReceiveResult(from.Slot, received)
+	}
+	for _, received := range frame.Attestations {
+		d.collector.ReceiveAttestation(from.Slot, received)
+	}
+}
+
+// HandleTick runs the timeouts of the components. Any order is correct.
+func (d *dispatcher) handleTick() {
+	now := d.stage.Now()
+	d.proposer.HandleTick(now)
+	if d.proposer.GetIdleTime(now) >= tickInterval {
+		d.fetches.RenewCredit()
+	}
+	d.collector.HandleTick(now)
+	d.failures.HandleTick(now)
+	d.fetches.HandleTick(now)
+	d.streams.HandleTick(now)
+	d.steps.HandleTick()
+	d.admission.HandleTick()
+	d.resumer.HandleTick(now)
+	for _, monitor := range d.monitors {
+		monitor.handleTick()
+	}
+	d.term.ScheduleCallback(tickInterval, d.handleTick)
+}
+
+func (d *dispatcher) endTerm() {
+	d.term.MarkEnded()
+	d.fetches.EndTerm()
+	// The gate is closed before the answers below pass it, because no further confirmation arrives.
+	d.outputs.Close()
+	d.tasks.Close()
+	d.admission.FailRequests()
+	d.proposals.FailProposals()
+}

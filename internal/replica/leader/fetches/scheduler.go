@@ -1,0 +1,435 @@
+package fetches
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
+	"github.com/gendry-freight/reprise/internal/replica/groupclock"
+	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/term"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+)
+
+// maxFetchRecordBytes bounds the inputs and records that the jobs keep in order to execute ahead of their replies.
+const maxFetchRecordBytes = 32 << 20
+
+// Config holds the dependencies of a Scheduler.
+type Config struct {
+	ClusterID string
+	Self      platform.NodeID
+	Tasks     *taskqueue.Queue
+	Link      term.StateLink
+	Archive   *LedgerArchive
+	SendFrame func(to platform.NodeID, part *peerpb.Frame)
+	Term      *term.Term
+	Loop      platform.Loop
+	Logger    *slog.Logger
+	Clock     *groupclock.Clock
+	Lease     *platform.Lease
+	Fetcher   platform.Fetcher
+	State     *stateview.Summary
+	Outputs   *attestation.OutputGate
+	Proposals *proposals.Queue
+	// GetBacklogBudget returns how many jobs of an endpoint's backlog may start before the next entry or tick.
+	GetBacklogBudget func() int
+	// PredictStep executes the step on a record whose choices are all applied or queued for the log.
+	PredictStep func(*stateview.Transaction)
+}
+
+// Scheduler holds the pending fetches of a term.
+type Scheduler struct {
+	Config
+	gate      *attestation.FetchGate[*Job]
+	endpoints []*endpointQueue
+	// claims is in the order of the log.
+	claims     fifo.Queue[*Job]
+	newClaims  allocator.Values[enginepb.FetchClaim]
+	newReplies allocator.Values[enginepb.FetchReply]
+	newChoices allocator.Values[programpb.Choice]
+	records    allocator.Bytes
+	// jobs has the job of each pending fetch, even if that job has ended. recordByteCount is the sum of theirs.
+	jobs            flatmap.Map[stateview.FetchKey, Job]
+	recordByteCount int
+	// appliedIndex is that of the last entry, and configurationIndex that of the last change of configuration.
+	appliedIndex, configurationIndex uint64
+	attempts                         attemptSet
+	// configuration is the one that the Fetcher has.
+	configuration *enginepb.Configuration
+	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
+	ownedClaimCount int
+	// ledger is nil until the first claim. inherited is indexed by the slot of the claimant.
+	ledger    *attemptLedger
+	inherited [platform.GroupSize]inheritedClaims
+	held      heldRequests
+	// resolutionStatuses are those of the last applied entry.
+	resolutionStatuses []engine.ResolutionStatus
+	// uncheckedCalls wait for the checks of their replies.
+	uncheckedCalls []*resolutionCall
+	// isClaimingPaused is set by Leader.PauseClaims, whose pauseCallbacks wait for completePause.
+	isClaimingPaused bool
+	pauseCallbacks   []func(isApplied bool)
+}
+
+type endpointQueue struct {
+	name string
+	// fresh holds the requests since the last flush. backlog holds retries, and requests that found no free slot.
+	// The two take turns, and the backlog is paced like a mass wake-up, so that it does not delay new requests
+	// when an endpoint recovers.
+	fresh, backlog fifo.Queue[*Job]
+	backlogIsNext  bool
+	// backlogCredit is how many more jobs of the backlog may start before the next entry or tick.
+	backlogCredit int
+	// claimed holds the jobs whose claim is granted and that wait for a slot, after MaxConcurrency was lowered.
+	claimed            fifo.Queue[*Job]
+	proposedClaimCount int
+	usedSlotCount      int
+	faults             [EndpointFaultCount]faultSeries
+	// stalledCount counts the jobs whose fetchRetry has isStalled, and unverifiedCount those with an unverifiedReply.
+	stalledCount, unverifiedCount int
+	// lacksKeyRetention is set if waitForKeyRetention has recorded the last EndpointMissing.
+	lacksKeyRetention bool
+}
+
+// getStartedCount counts the jobs that have left fresh and backlog for a claim or a slot.
+func (q *endpointQueue) getStartedCount() int {
+	return q.proposedClaimCount + q.claimed.Len() + q.usedSlotCount
+}
+
+// Job is one pending fetch. It is in the gate, or in exactly one queue, timer, claim, attempt or inheritedClaims.
+type Job struct {
+	// Fetch is the operation after the entry at index, which is the last one that has changed it.
+	stateview.Fetch
+	index uint64
+	queue *endpointQueue
+	// requestHash is Fetch.HashRequest from when the job was created, which a peer has confirmed.
+	requestHash uint64
+	// isOperationEnded is set once the operation was answered or its transaction has ended.
+	isOperationEnded bool
+	// predicted, unless nil, is the transaction with the replies that are queued for the log. The jobs of one step
+	// share it. recordByteCount is its size when the job was created.
+	predicted       *stateview.Transaction
+	recordByteCount int
+	// attempt is nil unless one is in flight.
+	attempt *fetchAttempt
+	// ownsClaim is set while this Leader has to end the operation's claim. awaitsReport is set if it has inherited that.
+	ownsClaim, awaitsReport bool
+	// needsAttestation is set for an inherited job until it enters the gate.
+	needsAttestation bool
+	// needsOwnConnection is set after a failure on a shared connection.
+	needsOwnConnection bool
+	// firstAttempt is this Leader's last attempt that began while no earlier one may have been processed.
+	firstAttempt attemptTimes
+	// retry is nil until the job has had to wait.
+	retry *fetchRetry
+}
+
+// New creates its FetchGate from gate, whose StartJob and EndJob it sets.
+func New(config Config, gate attestation.FetchGateConfig[*Job]) *Scheduler {
+	f := &Scheduler{Config: config}
+	gate.StartJob, gate.EndJob = func(job *Job) { job.queue.fresh.Push(job) }, f.endJob
+	f.gate = attestation.NewFetchGate(gate)
+	f.updateConfiguration()
+	return f
+}
+
+// GetJobCount returns the number of pending fetches that are not held.
+func (f *Scheduler) GetJobCount() int { return f.jobs.Len() }
+
+// HasRequestsInFlight reports whether a job has a claim or an attempt.
+func (f *Scheduler) HasRequestsInFlight() bool {
+	return slices.ContainsFunc(f.endpoints, func(queue *endpointQueue) bool { return queue.getStartedCount() > 0 })
+}
+
+// GetGate returns the gate in which jobs wait for the replay of their requests.
+func (f *Scheduler) GetGate() *attestation.FetchGate[*Job] { return f.gate }
+
+func (f *Scheduler) updateConfiguration() {
+	if configuration := f.State.Configuration; configuration != f.configuration {
+		f.configuration, f.configurationIndex = configuration, f.appliedIndex
+		f.revokeAttempts() // The new declarations may not permit them.
+		f.Fetcher.SetConfiguration(configuration)
+	}
+}
+
+// getEndpoint returns an endpoint with a Problem if name is not configured, or only by this node's file.
+func (f *Scheduler) getEndpoint(name string) platform.Endpoint {
+	endpoint, isConfigured := f.Fetcher.GetEndpoint(name)
+	switch {
+	case f.configuration == nil:
+		return platform.Endpoint{Problem: "the group has no configuration on which a majority agrees"}
+	case !isConfigured:
+		endpoint.Problem = fmt.Sprintf("the topology has no endpoint named %q", name)
+	}
+	return endpoint
+}
+
+func (f *Scheduler) ensureQueue(name string) *endpointQueue {
+	for _, queue := range f.endpoints {
+		if queue.name == name {
+			return queue
+		}
+	}
+	f.endpoints = append(f.endpoints, &endpointQueue{name: strings.Clone(name)})
+	return f.endpoints[len(f.endpoints)-1]
+}
+
+// GetFetch implements attestation.FetchJob.
+func (j *Job) GetFetch() *stateview.Fetch { return &j.Fetch }
+
+// GetRequestHash implements attestation.FetchJob.
+func (j *Job) GetRequestHash() uint64 { return j.requestHash }
+
+// IsPending implements attestation.FetchJob.
+func (j *Job) IsPending() bool { return !j.isOperationEnded }
+
+func (f *Scheduler) findJob(key stateview.FetchKey) *Job {
+	return f.jobs.Get(key.GetHash(), key)
+}
+
+func (f *Scheduler) addJob(fetch *stateview.Fetch) *Job {
+	job := &Job{
+		Fetch: *fetch, index: f.appliedIndex, queue: f.ensureQueue(fetch.Endpoint), requestHash: fetch.HashRequest(),
+		recordByteCount: fetch.Transaction.GetByteCount(),
+	}
+	f.jobs.Put(job.GetKey().GetHash(), job.GetKey(), job)
+	job.predicted = &job.Transaction
+	f.recordByteCount += job.recordByteCount
+	if f.recordByteCount > maxFetchRecordBytes {
+		f.compactJob(job)
+	}
+	return job
+}
+
+// compactJob keeps a job that may wait for long from retaining its record, and the blocks that its request is part of.
+func (f *Scheduler) compactJob(job *Job) {
+	f.recordByteCount -= job.recordByteCount
+	job.predicted, job.recordByteCount = nil, 0
+	job.Transaction.MakePartial()
+	job.Transaction.ID, job.Body = strings.Clone(job.Transaction.ID), bytes.Clone(job.Body)
+}
+
+// updateJobs takes the present state of pending fetches. Those without a job are inherited from an earlier leader.
+func (f *Scheduler) updateJobs(fetches []stateview.Fetch) {
+	for _, fetch := range fetches {
+		if job := f.findJob(fetch.GetKey()); job != nil && !fetch.IsHeld {
+			fetch.Transaction, fetch.Body = job.Transaction, job.Body
+			job.Fetch, job.index = fetch, f.appliedIndex
+		} else {
+			f.takeOverFetch(&fetch)
+		}
+	}
+}
+
+// TakeOverFetches skips the fetches that have a job.
+func (f *Scheduler) TakeOverFetches(fetches []stateview.Fetch) {
+	for i := range fetches {
+		if f.findJob(fetches[i].GetKey()) == nil {
+			f.takeOverFetch(&fetches[i])
+		}
+	}
+}
+
+func (f *Scheduler) takeOverFetch(fetch *stateview.Fetch) {
+	if fetch.IsHeld {
+		f.removeJob(fetch.GetKey())
+		f.held.addRequest(fetch)
+		return
+	}
+	job := f.addJob(fetch)
+	f.takeOverRetry(job)
+	if job.IsClaimed {
+		job.needsAttestation = true
+		f.inheritClaim(job)
+	} else {
+		f.gate.HoldInheritedFetch(job)
+	}
+}
+
+// EndOperations revokes the fetches that applied has ended. It precedes the callbacks of that entry.
+func (f *Scheduler) EndOperations(applied *stateview.AppliedEntry) {
+	f.resolutionStatuses = applied.Resolutions
+	for _, key := range applied.EndedFetches {
+		f.held.removeRequest(key)
+		f.removeJob(key)
+	}
+}
+
+// removeJob also keeps a request that still waits for its connection from being written.
+func (f *Scheduler) removeJob(key stateview.FetchKey) {
+	job := f.jobs.Delete(key.GetHash(), key)
+	if job == nil {
+		return // It is held, has ended in the entry that issued it, or has not been taken over yet.
+	}
+	f.recordByteCount -= job.recordByteCount
+	job.isOperationEnded, job.recordByteCount = true, 0
+	if f.ledger != nil {
+		delete(f.ledger.attempts, key)
+	}
+	if job.attempt != nil {
+		job.attempt.isRevoked.Store(true)
+	}
+}
+
+// HandleApplied follows EndOperations.
+func (f *Scheduler) HandleApplied(entry *enginepb.Entry, applied *stateview.AppliedEntry) {
+	f.appliedIndex = applied.Index
+	// Apply has checked the entry's claims against the entry's configuration.
+	f.updateConfiguration()
+	f.RenewCredit()
+	f.gate.BeginEntry(applied.Index)
+	var previous *Job
+	for i := range applied.NewFetches {
+		fetch := &applied.NewFetches[i]
+		if fetch.IsHeld {
+			f.held.addRequest(fetch)
+			continue
+		}
+		f.held.removeRequest(fetch.GetKey())
+		job := f.addJob(fetch)
+		if previous != nil && previous.Transaction.Number == job.Transaction.Number {
+			job.predicted = previous.predicted
+		}
+		f.gate.HoldNewFetch(job, entry.FetchAttesters)
+		previous = job
+	}
+	f.updateJobs(applied.PendingFetches)
+	f.startClaimedFetches(entry.FetchClaims, applied.ClaimedFetches)
+	// The gate drops the attestations of a fetch that it does not hold, so this follows HoldNewFetch.
+	f.gate.ReviewBufferedAttestations()
+}
+
+// HandleTick runs the timeouts.
+func (f *Scheduler) HandleTick(now time.Duration) {
+	f.gate.HandleTick(now)
+	f.queryClaimants()
+	f.completePause()
+	f.removeEndedJobs()
+}
+
+// RenewCredit is called for each applied entry, and for each tick without entries.
+func (f *Scheduler) RenewCredit() {
+	for _, queue := range f.endpoints {
+		queue.backlogCredit = f.GetBacklogBudget()
+	}
+}
+
+// HasBacklog reports whether a retry, or a job that has found no free slot, waits.
+func (f *Scheduler) HasBacklog() bool {
+	return slices.ContainsFunc(f.endpoints, func(queue *endpointQueue) bool { return queue.backlog.Len() > 0 })
+}
+
+// StartQueuedFetches must be called after each batch of events.
+func (f *Scheduler) StartQueuedFetches() {
+	for _, queue := range f.endpoints {
+		if queue.claimed.Len()+queue.fresh.Len()+queue.backlog.Len() > 0 && f.Lease.IsValid() {
+			f.startJobs(queue)
+		}
+	}
+}
+
+func (f *Scheduler) startJobs(queue *endpointQueue) {
+	endpoint := f.getEndpoint(queue.name)
+	f.startClaimedJobs(queue, &endpoint)
+	if f.State.IsQuiesced {
+		return
+	}
+	// A request is claimed only for a free slot, because a claim delays a cancellation, and a crash makes its outcome unknown.
+	maxStartedCount := endpoint.MaxConcurrency
+	if f.isClaimingPaused && !endpoint.ReadOnly {
+		maxStartedCount = 0
+	}
+	for queue.getStartedCount() < maxStartedCount || endpoint.Problem != "" {
+		queue.backlogIsNext = !queue.backlogIsNext
+		switch {
+		case queue.backlog.Len() > 0 && queue.backlogCredit > 0 && (queue.backlogIsNext || queue.fresh.Len() == 0):
+			queue.backlogCredit--
+			f.startFetch(queue.backlog.Pop(), &endpoint)
+		case queue.fresh.Len() > 0:
+			f.startFetch(queue.fresh.Pop(), &endpoint)
+		default:
+			return
+		}
+	}
+	for queue.fresh.Len() > 0 {
+		queue.backlog.Push(queue.fresh.Pop())
+	}
+}
+
+// startFetch takes the next action for job. The order of the cases matters: each relies on the earlier ones.
+func (f *Scheduler) startFetch(job *Job, endpoint *platform.Endpoint) {
+	switch hasReply := job.hasUnverifiedReply(); {
+	case job.isOperationEnded:
+		f.endJob(job)
+	case job.needsAttestation:
+		job.needsAttestation = false
+		f.gate.HoldInheritedFetch(job)
+	case endpoint.Problem != "":
+		job.queue.lacksKeyRetention = false
+		f.recordFault(job.queue, EndpointMissing, endpoint.Problem)
+		f.retryUnsentFetch(job, endpoint.Problem)
+	case hasReply && job.retry.checkedKeys != endpoint.PublicKeys:
+		f.verifyReply(job, f.newRequest(job), endpoint)
+	case hasReply && (!endpoint.Idempotent || f.mayForgetKey(job, endpoint)),
+		job.retry != nil && f.Loop.Now() < job.retry.earliestTime:
+		f.logAndPostponeJob(job, &enginepb.FetchUpdate{})
+	case job.MayBeProcessed && !endpoint.Idempotent:
+		f.proposeUnknownOutcome(job, "the endpoint is no longer idempotent, and an earlier attempt may have reached it")
+	case endpoint.KeyRetention == 0 && f.mayForgetKey(job, endpoint):
+		f.waitForKeyRetention(job)
+	case f.isKeyExpiryUncertain(job, endpoint):
+		f.retryUnsentFetch(job, "the nodes' clocks disagree on whether key_retention has passed")
+	case f.mayForgetKey(job, endpoint):
+		f.proposeUnknownOutcome(job, fmt.Sprintf(
+			"an earlier attempt may have been processed, and the service remembers its key only for %v",
+			endpoint.KeyRetention))
+	case job.ownsClaim, job.IsReadOnly && endpoint.ReadOnly:
+		f.sendAttempt(job, endpoint)
+	default:
+		f.proposeClaim(job)
+	}
+}
+
+func (f *Scheduler) endJob(job *Job) {
+	f.disownClaim(job)
+	f.removeRetry(job)
+}
+
+// EndTerm lets the attempts that were written finish, and keeps their results for the next leader.
+func (f *Scheduler) EndTerm() {
+	f.revokeAttempts()
+	f.Archive.addLedger(f.ledger)
+	for _, call := range f.uncheckedCalls {
+		call.done(nil)
+	}
+}
+
+// removeEndedJobs drops the ended jobs of each backlog in which they are the majority. They would otherwise keep
+// their memory until the endpoint has a free slot for each.
+func (f *Scheduler) removeEndedJobs() {
+	for _, queue := range f.endpoints {
+		if queue.backlog.Len() <= 2*f.jobs.Len() {
+			continue
+		}
+		for range queue.backlog.Len() {
+			if job := queue.backlog.Pop(); job.isOperationEnded {
+				f.endJob(job)
+			} else {
+				queue.backlog.Push(job)
+			}
+		}
+	}
+}

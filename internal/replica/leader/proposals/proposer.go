@@ -1,0 +1,147 @@
+package proposals
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/groupclock"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+const (
+	// idleEntryInterval keeps the log time, the state hash comparison and outbox trimming current.
+	idleEntryInterval = time.Second
+	auditInterval     = 100 * time.Millisecond
+	fullAuditInterval = 5 * time.Second
+	// Each deferred answer adds a large value to a record. With maxBusyCountForAnswers busy transactions, only one entry
+	// per minAnswerInterval delivers any.
+	maxBusyCountForAnswers = 512
+	minAnswerInterval      = 250 * time.Millisecond
+)
+
+// ProposerConfig holds the dependencies of a Proposer.
+type ProposerConfig struct {
+	Loop          platform.Loop
+	Propose       func(data []byte) error
+	Clock         *groupclock.Clock
+	State         *stateview.Summary
+	Proposals     *Queue
+	Background    *scheduler.BackgroundBudget
+	Configuration *ConfigurationWriter
+	Backups       *BackupManager
+
+	GetBusyTransactionCount func() int
+	HasFetchBacklog         func() bool
+	SelectFetchAttester     func() uint32
+	HasRecoveringPeer       func() bool
+	AppendAcknowledgments   func([]*enginepb.Acknowledgment) []*enginepb.Acknowledgment
+}
+
+// Proposer takes entries from the Queue, fills in the fields that are not commands, and appends them to the
+// log. No component depends on it.
+type Proposer struct {
+	ProposerConfig
+	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
+	// lastAnswerTime is when the last entry without PausesAnswers was proposed.
+	lastAnswerTime time.Duration
+	// encoded is reused for each entry.
+	encoded []byte
+}
+
+// NewProposer requests the first entry of the term. That entry is a full audit, so that its confirmation covers the
+// transactions whose fetches this leader takes over.
+func NewProposer(config ProposerConfig) *Proposer {
+	now := config.Loop.Now()
+	config.Proposals.requestEntry()
+	return &Proposer{
+		ProposerConfig:  config,
+		lastProposeTime: now, lastAuditTime: now - auditInterval, lastFullAuditTime: now - fullAuditInterval,
+	}
+}
+
+// RequestFullAudit makes the next audit cover the records of the open transactions.
+func (p *Proposer) RequestFullAudit() { p.lastFullAuditTime = p.Loop.Now() - fullAuditInterval }
+
+// GetIdleTime returns the time from the last proposal to now.
+func (p *Proposer) GetIdleTime(now time.Duration) time.Duration { return now - p.lastProposeTime }
+
+// HandleTick requests an entry on an idle group.
+func (p *Proposer) HandleTick(now time.Duration) {
+	if !p.Proposals.hasUnappliedEntries() && p.GetIdleTime(now) >= idleEntryInterval {
+		p.Proposals.requestEntry()
+	}
+	p.requestBackgroundEntry()
+}
+
+// requestBackgroundEntry makes sure that due timers and wake-ups get an entry even without commands.
+func (p *Proposer) requestBackgroundEntry() {
+	if p.Proposals.IsEmpty() && (p.State.HasWakeUps || p.hasDueTimer()) {
+		p.Proposals.requestEntry()
+	}
+}
+
+// hasDueTimer reports whether an entry that is proposed now would fire a timer.
+func (p *Proposer) hasDueTimer() bool {
+	return p.State.HasDueTimer(p.Clock.GetTime(), p.getElapsedTime(p.Loop.Now()))
+}
+
+// getElapsedTime returns Entry.ElapsedTime for an entry that is proposed at now. The intervals of successive leaders
+// do not overlap, because a Leader is created after it has applied its predecessors' entries.
+func (p *Proposer) getElapsedTime(now time.Duration) int64 {
+	return groupclock.GetMinimumElapsedTime(p.GetIdleTime(now))
+}
+
+// ProposeEntries appends the entries that are due to the log.
+func (p *Proposer) ProposeEntries() { p.Proposals.FlushEntries(p.tryProposeEntry) }
+
+// tryProposeEntry fails while leadership is being handed over.
+func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now time.Duration) bool {
+	entry.FormatVersion, entry.SchemaFingerprint = formatversion.Latest, formatversion.GetFingerprint()
+	entry.Time = p.Clock.GetTime()
+	entry.LatestTime, entry.ElapsedTime = p.Clock.GetLatestTime(entry.Time), p.getElapsedTime(now)
+	entry.TimerBudget = uint32(p.Background.GetTimerBudget(commandCount))
+	wakeBudget := p.Background.TakeWakeBudget(p.GetBusyTransactionCount(), p.HasRecoveringPeer())
+	entry.WakeBudget = max(entry.WakeBudget, uint32(wakeBudget))
+	entry.PausesAnswers = p.GetBusyTransactionCount() >= maxBusyCountForAnswers && now-p.lastAnswerTime < minAnswerInterval
+	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
+	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
+	p.Backups.addCut(entry) // A cut overrides Audit and FullAudit.
+	entry.FetchAttesters = p.SelectFetchAttester()
+	p.Configuration.fillEntry(entry)
+	entry.Acknowledgments = p.AppendAcknowledgments(entry.Acknowledgments)
+	entry.RandomSeed = entry.RandomSeed[:0]
+	for len(entry.RandomSeed) < 32 {
+		entry.RandomSeed = binary.LittleEndian.AppendUint64(entry.RandomSeed, p.Loop.Random().Uint64())
+	}
+	p.encoded = wire.Append(p.encoded[:0], entry)
+	if err := p.Propose(p.encoded); err != nil {
+		return false
+	}
+	p.Configuration.handleProposed()
+	if !entry.PausesAnswers {
+		p.lastAnswerTime = now
+	}
+	if entry.Audit {
+		p.lastAuditTime = now
+	}
+	if entry.FullAudit {
+		p.lastFullAuditTime = now
+	}
+	p.lastProposeTime = now
+	return true
+}
+
+// HandleApplied returns the proposed entry that has been applied.
+func (p *Proposer) HandleApplied(applied *stateview.AppliedEntry) (proposed *enginepb.Entry) {
+	hasBacklog := p.State.HasDueTimer(p.State.Time, 0) || p.HasFetchBacklog()
+	// The commit delay is that of the applied entry only while the queue still has it.
+	p.Background.AdaptToDelay(p.Loop.Now(), p.Proposals.GetCommitDelay(), p.State.HasWakeUps, hasBacklog)
+	proposed = p.Proposals.handleApplied(applied.RandomSeed)
+	p.requestBackgroundEntry()
+	return proposed
+}

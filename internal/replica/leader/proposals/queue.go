@@ -1,0 +1,151 @@
+package proposals
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/pacer"
+)
+
+const (
+	// EntryTargetBytes is the size at which an entry is sealed. One command can add about 1 MiB more.
+	EntryTargetBytes = 192 << 10
+	// CommandOverheadBytes is charged for each command, which bounds their number in an entry.
+	CommandOverheadBytes = 64
+	MaxUnappliedEntries  = 12
+	// pipelineDepth entries do not count as overlapping, because one is replicated while the other is applied.
+	pipelineDepth = 2
+	// entryBurstCount lets the whole path of a few transactions pass without pacing on an idle group.
+	entryBurstCount = 16
+)
+
+// Queue batches the commands of all components into entries, and keeps each entry until it is applied.
+// It depends on none of those components.
+type Queue struct {
+	loop  platform.Loop
+	pacer *pacer.Pacer
+	// open collects commands, or is nil. sealed are full, and unapplied are proposed.
+	open              *proposal
+	sealed, unapplied fifo.Queue[*proposal]
+	// queuedBytes covers open, sealed and unapplied.
+	queuedBytes int
+}
+
+type proposal struct {
+	entry                   enginepb.Entry
+	byteCount, commandCount int
+	callbacks               []func(isApplied bool)
+	proposeTime             time.Duration
+}
+
+// NewQueue returns a Queue that spaces its entries by batchInterval under load.
+func NewQueue(loop platform.Loop, batchInterval time.Duration) *Queue {
+	return &Queue{loop: loop, pacer: pacer.New(loop, batchInterval, entryBurstCount)}
+}
+
+// ReserveEntry returns the entry to which the caller adds one command of about byteCount bytes.
+func (q *Queue) ReserveEntry(byteCount int) *enginepb.Entry {
+	if q.open != nil && q.open.byteCount >= EntryTargetBytes {
+		q.SealEntry()
+	}
+	if q.open == nil {
+		q.open = &proposal{}
+	}
+	q.open.commandCount++
+	q.open.byteCount += byteCount + CommandOverheadBytes
+	q.queuedBytes += byteCount + CommandOverheadBytes
+	return &q.open.entry
+}
+
+// ReserveEntryWithCallback is ReserveEntry. done gets true once the entry is applied, or false if the term ends first.
+func (q *Queue) ReserveEntryWithCallback(byteCount int, done func(isApplied bool)) *enginepb.Entry {
+	entry := q.ReserveEntry(byteCount)
+	q.open.callbacks = append(q.open.callbacks, done)
+	return entry
+}
+
+// requestEntry makes sure that another entry is proposed, even without commands.
+func (q *Queue) requestEntry() { q.ReserveEntry(0) }
+
+// GetOpenEntry returns the entry that collects commands, or nil.
+func (q *Queue) GetOpenEntry() *enginepb.Entry {
+	if q.open == nil {
+		return nil
+	}
+	return &q.open.entry
+}
+
+// SealEntry makes the next command begin a new entry. An entry must be open.
+func (q *Queue) SealEntry() {
+	q.sealed.Push(q.open)
+	q.open = nil
+}
+
+// FlushEntries passes the entries that are due to tryPropose, in order. An entry for which tryPropose returns false
+// is passed again by the next call.
+func (q *Queue) FlushEntries(tryPropose func(entry *enginepb.Entry, commandCount int, now time.Duration) bool) {
+	for q.unapplied.Len() < MaxUnappliedEntries {
+		if q.sealed.Len() == 0 {
+			if q.open == nil || !q.pacer.TryAcquire(q.open.commandCount, q.unapplied.Len() >= pipelineDepth) {
+				return
+			}
+			q.SealEntry()
+		}
+		next, now := q.sealed.Peek(), q.loop.Now()
+		if !tryPropose(&next.entry, next.commandCount, now) {
+			return
+		}
+		next.proposeTime = now
+		q.unapplied.Push(q.sealed.Pop())
+	}
+}
+
+// HandleApplied runs the callbacks of the oldest proposed entry, and returns that entry as ReserveEntry returned it.
+// appliedSeed is the RandomSeed of the entry that was applied.
+func (q *Queue) handleApplied(appliedSeed []byte) (proposed *enginepb.Entry) {
+	oldest := q.unapplied.Pop()
+	// The random seed identifies an entry. A wrong pairing would acknowledge writes that are not in the log.
+	if !bytes.Equal(appliedSeed, oldest.entry.RandomSeed) {
+		panic(fmt.Sprintf("leader: the applied entry has the seed %x, but the oldest proposal, of time %d, has %x",
+			appliedSeed, oldest.entry.Time, oldest.entry.RandomSeed))
+	}
+	q.queuedBytes -= oldest.byteCount
+	for _, callback := range oldest.callbacks {
+		callback(true)
+	}
+	return &oldest.entry
+}
+
+// FailProposals tells the callbacks of all remaining entries that the term has ended.
+func (q *Queue) FailProposals() {
+	if q.open != nil {
+		q.SealEntry()
+	}
+	for _, queue := range []*fifo.Queue[*proposal]{&q.unapplied, &q.sealed} {
+		for queue.Len() > 0 {
+			for _, callback := range queue.Pop().callbacks {
+				callback(false)
+			}
+		}
+	}
+}
+
+// IsEmpty reports whether every entry is applied.
+func (q *Queue) IsEmpty() bool { return q.open == nil && q.sealed.Len()+q.unapplied.Len() == 0 }
+
+func (q *Queue) hasUnappliedEntries() bool { return q.unapplied.Len() > 0 }
+
+// GetQueuedBytes returns the size of the entries that are not yet applied.
+func (q *Queue) GetQueuedBytes() int { return q.queuedBytes }
+
+// GetCommitDelay returns for how long the oldest proposed entry has been unapplied.
+func (q *Queue) GetCommitDelay() time.Duration {
+	if q.unapplied.Len() == 0 {
+		return 0
+	}
+	return q.loop.Now() - q.unapplied.Peek().proposeTime
+}

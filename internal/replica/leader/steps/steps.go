@@ -1,0 +1,377 @@
+package steps
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
+	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
+	"github.com/gendry-freight/reprise/internal/replica/leader/streams"
+	"github.com/gendry-freight/reprise/internal/replica/leader/term"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+)
+
+// Beyond these limits a runnable transaction waits as a number, without a copy of its record. maxQueuedTasks
+// applies to each program.
+const (
+	maxQueuedTasks     = 8192
+	maxQueuedTaskBytes = 32 << 20
+)
+
+const (
+	// blockedChecksPerTick is the number of blocked transactions that one tick checks.
+	blockedChecksPerTick = 256
+	// maxLoadedTransactions is the number of deferred transactions that one query copies.
+	maxLoadedTransactions = 1024
+)
+
+// Config holds the dependencies of a Runner.
+type Config struct {
+	State      *stateview.Summary
+	Link       term.StateLink
+	Tasks      *taskqueue.Queue
+	Proposals  *proposals.Queue
+	Congestion *streams.CongestionControl
+	Lookahead  *Lookahead
+	MaxBacklog int
+	// PredictWakeBudget returns engine.Prediction.WakeBudget for one query.
+	PredictWakeBudget func() int
+}
+
+// Runner holds the runnable transactions of a term.
+type Runner struct {
+	Config
+	// runs holds, by transaction, the latest step that is executing or proposed.
+	runs flatmap.Map[uint64, Run]
+	// deferred holds the transactions that may be runnable, and loadingCount counts those that a query is copying.
+	deferred     fifo.Queue[uint64]
+	loadingCount int
+	// programQueues holds the transactions whose program had no capacity. No queue is empty.
+	programQueues programQueueList
+	// slowQueues holds the transactions whose slow step was withdrawn. slowNumbers omits those that were scheduled since.
+	slowQueues         programQueueList
+	slowNumbers        map[uint64]bool
+	isLoadingSlowSteps bool
+	// slowRuns waits for the next call of FlushQueries.
+	slowRuns []*Run
+	// blockedSteps has an element for each transaction in blocked.
+	blocked      fifo.Queue[uint64]
+	blockedSteps map[uint64]blockedStep
+	// chunkContents waits for the next call of FlushQueries.
+	chunkContents [][]byte
+	newRuns       allocator.Values[Run]
+}
+
+// blockedStep is a step that names a congested group. It may have run on a record that was wrongly predicted.
+type blockedStep struct {
+	group      int
+	deployment uint32
+	recordHash uint64
+}
+
+// Run is one execution of a step, until that step is applied or replaced.
+type Run struct {
+	transaction uint64
+	deployment  uint32
+	recordHash  uint64
+	// predecessorHash is the recordHash of the run that this one replaced in predictSuccessor, or zero.
+	predecessorHash uint64
+	// isConfirmed is set once the choices of the record are applied or queued for the log.
+	isConfirmed bool
+	// isLatest is set while Runner.runs has the run.
+	isLatest bool
+	// isOutdated is set if the record has changed, or the transaction has ended, during the execution.
+	isOutdated bool
+	// isSlow is set once the task is older than taskqueue.WithdrawalInterval.
+	isSlow bool
+	class  taskqueue.Class
+	// needsWakeBudget is from stateview.Transaction.
+	needsWakeBudget bool
+	// source is what the run executes. It is kept only for predictSuccessor.
+	source *stateview.Transaction
+	// Sibling is the previous run that rests on the same message, or nil.
+	Sibling *Run
+	// step is valid once HasEnded is set.
+	hasEnded bool
+	step     enginepb.Step
+}
+
+// New returns a Runner without runs.
+func New(config Config) *Runner {
+	return &Runner{Config: config, blockedSteps: map[uint64]blockedStep{}, slowNumbers: map[uint64]bool{}}
+}
+
+func (s *Runner) findRun(transaction uint64) *Run {
+	return s.runs.Get(flatmap.HashNumber(transaction), transaction)
+}
+
+func (s *Runner) removeRun(run *Run) {
+	s.runs.Delete(flatmap.HashNumber(run.transaction), run.transaction)
+	run.isLatest = false
+}
+
+// scheduleStep makes sure that a step runs on the record of t, which is runnable in the present state.
+func (s *Runner) scheduleStep(t *stateview.Transaction, class taskqueue.Class) {
+	delete(s.slowNumbers, t.Number)
+	if s.isBlocked(t) || s.State.GetDeployment(t.Deployment).IsPaused || s.State.IsQuiesced {
+		return
+	}
+	if run := s.findRun(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment && !t.IsPartial {
+		if hash := t.HashRecord(); hash == run.recordHash || hash == run.predecessorHash {
+			run.isOutdated = false
+			return
+		}
+		if !run.hasEnded {
+			// Each answer to one of many branches would otherwise queue another execution.
+			run.isOutdated = true
+			return
+		}
+	}
+	switch {
+	case class == taskqueue.ClassStep && s.getFreeTaskCount(t.Deployment, t.Program) <= 0:
+		s.programQueues.pushNumber(t.Deployment, t.Program, t.Number)
+	case s.hasFreeBytes() && !t.IsPartial:
+		s.executeStep(t, class, true).source = t
+	case class == taskqueue.ClassSlowStep:
+		s.pushSlowNumber(t.Deployment, t.Program, t.Number)
+	default:
+		s.DeferStep(t.Number)
+	}
+}
+
+// DeferStep has scheduleStep called for the transaction with the given number, if that is runnable by then.
+func (s *Runner) DeferStep(number uint64) { s.deferred.Push(number) }
+
+// PredictStep runs a step on t, which has a predicted record, and returns nil if it does not.
+// An unconfirmed run must be passed to ConfirmRun or DiscardRun.
+func (s *Runner) PredictStep(t *stateview.Transaction, isConfirmed bool) *Run {
+	if t.IsPartial || s.findRun(t.Number) != nil || !s.hasCapacity(t) || s.State.GetDeployment(t.Deployment).IsPaused || s.State.IsQuiesced {
+		return nil
+	}
+	return s.executeStep(t, taskqueue.ClassStep, isConfirmed)
+}
+
+// PredictAnswers is called for a chunk that is queued for the log.
+func (s *Runner) PredictAnswers(chunk *enginepb.Chunk) {
+	s.chunkContents = append(s.chunkContents, chunk.Content)
+}
+
+// FlushQueries asks the state for the records of the deferred and the predicted steps.
+func (s *Runner) FlushQueries() {
+	if s.deferred.Len()+len(s.programQueues) > 0 && s.loadingCount == 0 && s.hasFreeBytes() {
+		s.loadDeferred()
+	}
+	if len(s.slowQueues) > 0 && !s.isLoadingSlowSteps && s.hasFreeBytes() {
+		s.loadSlowSteps()
+	}
+	if len(s.slowRuns) > 0 {
+		s.querySlowRuns()
+	}
+	if len(s.chunkContents) > 0 {
+		s.queryAnswers()
+	}
+}
+
+func popNumbers(queue *fifo.Queue[uint64], maxCount int) []uint64 {
+	numbers := make([]uint64, min(queue.Len(), maxCount))
+	for i := range numbers {
+		numbers[i] = queue.Pop()
+	}
+	return numbers
+}
+
+func (s *Runner) loadDeferred() {
+	numbers := append(s.popWaitingNumbers(), popNumbers(&s.deferred, maxLoadedTransactions)...)
+	if len(numbers) == 0 {
+		return
+	}
+	s.loadingCount = len(numbers)
+	term.QueryState(s.Link, func(copier *stateview.Copier) []stateview.Transaction {
+		return copier.CopyRunnable(numbers)
+	}, func(runnable []stateview.Transaction) {
+		s.loadingCount = 0
+		s.ScheduleSteps(runnable)
+	})
+}
+
+// ScheduleSteps makes sure that a step runs on each of runnable.
+func (s *Runner) ScheduleSteps(runnable []stateview.Transaction) {
+	for i := range runnable {
+		s.scheduleStep(&runnable[i], taskqueue.ClassStep)
+	}
+}
+
+func (s *Runner) queryAnswers() {
+	contents, wakeBudget := s.chunkContents, s.PredictWakeBudget()
+	s.chunkContents = nil
+	term.QueryState(s.Link, func(copier *stateview.Copier) []stateview.Transaction {
+		return copier.PredictAnswers(contents, wakeBudget)
+	}, func(resumed []stateview.Transaction) {
+		for i := range resumed {
+			if run := s.PredictStep(&resumed[i], true); run != nil {
+				run.source = &resumed[i]
+			}
+		}
+	})
+}
+
+// predictSuccessor replaces run, whose step is queued for the log, by the step that follows if its operation is
+// answered at once. It has no effect if run is applied or replaced before the answer is known.
+func (s *Runner) predictSuccessor(run *Run) {
+	source := run.source
+	run.source = nil
+	s.Lookahead.PredictRecord(source.Record, run.step.Progress, func(record []byte) {
+		if record != nil && run.isLatest && s.hasCapacity(source) {
+			t := *source
+			t.Record = record
+			t.OperationCount++
+			s.executeStep(&t, taskqueue.ClassStep, true).predecessorHash = run.recordHash
+		}
+	})
+}
+
+func (s *Runner) executeStep(t *stateview.Transaction, class taskqueue.Class, isConfirmed bool) *Run {
+	delete(s.slowNumbers, t.Number)
+	task, program := t.NewTask(), t.Program
+	run := s.newRuns.New()
+	run.transaction, run.deployment, run.isConfirmed = t.Number, t.Deployment, isConfirmed
+	run.class, run.recordHash = class, engine.HashTask(task)
+	run.step.InputHash = t.HashInput()
+	run.isLatest, run.needsWakeBudget = true, t.NeedsWakeBudget
+	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
+		replaced.isLatest = false
+	}
+	options := taskqueue.Options{Class: class, IsNeeded: func(time.Duration) bool { return s.checkSlowRun(run) }}
+	s.Tasks.AddWithOptions(t.Deployment, task, options, func(result *programpb.TaskResult) {
+		if run.isOutdated {
+			s.abandonRun(run)
+			return
+		}
+		if result.FailureCode == taskqueue.CodeWithdrawn {
+			s.queueSlowStep(run, program)
+			return
+		}
+		FillStep(&run.step, result)
+		run.hasEnded = true
+		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
+		s.proposeIfReady(run)
+	})
+	return run
+}
+
+// FillStep sets the progress or the failure of step.
+func FillStep(step *enginepb.Step, result *programpb.TaskResult) {
+	switch {
+	case result.FailureCode != "":
+		step.Failure = &enginepb.Failure{Code: result.FailureCode, Message: result.FailureMessage}
+	case result.Rejection != "":
+		step.Failure = &enginepb.Failure{
+			Code:    abortcode.ReplayMismatch,
+			Message: "the program rejects the input that it accepted at the start: " + result.Rejection,
+		}
+	default:
+		step.Progress = result.Step
+	}
+}
+
+// ConfirmRun reports that the command on which run and its siblings rest is queued for the log. run may be nil.
+func (s *Runner) ConfirmRun(run *Run) {
+	for ; run != nil; run = run.takeSibling() {
+		run.isConfirmed = true
+		s.proposeIfReady(run)
+	}
+}
+
+// DiscardRun reports that the command on which run and its siblings rest was dropped. run may be nil.
+func (s *Runner) DiscardRun(run *Run) {
+	for ; run != nil; run = run.takeSibling() {
+		s.abandonRun(run)
+	}
+}
+
+func (s *Runner) abandonRun(run *Run) {
+	if run.isLatest {
+		s.removeRun(run)
+		s.DeferStep(run.transaction)
+	}
+}
+
+func (r *Run) takeSibling() (sibling *Run) {
+	sibling, r.Sibling = r.Sibling, nil
+	return sibling
+}
+
+func (s *Runner) proposeIfReady(run *Run) {
+	if !run.isConfirmed || !run.hasEnded || !run.isLatest {
+		return
+	}
+	if group, exists := s.Congestion.FindCongestedGroup(&run.step); exists {
+		s.blockTransaction(run, group)
+		s.removeRun(run)
+		return
+	}
+	entry := s.Proposals.ReserveEntry(len(run.step.Progress))
+	entry.Steps = append(entry.Steps, &run.step)
+	if run.needsWakeBudget {
+		// The minimum pays for the turns themselves.
+		entry.WakeBudget = max(entry.WakeBudget, scheduler.MinWakeItems) + 1
+	}
+	if run.source != nil {
+		s.predictSuccessor(run)
+	}
+}
+
+// HandleApplied ends the runs of the steps of entry. It precedes ScheduleSteps, which repeats those that were void.
+func (s *Runner) HandleApplied(entry *enginepb.Entry) {
+	for _, step := range entry.Steps {
+		if run := s.findRun(step.Transaction); run != nil && run.recordHash == step.RecordHash {
+			s.removeRun(run)
+		} else if run != nil && run.predecessorHash == step.RecordHash {
+			run.predecessorHash = 0
+		}
+	}
+}
+
+func (s *Runner) blockTransaction(run *Run, congestedGroup int) {
+	if _, exists := s.blockedSteps[run.transaction]; !exists {
+		s.blocked.Push(run.transaction)
+	}
+	s.blockedSteps[run.transaction] = blockedStep{congestedGroup, run.deployment, run.recordHash}
+}
+
+// isBlocked reports whether the step on the record of t is known to name a congested group.
+func (s *Runner) isBlocked(t *stateview.Transaction) bool {
+	step, exists := s.blockedSteps[t.Number]
+	return exists && !t.IsPartial && step.deployment == t.Deployment && step.recordHash == t.HashRecord()
+}
+
+// HandleTick rotates blocked, so that it drops ended transactions and resumes the others at a bounded rate.
+func (s *Runner) HandleTick() {
+	numbers := popNumbers(&s.blocked, blockedChecksPerTick)
+	if len(numbers) == 0 {
+		return
+	}
+	term.QueryState(s.Link, func(copier *stateview.Copier) []bool {
+		isOpen := make([]bool, len(numbers))
+		for i, number := range numbers {
+			_, isOpen[i] = copier.GetReader().FindTransaction(number)
+		}
+		return isOpen
+	}, func(isOpen []bool) {
+		for i, number := range numbers {
+			if isOpen[i] && s.Congestion.IsCongested(s.blockedSteps[number].group) {
+				s.blocked.Push(number)
+			} else {
+				delete(s.blockedSteps, number)
+				s.DeferStep(number)
+			}
+		}
+	})
+}

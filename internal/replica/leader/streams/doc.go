@@ -1,0 +1,11 @@
+// Package streams carries the chunks of the outbox to the leaders of other groups, and proposes theirs.
+// The receiver accepts chunks in order only and acknowledges what it has applied. After a timeout the sender
+// asks whether a chunk is missing. The question follows the chunks on their connection, so no delay causes a duplicate.
+// After a gap, a disconnect or a change of leader the sender starts again behind the last acknowledgment.
+//
+// Invariants:
+//
+//  1. Only chunks and acknowledgments of a confirmed state are sent.
+//  2. Each incoming chunk is proposed once per term, in sequence.
+//  3. A chunk leaves the outbox only after the receiver has applied it.
+package streams

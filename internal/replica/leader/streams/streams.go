@@ -1,0 +1,292 @@
+package streams
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/leader/term"
+	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+const (
+	streamWindowBytes = 4 << 20
+	// acknowledgmentDelay is how long an acknowledgment waits for a chunk to travel with.
+	acknowledgmentDelay = 100 * time.Millisecond
+	retransmitTimeout   = 400 * time.Millisecond
+	// retransmitBytesPerSecond bounds the share of a link that repeated chunks can take.
+	retransmitBytesPerSecond = 1 << 20
+	// More than maxBlindRetransmitBytes are repeated only after a frame has shown that the receiver is reachable.
+	maxBlindRetransmitBytes = 16 << 10
+)
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	GroupCount int
+	Loop       platform.Loop
+	State      *stateview.Summary
+	Link       term.StateLink
+	Peers      *peers.Directory
+	Outputs    *attestation.OutputGate
+	Chunks     *ChunkPacer
+}
+
+// Manager holds the streams to and from all other groups.
+type Manager struct {
+	Config
+	// streams is indexed by group.
+	streams []stream
+	// hasWork is set when a chunk may be ready to send.
+	hasWork bool
+	// isPeerRecovering is set while the recovery of any stream is active.
+	isPeerRecovering bool
+}
+
+type stream struct {
+	// confirmed is the position in the latest state that a peer has confirmed. Nothing beyond it is sent.
+	confirmed stateview.StreamPosition
+	// lastAcknowledged <= lastSent. lastTrimmed is the acknowledgment that was last proposed.
+	lastSent, lastAcknowledged, lastTrimmed uint64
+	// unsent holds the chunks that follow lastSent, up to about streamWindowBytes. Others are copied from the outbox
+	// when it is their turn, while isLoading is set.
+	unsent      fifo.Queue[*enginepb.Chunk]
+	unsentBytes int
+	isLoading   bool
+	// sentSizes holds the sizes of the chunks between lastAcknowledged and lastSent.
+	sentSizes     fifo.Queue[int]
+	bytesInFlight int
+	progressTime  time.Duration
+	recovery      peerRecovery
+	// needsRewind is set from a timeout or a probe until the next rewind or acknowledgment.
+	needsRewind bool
+	// nextRewindTime is the earliest time of a rewind to the same leader.
+	nextRewindTime time.Duration
+	// transmission is peerpb.Frame.Transmission.
+	transmission uint64
+	// reportsGaps is set if the other group's leader of leaderTerm answers peerpb.Frame.SentSequence.
+	reportsGaps bool
+	leaderTerm  uint64
+	// hasGap is set from a gap report until the next acknowledgment. The route has lost chunks and may lose their
+	// retransmission, so up to maxBlindRetransmitBytes are repeated after each timeout.
+	hasGap bool
+
+	// lastProposed is the last incoming chunk that is applied or passed to the ChunkPacer. lastReported is the
+	// last one that the sender was told about, at reportTime.
+	lastProposed, lastReported uint64
+	reportTime                 time.Duration
+}
+
+// New probes the leader of each group, which then repeats its unacknowledged chunks.
+func New(config Config) *Manager {
+	m := &Manager{Config: config, streams: make([]stream, config.GroupCount), hasWork: true}
+	for group := range m.streams {
+		position, now := m.State.Streams[group], m.Loop.Now()
+		acknowledged := position.LastAcknowledged
+		m.streams[group] = stream{
+			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged, transmission: 1,
+			lastProposed: position.LastReceived, progressTime: now, recovery: peerRecovery{sampleTime: now},
+		}
+		m.Peers.ProbeGroup(group)
+	}
+	return m
+}
+
+func (m *Manager) HasRecoveringPeer() bool { return m.isPeerRecovering }
+
+// HandleApplied queues the chunks of applied, and releases them once that entry is confirmed.
+func (m *Manager) HandleApplied(applied *stateview.AppliedEntry) {
+	m.queueChunks(applied.Chunks)
+	positions := applied.Summary.Streams
+	m.Outputs.RunIfConfirmed(func() {
+		for group, position := range positions {
+			m.streams[group].confirmed = position
+		}
+		m.hasWork = true
+	})
+}
+
+// queueChunks drops the chunks that do not continue their stream's unsent ones.
+func (m *Manager) queueChunks(chunks []*enginepb.Chunk) {
+	for _, chunk := range chunks {
+		s := &m.streams[chunk.Group]
+		if chunk.Sequence == s.lastSent+uint64(s.unsent.Len())+1 && s.unsentBytes < streamWindowBytes {
+			s.unsent.Push(chunk)
+			s.unsentBytes += len(chunk.Content)
+		}
+	}
+}
+
+// setLastSent makes the chunk that follows sequence the next one to send.
+func (s *stream) setLastSent(sequence uint64) {
+	if sequence != s.lastSent {
+		s.lastSent, s.unsent, s.unsentBytes = sequence, fifo.Queue[*enginepb.Chunk]{}, 0
+	}
+}
+
+func (m *Manager) loadChunks(group int) {
+	s := &m.streams[group]
+	if s.isLoading {
+		return
+	}
+	s.isLoading = true
+	firstSequence := s.lastSent + 1
+	term.QueryState(m.Link, func(copier *stateview.Copier) []*enginepb.Chunk {
+		return copier.CopyChunks(group, firstSequence, streamWindowBytes)
+	}, func(chunks []*enginepb.Chunk) {
+		s.isLoading, m.hasWork = false, true
+		m.queueChunks(chunks)
+	})
+}
+
+// FlushStreams sends the confirmed chunks that fit the windows.
+func (m *Manager) FlushStreams() {
+	if !m.hasWork {
+		return
+	}
+	m.hasWork = false
+	for group := range m.streams {
+		s := &m.streams[group]
+		for s.lastSent < s.confirmed.LastSent && s.bytesInFlight < streamWindowBytes {
+			if s.unsent.Len() == 0 {
+				m.loadChunks(group)
+				break
+			}
+			chunk := s.unsent.Peek()
+			if !m.sendFrame(group, chunk) {
+				break
+			}
+			if s.lastSent == s.lastAcknowledged {
+				s.progressTime = m.Loop.Now()
+			}
+			s.lastSent++
+			s.unsentBytes -= len(s.unsent.Pop().Content)
+			s.sentSizes.Push(len(chunk.Content))
+			s.bytesInFlight += len(chunk.Content)
+		}
+	}
+}
+
+func (m *Manager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
+	s, lastReceived := &m.streams[group], m.streams[group].confirmed.LastReceived
+	s.lastReported, s.reportTime = lastReceived, m.Loop.Now()
+	frame := &peerpb.Frame{
+		Chunks: chunks, AcknowledgedSequence: lastReceived,
+		BackupEpoch: m.State.BackupEpoch, Transmission: s.transmission,
+	}
+	return m.Peers.SendToLeader(group, frame)
+}
+
+func (m *Manager) requestGapReport(group int) {
+	s := &m.streams[group]
+	m.Peers.SendToLeader(group, &peerpb.Frame{Transmission: s.transmission, SentSequence: s.lastSent})
+	m.Peers.Flush() // A later part of this frame could replace Transmission.
+}
+
+func (m *Manager) rewindIfDue(s *stream) {
+	awaitsGapReport := s.reportsGaps && (!s.hasGap || s.bytesInFlight > maxBlindRetransmitBytes)
+	if s.needsRewind && !awaitsGapReport && m.Loop.Now() >= s.nextRewindTime {
+		m.rewindStream(s)
+	}
+}
+
+func (m *Manager) rewindStream(s *stream) {
+	s.needsRewind = false
+	s.transmission++
+	s.nextRewindTime = m.Loop.Now() + time.Duration(s.bytesInFlight)*time.Second/retransmitBytesPerSecond
+	s.setLastSent(s.lastAcknowledged)
+	s.sentSizes, s.bytesInFlight, s.progressTime = fifo.Queue[int]{}, 0, m.Loop.Now()
+	m.hasWork = true
+}
+
+// handleDisconnect repeats the chunks and the acknowledgment at once, because the next connection may end before a gap
+// report and a retransmission have crossed it.
+func (m *Manager) handleDisconnect(s *stream) {
+	s.lastReported = 0
+	if s.lastSent > s.lastAcknowledged && m.Loop.Now() >= s.nextRewindTime {
+		m.rewindStream(s)
+	}
+}
+
+// HandleTick sends delayed acknowledgments, and runs the timeouts.
+func (m *Manager) HandleTick(now time.Duration) {
+	m.isPeerRecovering = false
+	for group := range m.streams {
+		s, position := &m.streams[group], m.State.Streams[group]
+		s.recovery.handleTick(now, s.lastAcknowledged, position.LastSent)
+		m.isPeerRecovering = m.isPeerRecovering || s.recovery.isActive
+		if m.Peers.PollDisconnect(group) {
+			m.handleDisconnect(s)
+		}
+		if s.lastReported < s.confirmed.LastReceived && now-s.reportTime >= acknowledgmentDelay {
+			m.sendFrame(group)
+		}
+		if s.lastAcknowledged >= position.LastSent {
+			s.progressTime = now
+		} else if now-s.progressTime >= retransmitTimeout {
+			m.Peers.ProbeGroup(group)
+			m.requestGapReport(group)
+			s.needsRewind, s.progressTime = true, now
+			if s.bytesInFlight <= maxBlindRetransmitBytes {
+				m.rewindIfDue(s)
+			}
+		}
+	}
+}
+
+// ReceiveFrame handles a frame of another group. leaderChanged tells whether it has named a new leader.
+func (m *Manager) ReceiveFrame(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
+	s, position := &m.streams[from.Group], m.State.Streams[from.Group]
+	// The previous leader may have sent chunks that this one has only just applied.
+	if acknowledged := min(frame.AcknowledgedSequence, position.LastSent); acknowledged > s.lastAcknowledged {
+		for ; s.lastAcknowledged < acknowledged && s.sentSizes.Len() > 0; s.lastAcknowledged++ {
+			s.bytesInFlight -= s.sentSizes.Pop()
+		}
+		s.setLastSent(max(s.lastSent, acknowledged))
+		s.lastAcknowledged, s.progressTime, s.needsRewind = acknowledged, m.Loop.Now(), false
+		s.hasGap, m.hasWork = false, true
+	}
+	isFromLeader := frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot
+	if leaderChanged || isFromLeader && frame.Term != s.leaderTerm {
+		s.leaderTerm, s.reportsGaps = frame.Term, false
+	}
+	s.reportsGaps = s.reportsGaps || isFromLeader && frame.Transmission != 0
+	// A leader probes when it starts to lead and when it misses acknowledgments.
+	if leaderChanged || frame.Probe && isFromLeader {
+		s.needsRewind = s.lastSent > s.lastAcknowledged
+		m.sendFrame(from.Group)
+	}
+	if leaderChanged || frame.IncompleteTransmission == s.transmission {
+		s.hasGap = !leaderChanged
+		m.rewindStream(s)
+	} else if isFromLeader {
+		m.rewindIfDue(s)
+	}
+	for _, chunk := range frame.Chunks {
+		if chunk.Sequence <= position.LastReceived {
+			s.lastReported = 0
+		} else if chunk.Sequence == s.lastProposed+1 {
+			s.lastProposed++
+			chunk.Group = uint32(from.Group)
+			m.Chunks.addChunk(chunk)
+		}
+	}
+	if frame.SentSequence > s.lastProposed {
+		m.Peers.SendToLeader(from.Group, &peerpb.Frame{IncompleteTransmission: frame.Transmission})
+	}
+}
+
+// AppendAcknowledgments lets the next entry trim the outbox.
+func (m *Manager) AppendAcknowledgments(acknowledgments []*enginepb.Acknowledgment) []*enginepb.Acknowledgment {
+	for group := range m.streams {
+		if s := &m.streams[group]; s.lastTrimmed < s.lastAcknowledged {
+			s.lastTrimmed = s.lastAcknowledged
+			acknowledgment := &enginepb.Acknowledgment{Group: uint32(group), Sequence: s.lastTrimmed}
+			acknowledgments = append(acknowledgments, acknowledgment)
+		}
+	}
+	return acknowledgments
+}
