@@ -3,20 +3,24 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/freight/bench"
 	"github.com/gendry-freight/reprise/internal/freight/generator"
+	"github.com/gendry-freight/reprise/internal/freight/runner"
 )
 
 // Results are comparable across commits only while these defaults and the generator's stay the same.
 const (
 	benchDuration         = 20 * time.Second
 	benchStartRate        = 10_000
+	benchCaseRate         = 30_000
 	benchMaxP99           = 100 * time.Millisecond
 	benchPrecisionPercent = 5
 )
@@ -34,6 +38,9 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.IntVar(&fixedRate, "rate", 0, "run one trial at this many contracts per second, instead of a search")
+	flags.StringVar(&config.Case, "case", "", "measure a fault, an overload or a burst at --rate (default 30000): "+strings.Join(bench.ListCases(), ", "))
+	flags.Float64Var(&config.Scale, "scale", 1, "with --case, a factor of its length or size, and of the default accounts and suspended contracts")
+	flags.IntVar(&config.Capacity, "capacity", 0, "with --case, the cluster's highest throughput in contracts per second (default: measure it)")
 	flags.IntVar(&startRate, "start-rate", benchStartRate, "first rate of the search")
 	flags.Float64Var(&precisionPercent, "precision-percent", benchPrecisionPercent, "end the search when a failing rate is this close to a passing one")
 	flags.Var(durationtext.NewFlag(&config.MaxP99, benchMaxP99), "max-p99", "highest p99 from ready to commit that passes")
@@ -45,6 +52,10 @@ func newBenchCommand() *cobra.Command {
 	addScenarioFlags(flags, &config.Workload)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.Workload.Rate, config.IsSearch = cmp.Or(fixedRate, startRate), fixedRate == 0
+		if config.Case != "" {
+			config.Case, config.Workload.Rate, config.IsSearch = strings.ToLower(config.Case), cmp.Or(fixedRate, benchCaseRate), false
+			applyCaseDefaults(flags, &config, &environment.options)
+		}
 		config.Precision, config.DrainTimeout = precisionPercent/100, environment.drainTimeout
 		config.Environment, err = environment.getOptions()
 		if err != nil {
@@ -57,7 +68,7 @@ func newBenchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		line, err := json.Marshal(result)
+		line, err := json.Marshal(result, json.Deterministic(true))
 		if err != nil {
 			return err
 		}
@@ -68,4 +79,20 @@ func newBenchCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+// applyCaseDefaults replaces the defaults of the flags that were not given.
+func applyCaseDefaults(flags *pflag.FlagSet, config *bench.Config, environment *runner.Options) {
+	workload := &config.Workload
+	for name, count := range map[string]*int{"suspended": &workload.Suspended, "shippers": &workload.Shippers, "carriers": &workload.Carriers} {
+		if !flags.Changed(name) {
+			*count = int(config.Scale * float64(*count))
+		}
+	}
+	if !flags.Changed("duration") {
+		workload.Duration = 0
+	}
+	if !flags.Changed("groups") {
+		environment.GroupCount = cmp.Or(bench.GetCaseGroupCount(config.Case), environment.GroupCount)
+	}
 }

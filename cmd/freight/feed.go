@@ -50,7 +50,8 @@ func newFeedCommand() *cobra.Command {
 	flags.StringVar(&encodedSeed, "key", "", "Ed25519 private key as 32 bytes in `base64` (default: a random key)")
 	flags.Var(durationtext.NewFlag(&latency, trace.DefaultFeedLatency.ToDuration()), "latency", "time from a request to its reply")
 	behavior := addFeedBehaviorFlags(flags, "")
-	flags.Float64Var(&behavior.ErrorPercent, "error-percent", 0, "share of requests that fail with status 503")
+	flags.Float64Var(&behavior.ErrorPercent, "error-percent", 0, "share of requests that fail")
+	flags.IntVar(&behavior.ErrorStatus, "error-status", 503, "HTTP status of a request that fails")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		seed, err := base64.StdEncoding.DecodeString(encodedSeed)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/cmd/internal/versioncommand"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/freight/burst"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
@@ -23,7 +25,7 @@ var errFailureReported = errors.New("the run failed")
 func main() {
 	// This executable deploys itself, so that playing a trace needs no Go toolchain.
 	if len(os.Args) > 1 && os.Args[1] == protocol.Argument {
-		reprise.Serve(settlement.Programs...)
+		reprise.Serve(slices.Concat(settlement.Programs, burst.Programs)...)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()

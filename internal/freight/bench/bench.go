@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,8 +23,12 @@ import (
 )
 
 const (
+	maxScale         = 100
+	maxCapacity      = 1_000_000
 	resultVersion    = 2
 	progressInterval = 5 * time.Second
+	// maxLoadOutstanding limits the unanswered starts of the load.
+	maxLoadOutstanding = 1 << 18
 )
 
 // Config describes a benchmark.
@@ -32,6 +37,12 @@ type Config struct {
 	// Workload's Rate is the only rate, or with IsSearch the first.
 	Workload generator.Options
 	IsSearch bool
+	// Case, unless empty, is one of ListCases. It selects the length of the load if Workload.Duration is 0.
+	Case string
+	// Scale multiplies the length of the case's outage or overload, or the size of its burst.
+	Scale float64
+	// Capacity is in contracts per second. If it is 0, a case that needs it measures it.
+	Capacity int
 	// HistoryCount transactions finish before the load.
 	HistoryCount int
 	// Precision is the relative resolution of the search.
@@ -44,26 +55,40 @@ type Config struct {
 
 // Validate checks the configuration. Its errors use the names of the command-line flags.
 func (c *Config) Validate() error {
-	if !(c.Precision > 0) || c.MaxP99 <= 0 || c.Workload.Duration <= 0 {
+	switch definition, isKnown := cases[c.Case]; {
+	case c.Case != "" && !isKnown:
+		return fmt.Errorf("--case is %q; expected one of %s", c.Case, strings.Join(ListCases(), ", "))
+	case !(c.Scale > 0 && c.Scale <= maxScale) || c.Capacity < 0 || c.Capacity > maxCapacity:
+		return fmt.Errorf("--scale and --capacity are %v and %d; expected positive values up to %d and %d", c.Scale, c.Capacity, maxScale, maxCapacity)
+	case definition.usesJSON && (c.Environment.Secure || len(c.Environment.ClusterAddresses) > 0):
+		return fmt.Errorf("--case %s does not apply with --secure or --cluster", c.Case)
+	case definition.feedArguments != nil && c.Environment.FeedAddress != "":
+		return fmt.Errorf("--case %s does not apply with --feed", c.Case)
+	}
+	if !(c.Precision > 0) || c.MaxP99 <= 0 || c.Workload.Duration <= 0 && c.Case == "" {
 		return fmt.Errorf("--precision-percent, --max-p99 and --duration are %v, %v and %v; each must be positive", 100*c.Precision, c.MaxP99, c.Workload.Duration)
 	}
 	if c.HistoryCount < 0 {
 		return fmt.Errorf("--history is %d; the minimum is 0", c.HistoryCount)
 	}
-	for _, event := range c.Workload.Events {
+	return c.validateWorkload(&c.Workload)
+}
+
+func (c *Config) validateWorkload(workload *generator.Options) error {
+	for _, event := range workload.Events {
 		if event.Fault != nil {
 			if err := c.Environment.ValidateFault(event.Fault); err != nil {
 				return fmt.Errorf("--event: %w", err)
 			}
 		}
 	}
-	return c.Workload.Validate()
+	return workload.Validate()
 }
 
 // Result describes the trial with the highest passing rate or, if none passed, the last one.
 type Result struct {
 	Version int `json:"version"`
-	// Passed means that the trial passed its check and met MaxP99.
+	// Passed means that the trial passed its check and met MaxP99, or the limits of its case.
 	Passed bool `json:"passed"`
 	// CheckPassed means that the trial passed its check, which covers all suspended contracts.
 	CheckPassed       bool       `json:"check_passed"`
@@ -78,12 +103,13 @@ type Result struct {
 	SuspendedCount    int        `json:"suspended"`
 	DurationSeconds   float64    `json:"duration_s"`
 	// AttestedByAllPercent and StealSeconds are those of the trial's summary.
-	AttestedByAllPercent *float64   `json:"attested_by_all_percent"`
-	StealSeconds         float64    `json:"steal_cpu_s"`
-	ReadP99              trace.Time `json:"read_p99_ms"`
-	PlayerCPUPerContract float64    `json:"player_cpu_us_per_contract"`
-	FeedCPUPerContract   float64    `json:"feed_cpu_us_per_contract"`
-	DiskBytes            int64      `json:"disk_bytes"`
+	AttestedByAllPercent *float64    `json:"attested_by_all_percent"`
+	StealSeconds         float64     `json:"steal_cpu_s"`
+	ReadP99              trace.Time  `json:"read_p99_ms"`
+	PlayerCPUPerContract float64     `json:"player_cpu_us_per_contract"`
+	FeedCPUPerContract   float64     `json:"feed_cpu_us_per_contract"`
+	DiskBytes            int64       `json:"disk_bytes"`
+	Case                 *CaseResult `json:"case,omitzero"`
 }
 
 type benchmark struct {
@@ -99,10 +125,18 @@ type benchmark struct {
 func Run(ctx context.Context, config Config) (Result, error) {
 	b := &benchmark{Config: config}
 	defer b.stopCluster()
+	if config.Case != "" {
+		return b.runCase(ctx)
+	}
 	var best Result
 	rates := search{precision: config.Precision}
 	for rate := config.Workload.Rate; rate != 0; {
-		result, err := b.runTrial(ctx, rate)
+		workload, trial := config.Workload, b.newRunConfig("")
+		if config.IsSearch {
+			trial = b.newRunConfig(fmt.Sprintf("rate-%d", rate))
+		}
+		workload.Rate = rate
+		result, err := b.runTrial(ctx, workload, trial)
 		if err != nil {
 			return Result{}, err
 		}
@@ -123,39 +157,40 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			}
 		}
 	}
-	best.BytesPerSuspended = b.bytesPerSuspended
 	return best, nil
 }
 
-// generateTrial returns the trace of a trial. If there is no loaded cluster, it starts and loads one meanwhile.
-func (b *benchmark) generateTrial(ctx context.Context, rate int) (*runner.RunConfig, error) {
-	workload, trial := b.Workload, b.newRunConfig("")
-	workload.Rate, workload.Suspended = rate, 0 // The trial inherits its suspended contracts.
-	if b.IsSearch {
-		trial = b.newRunConfig(fmt.Sprintf("rate-%d", rate))
+// generateTrial stores the trace of workload in trial. If there is no loaded cluster, it starts and loads one meanwhile.
+func (b *benchmark) generateTrial(ctx context.Context, workload generator.Options, trial *runner.RunConfig) error {
+	if err := b.validateWorkload(&workload); err != nil {
+		return err
 	}
+	workload.Suspended = 0 // The trial inherits its suspended contracts.
 	tasks, taskContext := errgroup.WithContext(ctx)
 	if b.environment == nil {
-		load := b.newRunConfig("load")
-		if err := b.startCluster(ctx); err != nil {
-			return nil, err
-		}
-		if err := b.sequence.GenerateTrace(ctx, b.Workload.GetLoadOptions(), load); err != nil {
-			return nil, err
+		load, err := b.startCluster(ctx)
+		if err != nil {
+			return err
 		}
 		tasks.Go(func() error { return b.loadCluster(taskContext, load) })
 	}
 	tasks.Go(func() error { return b.sequence.GenerateTrace(taskContext, workload, trial) })
-	return trial, tasks.Wait()
+	return tasks.Wait()
 }
 
-func (b *benchmark) startCluster(ctx context.Context) (err error) {
+// startCluster returns the trace that loads the new cluster.
+func (b *benchmark) startCluster(ctx context.Context) (load *runner.RunConfig, err error) {
 	b.environment, err = runner.StartEnvironment(ctx, b.Environment)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	b.sequence = b.environment.NewSequence()
-	return b.environment.FillHistory(ctx, b.Workload.Prefix+"history-", b.HistoryCount)
+	if err := b.environment.FillHistory(ctx, b.Workload.Prefix+"history-", b.HistoryCount); err != nil {
+		return nil, err
+	}
+	load = b.newRunConfig("load")
+	load.MaxOutstanding = maxLoadOutstanding
+	return load, b.sequence.GenerateTrace(ctx, b.Workload.GetLoadOptions(), load)
 }
 
 func (b *benchmark) loadCluster(ctx context.Context, load *runner.RunConfig) error {
@@ -177,13 +212,13 @@ func (b *benchmark) stopCluster() {
 	b.environment, b.sequence = nil, nil
 }
 
-func (b *benchmark) runTrial(ctx context.Context, rate int) (Result, error) {
-	config, err := b.generateTrial(ctx, rate)
-	if err != nil {
+func (b *benchmark) runTrial(ctx context.Context, workload generator.Options, config *runner.RunConfig) (Result, error) {
+	if err := b.generateTrial(ctx, workload, config); err != nil {
 		return Result{}, err
 	}
+	rate := workload.Rate
 	b.trialCount++
-	b.Environment.Logf("trial %d: %d contracts/s for %v", b.trialCount, rate, b.Workload.Duration)
+	b.Environment.Logf("trial %d: %d contracts/s for %v", b.trialCount, rate, workload.Duration)
 	trial, err := b.sequence.RunGeneratedTrace(ctx, *config)
 	if err != nil {
 		return Result{}, err
@@ -191,24 +226,24 @@ func (b *benchmark) runTrial(ctx context.Context, rate int) (Result, error) {
 	if trial.Error != "" || trial.Check.HasWrongAnswer() {
 		return Result{}, fmt.Errorf("the trial at %d contracts/s failed:\n%s", rate, trial.FormatText())
 	}
-	result := b.newResult(rate, trial)
+	result := b.newResult(&workload, trial)
 	b.Environment.Logf("%strial %d: %d contracts/s, p99 %s, passed: %v", trial.FormatText(), b.trialCount, rate, summary.FormatLatency(result.P99), result.Passed)
 	return result, nil
 }
 
-func (b *benchmark) newResult(rate int, trial *summary.Summary) Result {
+func (b *benchmark) newResult(workload *generator.Options, trial *summary.Summary) Result {
 	latency := trial.Latency.Settlement
-	if b.Workload.WakeCount > 0 && len(trial.Bursts) > 0 {
+	if workload.WakeCount > 0 && len(trial.Bursts) > 0 {
 		latency = trial.Latency.Ordinary // A mass wake-up is measured by its effect on the other contracts.
 	}
 	return Result{
 		Version: resultVersion, Passed: trial.Passed && latency.Count > 0 && latency.P99 <= trace.NewTime(b.MaxP99), CheckPassed: trial.Passed,
-		Rate: rate, SettledRate: trial.Steady.SettledRate, P50: latency.P50, P99: latency.P99,
+		Rate: workload.Rate, SettledRate: trial.Steady.SettledRate, P50: latency.P50, P99: latency.P99,
 		CPUPerContract: trial.CPU.Cluster, PeakMemoryBytes: trial.Memory.PeakBytes,
-		GroupCount: b.environment.GetGroupCount(), SuspendedCount: b.Workload.Suspended, DurationSeconds: b.Workload.Duration.Seconds(),
+		GroupCount: b.environment.GetGroupCount(), SuspendedCount: b.Workload.Suspended, DurationSeconds: workload.Duration.Seconds(),
 		AttestedByAllPercent: trial.AttestedByAllPercent, StealSeconds: trial.StealSeconds,
 		ReadP99: trial.Latency.Read.P99, PlayerCPUPerContract: trial.CPU.Player, FeedCPUPerContract: trial.CPU.Feed,
-		DiskBytes: trial.DiskBytes,
+		DiskBytes: trial.DiskBytes, BytesPerSuspended: b.bytesPerSuspended,
 	}
 }
 

@@ -89,8 +89,9 @@ type Result struct {
 	Contracts []Contract
 	Reads     []Read
 	// OutcomeNames maps an Outcome to its text.
-	OutcomeNames     []string
-	FeedRequestCount int
+	OutcomeNames []string
+	// FailedFeedRequestCount of the FeedRequestCount requests got no price.
+	FeedRequestCount, FailedFeedRequestCount int
 	// OtherContractIDs are the contracts that are in the feed's log of a continuation, but not in its trace.
 	// The caller must verify that an earlier trace has finished them.
 	OtherContractIDs []string
@@ -144,6 +145,7 @@ func (c *Checker) CheckObservations(ctx context.Context) (*Result, error) {
 	c.checkLinesExist()
 	for index := range c.stripes {
 		c.FeedRequestCount += c.stripes[index].feedRequestCount
+		c.FailedFeedRequestCount += c.stripes[index].failedFeedRequestCount
 	}
 	parallel.RunTasks(c.checkKeysAreDistinct, func() {
 		if c.index.Shard.Count <= 1 {

@@ -79,8 +79,8 @@ const stripeCount = 1021
 // stripe is the lock of some contracts, reads and accounts.
 type stripe struct {
 	sync.Mutex
-	feedRequestCount int
-	_                [48]byte // Keeps neighbors out of this cache line.
+	feedRequestCount, failedFeedRequestCount int
+	_                                        [40]byte // Keeps neighbors out of this cache line.
 }
 
 func (c *Checker) lockStripe(index int) *stripe {
@@ -184,6 +184,7 @@ func (c *Checker) AddFeedRequest(line *observation.FeedLine) {
 	contract.firstRequestAt = min(contract.firstRequestAt, line.At)
 	switch {
 	case line.Price == 0:
+		locked.failedFeedRequestCount++
 	case line.Price < minPrice || line.Price > maxPrice:
 		c.reportContract(RuleRecord, contractIndex, "has price %d; expected %d to %d", line.Price, minPrice, maxPrice)
 	case contract.price != 0 && int64(contract.price) != line.Price:

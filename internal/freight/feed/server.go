@@ -3,6 +3,7 @@
 package feed
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/base64"
@@ -33,6 +34,8 @@ type Behavior struct {
 	Latency trace.Time `json:"latency_ms"`
 	// ErrorPercent applies to requests whose key has no stored reply.
 	ErrorPercent float64 `json:"error_percent"`
+	// ErrorStatus is the HTTP status of an injected error. Zero selects 503.
+	ErrorStatus int `json:"error_status,omitzero"`
 	// DisableDeduplication draws a new answer for every request.
 	DisableDeduplication bool `json:"disable_deduplication"`
 	// ForgePercent of the replies are signed with another key.
@@ -45,6 +48,9 @@ type Behavior struct {
 func (b *Behavior) Validate() error {
 	if b.Latency < 0 || b.Latency > trace.NewTime(limits.MaxDuration) {
 		return fmt.Errorf("the feed's latency is %v; expected 0 to %v", b.Latency, limits.MaxDuration)
+	}
+	if b.ErrorStatus != 0 && (b.ErrorStatus < 400 || b.ErrorStatus > 599) {
+		return fmt.Errorf("the feed's error status is %d; expected 400 to 599", b.ErrorStatus)
 	}
 	for _, percent := range []float64{b.ErrorPercent, b.ForgePercent, b.ReplayPercent} {
 		if !(percent >= 0 && percent <= 100) {
@@ -122,7 +128,7 @@ func (s *Server) handleQuote(caller *connection, request *fasthttp.RequestCtx) e
 	answer := s.ledger.ensureQuote(key, behavior)
 	s.log.appendRequest(arrivalAt, key, fields.Contract, answer)
 	if answer.price == 0 {
-		request.Error("injected error", fasthttp.StatusServiceUnavailable)
+		request.Error("injected error", cmp.Or(behavior.ErrorStatus, fasthttp.StatusServiceUnavailable))
 	} else {
 		s.setReply(caller, &request.Response, string(key), body, answer)
 	}

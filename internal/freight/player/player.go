@@ -39,6 +39,9 @@ type Config struct {
 	QueryTimeout time.Duration
 	// QuoteTimeout limits each contract's wait for a valid quote. Zero means no limit.
 	QuoteTimeout time.Duration
+	// MaxOutstanding, unless 0, closes the loop: events wait while that many writes are unanswered or contracts are
+	// ready and unfinished.
+	MaxOutstanding int
 }
 
 // Player plays one trace once: call CreateAccounts, Play, and then the Report methods.
@@ -51,6 +54,8 @@ type Player struct {
 
 	sentCount, answeredCount atomic.Int64
 	unansweredWriteCount     int
+	// finishedReadyCount counts the finished contracts that have a proof or an arrival.
+	finishedReadyCount atomic.Int64
 	// groupErrors holds, by group, the first final query that failed. Later ones fail at once.
 	groupErrors    []atomic.Pointer[error]
 	hasFailedQuery atomic.Bool
@@ -150,6 +155,9 @@ func (p *Player) recordOutcomes(transactions []client.Transaction) {
 			commits = append(commits, contractIndex)
 		} else {
 			abortedCount++
+			if p.Index.Contracts.Get(contractIndex).TriggerAt != trace.Never {
+				p.finishedReadyCount.Add(1)
+			}
 		}
 	}
 	// This loop takes no lock, so its cache misses overlap.
@@ -157,6 +165,7 @@ func (p *Player) recordOutcomes(transactions []client.Transaction) {
 	for position, contractIndex := range commits {
 		latencies[position] = now - p.Index.Contracts.Get(contractIndex).GetReadyAt()
 	}
+	p.finishedReadyCount.Add(int64(len(commits)))
 	p.progress.addOutcomes(latencies, abortedCount)
 }
 

@@ -8,12 +8,13 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
 const unknownContract = -1
 
-// sender sends the writes of a trace. The client retries each with the same ID, and bounds their number.
+// sender sends the writes of a trace. The client retries each with the same ID.
 //
 // Writes in flight take effect in any order. That is harmless for proofs and arrivals, which may
 // precede their contract. It is not for the starts and cancels of one contract, so each of those waits
@@ -26,7 +27,7 @@ type sender struct {
 	nextContract int
 	// reachedAt is a time that the clock has passed.
 	reachedAt trace.Time
-	onMessage client.Callback
+	queues    []groupQueues // By group.
 
 	sequencesMutex sync.Mutex
 	// sequences has an entry for each contract with an ordered write in flight: the writes behind it.
@@ -36,13 +37,14 @@ type sender struct {
 func newSender(ctx context.Context, player *Player, stop context.CancelCauseFunc) *sender {
 	s := &sender{Player: player, ctx: ctx, stop: stop, reachedAt: -1, sequences: map[int][]func(){}}
 	s.nextContract = player.Index.InheritedCount
-	s.onMessage = func(_ client.WriteResult, err error) { s.finishWrite("a proof or arrival", "", err) }
+	s.queues = make([]groupQueues, player.Cluster.GetGroupCount())
 	return s
 }
 
 // sendTrace runs the source on this goroutine. A file's lines are parsed ahead on others.
 // It calls waitForClock before the first event, and reads the clock only afterwards.
 func (s *sender) sendTrace(waitForClock func() error) error {
+	isSaturated := s.newSaturationTest()
 	return s.Source(func(event *trace.Event) error {
 		if event.Operation == trace.OperationAccount || event.IsInherited {
 			return nil
@@ -54,6 +56,8 @@ func (s *sender) sendTrace(waitForClock func() error) error {
 			}
 		}
 		if event.At > s.reachedAt {
+			for isSaturated(event.At) && s.clock.SleepUntil(s.ctx, s.clock.GetTime()+trace.Millisecond) {
+			}
 			if !s.clock.SleepUntil(s.ctx, event.At) {
 				return context.Cause(s.ctx)
 			}
@@ -70,23 +74,44 @@ func (s *sender) sendEvent(event *trace.Event) error {
 	case event.Operation == trace.OperationCancel && shard.OwnsKey(event.Contract):
 		s.sendCancel(event.Contract)
 	case event.Operation == trace.OperationProof && shard.OwnsKey(event.Contract):
-		s.sendMessage(s.Cluster.SendAsync, event, settlement.ProofsChannel, event.Contract)
+		s.sendMessage(s.getHomeQueues(event.Contract), s.Cluster.SendAsync, event, settlement.ProofsChannel, event.Contract)
 	case event.Operation == trace.OperationArrival && shard.OwnsKey(event.Voyage):
-		s.sendMessage(s.Cluster.PublishAsync, event, settlement.ArrivalsTopic, event.Carrier, event.Voyage)
+		owner := keyspace.GetOwner(keyspace.NewAddress(keyspace.Topic, settlement.ArrivalsTopic, event.Carrier, event.Voyage), len(s.queues))
+		s.sendMessage(&s.queues[owner], s.Cluster.PublishAsync, event, settlement.ArrivalsTopic, event.Carrier, event.Voyage)
 	}
 	return nil
 }
 
-func (s *sender) sendMessage(send func(context.Context, client.Message, client.Callback) error, event *trace.Event, name string, key ...string) {
+func (s *sender) getHomeQueues(id string) *groupQueues {
+	return &s.queues[keyspace.GetHome(id, len(s.queues))]
+}
+
+// enqueueWrite calls submit when queue has capacity, and onResult with the write's error.
+func (s *sender) enqueueWrite(queue *writeQueue, document string, submit func(client.Callback) error, onResult func(error)) {
+	byteCount := writeBytes + len(document)
+	queue.addWrite(byteCount, func() {
+		err := submit(func(_ client.WriteResult, err error) {
+			onResult(err)
+			if s.ctx.Err() == nil {
+				queue.releaseWrite(byteCount)
+			}
+		})
+		if err != nil {
+			onResult(err) // This ends the run.
+		}
+	})
+}
+
+func (s *sender) sendMessage(
+	queues *groupQueues, send func(context.Context, client.Message, client.Callback) error, event *trace.Event, name string, key ...string,
+) {
 	s.sentCount.Add(1)
 	message := client.Message{ID: event.MessageID, Name: name, Key: key, Sender: event.Carrier}
 	if event.Document != "" {
 		message.Payload = &settlement.Proof{Document: event.Document}
 	}
-	err := send(s.ctx, message, s.onMessage)
-	if err != nil {
-		s.onMessage(client.WriteResult{}, err)
-	}
+	submit := func(callback client.Callback) error { return send(s.ctx, message, callback) }
+	s.enqueueWrite(&queues.messages, event.Document, submit, func(err error) { s.finishWrite("a proof or arrival", "", err) })
 }
 
 func (s *sender) sendContract(event *trace.Event) error {
@@ -110,7 +135,7 @@ func (s *sender) sendContract(event *trace.Event) error {
 			QuoteTimeoutMillis: uint32(s.QuoteTimeout.Milliseconds()), Document: event.Document,
 		},
 	}
-	onResult := func(_ client.WriteResult, err error) {
+	onResult := func(err error) {
 		if err == nil && isFirst {
 			s.records.recordStart(contractIndex, s.clock.GetTime())
 			s.progress.startedCount.Add(1)
@@ -120,18 +145,16 @@ func (s *sender) sendContract(event *trace.Event) error {
 		s.finishWrite("contract ", id, err)
 		s.advanceSequence(contractIndex)
 	}
-	s.sendInOrder(contractIndex, func() {
-		if err := s.Cluster.StartAsync(s.ctx, request, onResult); err != nil {
-			onResult(client.WriteResult{}, err)
-		}
-	})
+	document := event.Document
+	submit := func(callback client.Callback) error { return s.Cluster.StartAsync(s.ctx, request, callback) }
+	s.sendInOrder(contractIndex, func() { s.enqueueWrite(&s.getHomeQueues(id).starts, document, submit, onResult) })
 	return nil
 }
 
 func (s *sender) sendCancel(id string) {
 	contractIndex, found := s.Index.ContractIDs.Find(id)
 	followsStart := found && contractIndex < s.nextContract
-	onResult := func(_ client.WriteResult, err error) {
+	onResult := func(err error) {
 		if errors.Is(err, client.ErrFailedPrecondition) {
 			err = nil // The contract has committed. The checker verifies that it was priced before this answer.
 		}
@@ -143,11 +166,8 @@ func (s *sender) sendCancel(id string) {
 		s.finishWrite("the cancel of ", id, err)
 		s.advanceSequence(contractIndex)
 	}
-	s.sendInOrder(contractIndex, func() {
-		if err := s.Cluster.CancelAsync(s.ctx, id, onResult); err != nil {
-			onResult(client.WriteResult{}, err)
-		}
-	})
+	submit := func(callback client.Callback) error { return s.Cluster.CancelAsync(s.ctx, id, callback) }
+	s.sendInOrder(contractIndex, func() { s.enqueueWrite(&s.getHomeQueues(id).cancellations, "", submit, onResult) })
 }
 
 // finishWrite stops the run at an error, because the client returns only those that a retry cannot fix.

@@ -45,6 +45,8 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 	r.finalBalances = result.FinalBalances
 	if failure != nil {
 		runSummary.Passed, runSummary.Error = false, failure.Error()
+	} else if r.OnChecked != nil {
+		r.OnChecked(runSummary, summary.Timeline{Index: r.Index, Result: result})
 	}
 	if r.OutputDirectory == "" {
 		return runSummary, nil

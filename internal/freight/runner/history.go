@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -9,14 +8,13 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/freight/tally"
 )
 
 const (
 	// historyChunkSize is the number of deposits between two checks. Two chunks are open at most.
 	historyChunkSize       = 20_000
 	historyChunkTimeout    = 2 * time.Minute
-	historyPollInterval    = 10 * time.Millisecond
 	historyProgressDivisor = 1_000_000
 )
 
@@ -30,11 +28,11 @@ func (e *Environment) FillHistory(ctx context.Context, prefix string, count int)
 			stop(err)
 		}
 	}
-	accounts := findGroupAccounts(prefix, e.GetGroupCount())
+	deposits := tally.New(e.client, settlement.AccountsCounter, prefix)
 	for sentCount := 0; sentCount < count; {
 		for chunkEnd := min(sentCount+historyChunkSize, count); sentCount < chunkEnd; sentCount++ {
 			id := prefix + strconv.Itoa(sentCount)
-			deposit := &settlement.Deposit{Account: accounts[e.client.GetHomeGroup(id)], Amount: 1}
+			deposit := &settlement.Deposit{Account: deposits.GetKey(id), Amount: 1}
 			if err := e.client.StartAsync(ctx, client.StartRequest{ID: id, Program: settlement.DepositProgram, Input: deposit}, onResult); err != nil {
 				return fmt.Errorf("fill the history: %w", err)
 			}
@@ -43,7 +41,7 @@ func (e *Environment) FillHistory(ctx context.Context, prefix string, count int)
 		if sentCount == count {
 			minimum = count
 		}
-		if err := e.waitForBalanceSum(ctx, accounts, minimum, sentCount); err != nil {
+		if err := deposits.WaitForSum(ctx, minimum, sentCount); err != nil {
 			return fmt.Errorf("fill the history: %w", err)
 		}
 		if sentCount%historyProgressDivisor == 0 || sentCount == count {
@@ -51,43 +49,4 @@ func (e *Environment) FillHistory(ctx context.Context, prefix string, count int)
 		}
 	}
 	return nil
-}
-
-// findGroupAccounts returns, by group, an account that the group owns.
-func findGroupAccounts(prefix string, groupCount int) []string {
-	accounts := make([]string, groupCount)
-	for number, foundCount := 0, 0; foundCount < groupCount; number++ {
-		account := prefix + "account-" + strconv.Itoa(number)
-		if group := keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account), groupCount); accounts[group] == "" {
-			accounts[group] = account
-			foundCount++
-		}
-	}
-	return accounts
-}
-
-// waitForBalanceSum waits until the balances sum to minimum, and fails if they exceed maximum.
-func (e *Environment) waitForBalanceSum(ctx context.Context, accounts []string, minimum, maximum int) error {
-	ctx, cancel := context.WithTimeout(ctx, historyChunkTimeout)
-	defer cancel()
-	var keys []client.ReadKey
-	for _, account := range accounts {
-		keys = append(keys, client.ReadKey{Counter: settlement.AccountsCounter, Key: account})
-	}
-	for ; ; time.Sleep(historyPollInterval) {
-		snapshot, err := e.client.Read(ctx, keys...)
-		if err != nil {
-			return fmt.Errorf("wait for %d deposits: %w", minimum, cmp.Or(context.Cause(ctx), err))
-		}
-		sum := 0
-		for _, value := range snapshot.Values {
-			sum += int(value.Amount)
-		}
-		if sum > maximum {
-			return fmt.Errorf("%d deposits of 1 were sent, but the balances sum to %d", maximum, sum)
-		}
-		if sum >= minimum {
-			return nil
-		}
-	}
 }

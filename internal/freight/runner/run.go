@@ -14,6 +14,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/freight/faults"
 	"github.com/gendry-freight/reprise/internal/freight/feed"
+	"github.com/gendry-freight/reprise/internal/freight/jsonclient"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/player"
 	"github.com/gendry-freight/reprise/internal/freight/summary"
@@ -43,6 +44,14 @@ type RunConfig struct {
 	LogPrefix string
 	// BeforeStart, unless nil, is called when the accounts exist. Time 0 follows its return at a fixed delay.
 	BeforeStart func(context.Context)
+	// MaxOutstanding is that of player.Config.
+	MaxOutstanding int
+	// UsesJSON sends each write after time 0 as a JSON call of its own.
+	UsesJSON bool
+	// SideLoad, unless nil, is called at time 0. The run waits for it, and fails with its error.
+	SideLoad func(context.Context, trace.Clock) error
+	// OnChecked, unless nil, is called after the check of a trace that was played to its end.
+	OnChecked func(*summary.Summary, summary.Timeline)
 
 	// previousFeedLogEnd, unless 0, is the feedLogEnd of the run that this one continues.
 	previousFeedLogEnd trace.Time
@@ -94,7 +103,7 @@ func (e *Environment) RunTrace(ctx context.Context, config RunConfig) (*summary.
 func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, error) {
 	r := &Run{RunConfig: config, environment: e, player: player.New(player.Config{
 		Cluster: e.client, Source: config.Source, Index: config.Index, DrainTimeout: config.DrainTimeout, QueryTimeout: queryTimeout,
-		QuoteTimeout: e.quoteTimeout,
+		QuoteTimeout: e.quoteTimeout, MaxOutstanding: config.MaxOutstanding,
 	})}
 	playContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -115,6 +124,9 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 		return nil, cmp.Or(context.Cause(playContext), err)
 	}
 
+	if config.UsesJSON {
+		r.player.Cluster = jsonclient.Start(playContext, e.client)
+	}
 	if e.cluster != nil {
 		defer limitThreads()()
 	}
@@ -131,7 +143,11 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 			applyFaults := func(ctx context.Context, clock trace.Clock) error {
 				return r.applyFaults(ctx, clock, catchUpRecorder{e.cluster, monitorContext, &monitor, clock, r})
 			}
-			for _, apply := range []func(context.Context, trace.Clock) error{r.applyFeedChanges, applyFaults} {
+			schedules := []func(context.Context, trace.Clock) error{r.applyFeedChanges, applyFaults}
+			if config.SideLoad != nil {
+				schedules = append(schedules, config.SideLoad)
+			}
+			for _, apply := range schedules {
 				events.Go(func() {
 					if err := apply(playContext, clock); err != nil {
 						stop(err)

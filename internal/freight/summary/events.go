@@ -8,8 +8,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
-// minBurstSize is above the number of contracts that an ordinary arrival wakes at 300,000 per second.
-const minBurstSize = 5000
+// MinBurstSize is above the number of contracts that an ordinary arrival wakes at 300,000 per second.
+const MinBurstSize = 5000
 
 // Restart is a node that a recovery started. Its durations are trace.Never if the run ended first.
 type Restart struct {
@@ -21,7 +21,7 @@ type Restart struct {
 	HistoryCatchUp trace.Time `json:"history_catch_up_ms"`
 }
 
-// Burst is a set of at least minBurstSize contracts that one arrival wakes or that have the same deadline.
+// Burst is a set of at least MinBurstSize contracts that one arrival wakes or that have the same deadline.
 type Burst struct {
 	Kind          string     `json:"kind"`
 	At            trace.Time `json:"at_ms"`
@@ -80,7 +80,7 @@ func findBursts(index *trace.Index, result *checker.Result) (bursts []Burst) {
 		}
 	}
 	for key, burst := range candidates {
-		if burst.ContractCount < minBurstSize {
+		if burst.ContractCount < MinBurstSize {
 			continue
 		}
 		var latencies, unaffected []trace.Time

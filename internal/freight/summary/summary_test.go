@@ -56,7 +56,7 @@ func TestOrdinaryLatencyOmitsOnlyBursts(t *testing.T) {
 			result.Contracts = append(result.Contracts, committed)
 		}
 	}
-	addArrival(minBurstSize, 5*second, 900*millisecond)
+	addArrival(MinBurstSize, 5*second, 900*millisecond)
 	addArrival(50, 6*second, 70*millisecond)
 	ordinary := NewSummary(index, result, nil).Latency.Ordinary
 	if ordinary.Count != 1050 || ordinary.P99 != 70*millisecond {
@@ -81,7 +81,7 @@ func TestMissingAnswersCountAsInfinite(t *testing.T) {
 func TestBurstsAreSeparatedFromOtherContracts(t *testing.T) {
 	index, result := newRun()
 	index.EndAt = 12 * second
-	for position := range trace.Time(minBurstSize) {
+	for position := range trace.Time(MinBurstSize) {
 		index.Contracts.Append(trace.Contract{TriggerAt: 3 * second, IsTriggeredByArrival: true})
 		index.Contracts.Append(trace.Contract{At: position, TriggerAt: trace.Never, Deadline: 8*second - position})
 		result.Contracts = append(result.Contracts,
@@ -90,8 +90,8 @@ func TestBurstsAreSeparatedFromOtherContracts(t *testing.T) {
 	}
 	const latency = 20 * millisecond
 	expected := []Burst{
-		{"wake", 3 * second, minBurstSize, 2 * second, Percentiles{201, 0, latency, latency, latency, latency, latency}, Percentiles{}},
-		{"deadline", 8 * second, minBurstSize, 100 * millisecond, Percentiles{101, 0, latency, latency, latency, latency, latency}, Percentiles{}},
+		{"wake", 3 * second, MinBurstSize, 2 * second, Percentiles{201, 0, latency, latency, latency, latency, latency}, Percentiles{}},
+		{"deadline", 8 * second, MinBurstSize, 100 * millisecond, Percentiles{101, 0, latency, latency, latency, latency, latency}, Percentiles{}},
 	}
 	if bursts := findBursts(index, result); !slices.Equal(bursts, expected) {
 		t.Errorf("the bursts are %+v; expected %+v", bursts, expected)

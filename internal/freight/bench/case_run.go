@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/freight/generator"
+	"github.com/gendry-freight/reprise/internal/freight/summary"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+const (
+	// The trace that measures the capacity is that of capacityDuration, with all times divided by timeCompression.
+	capacityDuration = 10 * time.Second
+	timeCompression  = 20
+	// outstandingPerGroup keeps a group busy in a closed loop.
+	outstandingPerGroup = 8192
+)
+
+// CaseResult has the figures of a case.
+type CaseResult struct {
+	Name  string  `json:"name"`
+	Scale float64 `json:"scale"`
+	// Capacity is in contracts per second.
+	Capacity int `json:"capacity,omitzero"`
+	// Figures holds values of the types trace.Time and float64.
+	Figures map[string]any `json:"figures"`
+	// Misses names the figures that are beyond their limits.
+	Misses []string `json:"misses"`
+}
+
+// caseRun is the state of a case from its plan until its figures.
+type caseRun struct {
+	CaseResult
+	workload   generator.Options
+	cluster    *client.Client
+	groupCount int
+	maxP99     trace.Time
+	sideLoad   func(context.Context, trace.Clock) error
+}
+
+func (b *benchmark) runCase(ctx context.Context) (result Result, err error) {
+	definition := cases[b.Case]
+	b.Environment.FeedArguments = slices.Concat(b.Environment.FeedArguments, definition.feedArguments)
+	run := &caseRun{
+		CaseResult: CaseResult{Name: b.Case, Scale: b.Scale, Capacity: b.Capacity, Figures: map[string]any{}},
+		workload:   b.Workload, maxP99: trace.NewTime(b.MaxP99),
+	}
+	load, err := b.startCluster(ctx)
+	if err == nil {
+		err = b.loadCluster(ctx, load)
+	}
+	if err == nil && (definition.plan == nil || definition.needsCapacity && run.Capacity == 0) {
+		result, err = b.measureCapacity(ctx, definition.usesJSON)
+		run.Capacity = result.Rate
+	}
+	if err == nil && definition.plan != nil {
+		result, err = b.runCaseTrial(ctx, definition, run)
+	}
+	result.Case, result.Passed = &run.CaseResult, result.CheckPassed && len(run.Misses) == 0
+	return result, err
+}
+
+func (b *benchmark) runCaseTrial(ctx context.Context, definition benchmarkCase, run *caseRun) (Result, error) {
+	run.cluster, run.groupCount = b.environment.GetClient(), b.environment.GetGroupCount()
+	trial := b.newRunConfig("")
+	trial.OnChecked = definition.plan(run)
+	trial.SideLoad, trial.UsesJSON = run.sideLoad, definition.usesJSON
+	return b.runTrial(ctx, run.workload, trial)
+}
+
+// measureCapacity runs a trial in a closed loop. The result's Rate is its throughput.
+func (b *benchmark) measureCapacity(ctx context.Context, usesJSON bool) (Result, error) {
+	workload, trial, capacity := b.Workload.GetLoadOptions(), b.newRunConfig("capacity"), 0
+	workload.Rate *= timeCompression
+	workload.Duration, workload.ProofDelay = capacityDuration/timeCompression, max(workload.ProofDelay/timeCompression, time.Millisecond)
+	trial.MaxOutstanding, trial.UsesJSON = outstandingPerGroup*b.environment.GetGroupCount(), usesJSON
+	trial.OnChecked = func(_ *summary.Summary, timeline summary.Timeline) { capacity = int(timeline.MeasureStartRate()) }
+	result, err := b.runTrial(ctx, workload, trial)
+	if err == nil && !result.CheckPassed {
+		err = errors.New("the trial that measures the capacity has unfinished contracts")
+	}
+	// A closed loop does not keep the scheduled times, from which latencies count.
+	result.Rate, result.SettledRate, result.P50, result.P99, result.ReadP99 = capacity, 0, trace.Never, trace.Never, trace.Never
+	b.Environment.Logf("capacity: %d contracts/s", capacity)
+	return result, err
+}
+
+func (r *caseRun) scaleTime(duration trace.Time) trace.Time {
+	return trace.Time(r.scaleCount(int(duration/trace.Millisecond))) * trace.Millisecond
+}
+
+func (r *caseRun) scaleCount(count int) int { return int(math.Ceil(r.Scale * float64(count))) }
+
+// setDuration sets the length of the load, unless the configuration has one.
+func (r *caseRun) setDuration(duration trace.Time) {
+	r.workload.Duration = cmp.Or(r.workload.Duration, duration.ToDuration())
+}
+
+func (r *caseRun) addFault(at trace.Time, fault trace.Fault) {
+	r.workload.Events = append(r.workload.Events, trace.Event{Operation: trace.OperationFault, At: at, Fault: &fault})
+}
+
+func (r *caseRun) addFigure(name string, value any, isWithinLimit bool) {
+	r.Figures[name] = value
+	if !isWithinLimit {
+		r.Misses = append(r.Misses, name)
+	}
+}
+
+func (r *caseRun) addTime(name string, value, limit trace.Time) {
+	r.addFigure(name, value, value <= limit)
+}
+
+func (r *caseRun) addNumber(name string, value float64, isWithinLimit bool) {
+	r.addFigure(name, math.Round(value*10)/10, isWithinLimit)
+}
+
+// addP99 counts an interval without contracts as a miss.
+func (r *caseRun) addP99(name string, latency summary.Percentiles, limit trace.Time) {
+	if latency.Count == 0 {
+		latency.P99 = trace.Never
+	}
+	r.addTime(name, latency.P99, limit)
+}
