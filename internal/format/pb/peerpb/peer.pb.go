@@ -64,6 +64,8 @@ type Frame struct {
 	SentSequence uint64 `protobuf:"varint,51,opt,name=sent_sequence,json=sentSequence,proto3" json:"sent_sequence,omitempty"`
 	// The answer if it has not: the transmission of that frame.
 	IncompleteTransmission uint64 `protobuf:"varint,52,opt,name=incomplete_transmission,json=incompleteTransmission,proto3" json:"incomplete_transmission,omitempty"`
+	// Accompanies acknowledged_sequence: for how many microseconds the oldest chunk has waited for the sender's log.
+	QueueDelay *uint64 `protobuf:"varint,90,opt,name=queue_delay,json=queueDelay,proto3,oneof" json:"queue_delay,omitempty"`
 	// Between the coordinator of a read and leaders.
 	ReadRequests []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	ReadReplies  []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
@@ -239,6 +241,13 @@ func (x *Frame) GetSentSequence() uint64 {
 func (x *Frame) GetIncompleteTransmission() uint64 {
 	if x != nil {
 		return x.IncompleteTransmission
+	}
+	return 0
+}
+
+func (x *Frame) GetQueueDelay() uint64 {
+	if x != nil && x.QueueDelay != nil {
+		return *x.QueueDelay
 	}
 	return 0
 }
@@ -1396,7 +1405,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xae\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xe4\n" +
 	"\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
@@ -1421,13 +1430,16 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	" \x01(\x04R\vbackupEpoch\x12\"\n" +
 	"\ftransmission\x182 \x01(\x04R\ftransmission\x12#\n" +
 	"\rsent_sequence\x183 \x01(\x04R\fsentSequence\x127\n" +
-	"\x17incomplete_transmission\x184 \x01(\x04R\x16incompleteTransmission\x12A\n" +
+	"\x17incomplete_transmission\x184 \x01(\x04R\x16incompleteTransmission\x12$\n" +
+	"\vqueue_delay\x18Z \x01(\x04H\x03R\n" +
+	"queueDelay\x88\x01\x01\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadReplies\x12/\n" +
 	"\x06packet\x185 \x01(\v2\x17.reprise.peer.v1.PacketR\x06packetB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
-	"\x11_shard_map_digest\"\xf5\x02\n" +
+	"\x11_shard_map_digestB\x0e\n" +
+	"\f_queue_delay\"\xf5\x02\n" +
 	"\x06Packet\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\rR\vdestination\x12\x1d\n" +

@@ -1787,8 +1787,10 @@ type TaskResult struct {
 	// abortcode, and its explanation.
 	FailureCode    string `protobuf:"bytes,3,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
 	FailureMessage string `protobuf:"bytes,4,opt,name=failure_message,json=failureMessage,proto3" json:"failure_message,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by the node: the worker's microseconds per task of this one's batch, or zero if that batch was short.
+	WorkerTime    uint32 `protobuf:"varint,5,opt,name=worker_time,json=workerTime,proto3" json:"worker_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -1847,6 +1849,13 @@ func (x *TaskResult) GetFailureMessage() string {
 		return x.FailureMessage
 	}
 	return ""
+}
+
+func (x *TaskResult) GetWorkerTime() uint32 {
+	if x != nil {
+		return x.WorkerTime
+	}
+	return 0
 }
 
 // Manifest is the first frame that a worker writes.
@@ -2254,13 +2263,15 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\bGoMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tjson_name\x18\x02 \x01(\tR\bjsonName\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\rR\x04type\"\x8a\x01\n" +
+	"\x04type\x18\x03 \x01(\rR\x04type\"\xab\x01\n" +
 	"\n" +
 	"TaskResult\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12!\n" +
 	"\ffailure_code\x18\x03 \x01(\tR\vfailureCode\x12'\n" +
-	"\x0ffailure_message\x18\x04 \x01(\tR\x0efailureMessage\"\x93\x02\n" +
+	"\x0ffailure_message\x18\x04 \x01(\tR\x0efailureMessage\x12\x1f\n" +
+	"\vworker_time\x18\x05 \x01(\rR\n" +
+	"workerTime\"\x93\x02\n" +
 	"\bManifest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1a\n" +
 	"\bprograms\x18\x02 \x03(\tR\bprograms\x12\x1a\n" +
