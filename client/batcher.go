@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"container/heap"
 	"slices"
 	"sync"
 	"time"
@@ -21,63 +23,79 @@ const (
 	sweepInterval = 50 * time.Millisecond
 )
 
-// batcher collects the writes for one group into Submit calls, and retries those that fail. One
+// groupBatchers has a batcher for each class of writes. An overloaded group refuses starts and needs the others to
+// finish its open transactions, and the answer to a start or a cancellation can take seconds.
+type groupBatchers struct{ starts, messages, aborts *batcher }
+
+func startGroupBatchers(client *Client, group int, settings config) groupBatchers {
+	startBatcher := func() *batcher {
+		b := &batcher{client: client, group: group, settings: settings, wakeup: make(chan struct{}, 1)}
+		b.linkWindow.limitBytes = maxWindowBytes
+		client.goroutines.Go(b.runScheduler)
+		return b
+	}
+	return groupBatchers{startBatcher(), startBatcher(), startBatcher()}
+}
+
+func (g groupBatchers) selectBatcher(write *pendingWrite) *batcher {
+	switch {
+	case write.Kind.IsAbort():
+		return g.aborts
+	case write.IsMessage():
+		return g.messages
+	}
+	return g.starts
+}
+
+// batcher collects the writes of one class for one group into Submit calls, and retries those that fail. One
 // goroutine schedules the batches, and each batch in flight has its own.
 //
-// Starts have their own queue, capacity and backoff, because an overloaded group refuses starts and
-// needs the other writes to finish its open transactions. Because of selectBatcher, each batcher uses
-// only one of its two queues.
-//
-// Invariant: each unfinished write is in exactly one of a queue and a batch in flight.
+// Invariant: each unfinished write is in exactly one of a queue, a batch in flight and a delayed batch.
 type batcher struct {
 	client   *Client
 	group    int
 	settings config
 	wakeup   chan struct{}
-	// cancellations and messages are further batchers for the group, in which these fields are nil. The answer to a start
-	// or a cancellation can take seconds, so neither shares a batch, backoff or in-flight limit with other kinds of writes.
-	cancellations, messages *batcher
 
-	mutex              sync.Mutex
-	starts, others     writeQueue
-	batchesInFlight    []*batch
-	inFlightWriteCount int
-	window             sendWindow
-	lastSendTime       time.Time
+	mutex sync.Mutex
+	// queues lacks the scopes that were idle at the latest sweep.
+	queues       []*scopeQueue
+	classWindow  refusalWindow
+	linkWindow   sendWindow
+	lastSequence uint64
+	// pendingCount and pendingBytes cover the unfinished writes, queued or in flight.
+	pendingCount, pendingBytes int
+	// capacityFreed, if not nil, is closed when a write finishes.
+	capacityFreed chan struct{}
 }
 
-func startBatcher(client *Client, group int, settings config) *batcher {
-	b := startScheduler(client, group, settings)
-	b.cancellations = startScheduler(client, group, settings)
-	b.messages = startScheduler(client, group, settings)
-	return b
-}
-
-func (b *batcher) selectBatcher(write *pendingWrite) *batcher {
-	if write.Kind.IsAbort() {
-		return b.cancellations
+func (b *batcher) findQueueLocked(key scopeKey) *scopeQueue {
+	for _, queue := range b.queues {
+		if queue.key == key {
+			return queue
+		}
 	}
-	if write.IsMessage() {
-		return b.messages
+	return nil
+}
+
+func (b *batcher) ensureQueueLocked(key scopeKey) *scopeQueue {
+	queue := b.findQueueLocked(key)
+	if queue == nil {
+		queue = &scopeQueue{key: key}
+		b.queues = append(b.queues, queue)
 	}
-	return b
+	return queue
 }
 
-func startScheduler(client *Client, group int, settings config) *batcher {
-	b := &batcher{client: client, group: group, settings: settings, wakeup: make(chan struct{}, 1)}
-	b.window.limitBytes = maxWindowBytes
-	client.goroutines.Go(b.runScheduler)
-	return b
-}
-
-func (b *batcher) getQueue(write *pendingWrite) *writeQueue {
-	if write.Kind == request.Start {
-		return &b.starts
+// selectQueueLocked returns the queue of a new write. Starts of different programs never share a batch, whose answer
+// waits for their first steps. Messages of different names do, unless one name is being refused.
+func (b *batcher) selectQueueLocked(write *pendingWrite) *scopeQueue {
+	key := scopeKey{scope: request.ScopeProgram, name: write.Name}
+	if write.Kind != request.Start && b.findQueueLocked(key) == nil {
+		key = scopeKey{scope: request.ScopeClass}
 	}
-	return &b.others
+	return b.ensureQueueLocked(key)
 }
-
-func (b *batcher) getQueues() [2]*writeQueue { return [...]*writeQueue{&b.others, &b.starts} }
 
 func (b *batcher) wakeScheduler() {
 	select {
@@ -94,22 +112,26 @@ func (b *batcher) getStopCause(write *pendingWrite) error {
 	return write.ctx.Err()
 }
 
+// hasCapacityLocked admits any write to an empty batcher, so that no limit blocks a write forever.
+func (b *batcher) hasCapacityLocked(write *pendingWrite) bool {
+	return b.pendingCount == 0 || b.pendingCount < b.settings.maxPendingWrites && b.pendingBytes+write.size <= b.settings.maxPendingBytes
+}
+
 func (b *batcher) enqueueWrite(write *pendingWrite) error {
-	queue := b.getQueue(write)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// The check is under the mutex, so the sweep after Close sees every write that passed it.
 	if cause := b.getStopCause(write); cause != nil {
 		return write.newFinalError(cause)
 	}
-	for !queue.hasCapacity(write, b.settings) {
+	for !b.hasCapacityLocked(write) {
 		if b.settings.refuseWhenFull {
 			return b.newQueueFullError(nil)
 		}
-		if queue.capacityFreed == nil {
-			queue.capacityFreed = make(chan struct{})
+		if b.capacityFreed == nil {
+			b.capacityFreed = make(chan struct{})
 		}
-		capacityFreed := queue.capacityFreed
+		capacityFreed := b.capacityFreed
 		b.mutex.Unlock()
 		select {
 		case <-capacityFreed:
@@ -120,9 +142,12 @@ func (b *batcher) enqueueWrite(write *pendingWrite) error {
 			return b.newQueueFullError(cause)
 		}
 	}
-	wasReady := b.isBatchReadyLocked()
-	queue.addWrite(write)
-	if len(queue.writes) == 1 || !wasReady && b.isBatchReadyLocked() {
+	b.lastSequence++
+	write.sequence, b.pendingCount, b.pendingBytes = b.lastSequence, b.pendingCount+1, b.pendingBytes+write.size
+	queue := b.selectQueueLocked(write)
+	wasReady := b.isBatchReadyLocked(queue)
+	heap.Push(&queue.writes, write)
+	if len(queue.writes) == 1 || !wasReady && b.isBatchReadyLocked(queue) {
 		b.wakeScheduler()
 	}
 	return nil
@@ -131,6 +156,15 @@ func (b *batcher) enqueueWrite(write *pendingWrite) error {
 func (b *batcher) newQueueFullError(cause error) error {
 	return newError(reprisev1.NewError(rpc.Overloaded, "the client's queue for group %d has reached its limit of %d writes or %d bytes",
 		b.group, b.settings.maxPendingWrites, b.settings.maxPendingBytes), cause)
+}
+
+func (b *batcher) finishWriteLocked(write *pendingWrite, result WriteResult, err error) {
+	write.state, write.result, write.err = writeFinished, result, err
+	b.pendingCount, b.pendingBytes = b.pendingCount-1, b.pendingBytes-write.size
+	if b.capacityFreed != nil {
+		close(b.capacityFreed)
+		b.capacityFreed = nil
+	}
 }
 
 // abandonWrite finishes a write whose context has ended, unless it is finished already. It runs no callback.
@@ -150,23 +184,35 @@ func (b *batcher) expireLocked(finished []*pendingWrite, write *pendingWrite) []
 	}
 	if write.state == writeInFlight {
 		write.failures.RecordFailure(errInFlight)
+	} else if write.failures == (routing.WriteFailures{}) {
+		// A write that a window has held back reports the refusal that caused it.
+		if refusal := cmp.Or(b.selectQueueLocked(write).window.refusal, b.classWindow.refusal); refusal != nil {
+			write.failures.RecordFailure(refusal)
+		}
 	}
-	b.getQueue(write).finishWrite(write, WriteResult{}, write.newFinalError(cause))
+	b.finishWriteLocked(write, WriteResult{}, write.newFinalError(cause))
 	return append(finished, write)
 }
 
-func (b *batcher) sweepLocked() (finished []*pendingWrite) {
-	for _, queue := range b.getQueues() {
+func (b *batcher) sweepLocked(now time.Time) (finished []*pendingWrite) {
+	for _, queue := range b.queues {
+		previousCount := len(queue.writes)
 		queue.writes = slices.DeleteFunc(queue.writes, func(write *pendingWrite) bool {
 			finished = b.expireLocked(finished, write)
 			return write.state == writeFinished
 		})
-	}
-	for _, current := range b.batchesInFlight {
-		for _, write := range current.writes {
-			finished = b.expireLocked(finished, write)
+		if len(queue.writes) < previousCount {
+			heap.Init(&queue.writes)
+		}
+		for _, current := range queue.batchesInFlight {
+			for _, write := range current.writes {
+				finished = b.expireLocked(finished, write)
+			}
 		}
 	}
+	b.queues = slices.DeleteFunc(b.queues, func(queue *scopeQueue) bool {
+		return len(queue.writes)+len(queue.batchesInFlight) == 0 && !queue.window.resumeTime.After(now)
+	})
 	return finished
 }
 
@@ -185,17 +231,17 @@ func (b *batcher) runScheduler() {
 		now := time.Now()
 		var expired []*pendingWrite
 		if isClosed || !now.Before(sweepTime) {
-			expired = b.sweepLocked()
+			expired = b.sweepLocked(now)
 			sweepTime = time.Now().Add(sweepInterval)
 		}
-		sendTime, canSend := b.getSendTimeLocked()
-		for ; canSend && !sendTime.After(now); sendTime, canSend = b.getSendTimeLocked() {
-			expired = b.startBatchLocked(expired, now)
+		queue, sendTime := b.selectNextQueueLocked(now)
+		for ; queue != nil && !sendTime.After(now); queue, sendTime = b.selectNextQueueLocked(now) {
+			expired = b.startBatchLocked(expired, queue, now)
 		}
 		switch {
-		case canSend && sendTime.Before(sweepTime):
+		case queue != nil && sendTime.Before(sweepTime):
 			timer.Reset(sendTime.Sub(now))
-		case canSend || len(b.batchesInFlight) > 0:
+		case len(b.queues) > 0:
 			timer.Reset(time.Until(sweepTime))
 		default:
 			timer.Stop()
@@ -207,134 +253,65 @@ func (b *batcher) runScheduler() {
 	}
 }
 
-// isBackingOffLocked reports whether queue has been left out of every batch since its latest failure.
-func (b *batcher) isBackingOffLocked(queue *writeQueue) bool {
-	return queue.resumeTime.After(b.lastSendTime)
+// countSendableLocked returns how many writes of queue its windows admit. The result can be negative.
+func (b *batcher) countSendableLocked(queue *scopeQueue) int {
+	return min(len(queue.writes), queue.window.getFreeCount(), b.classWindow.getFreeCount())
 }
 
-// isBatchReadyLocked reports whether enough writes are queued for a batch to leave before routing.MaxBatchDelay.
-func (b *batcher) isBatchReadyLocked() bool {
-	queuedCount := 0
-	for _, queue := range b.getQueues() {
-		if !b.isBackingOffLocked(queue) {
-			queuedCount += len(queue.writes)
-		}
-	}
-	return routing.IsBatchReady(queuedCount, b.inFlightWriteCount)
+// isBatchReadyLocked reports whether a batch of queue leaves before routing.MaxBatchDelay.
+func (b *batcher) isBatchReadyLocked(queue *scopeQueue) bool {
+	return routing.IsBatchReady(b.countSendableLocked(queue), queue.window.inFlightCount)
 }
 
-// getSendTimeLocked returns when the next batch is due, unless it has to wait for a write or an answer.
-func (b *batcher) getSendTimeLocked() (sendTime time.Time, canSend bool) {
-	if len(b.batchesInFlight) >= maxBatchesInFlight || b.window.getFreeBytes() < minWindowBytes/2 {
-		return time.Time{}, false
+// selectNextQueueLocked returns the queue whose batch is due first, or nil if all wait for a write or an answer. Of
+// those that are due now, it selects the one with the oldest write.
+func (b *batcher) selectNextQueueLocked(now time.Time) (next *scopeQueue, sendTime time.Time) {
+	if b.linkWindow.getFreeBytes() < minWindowBytes/2 {
+		return nil, sendTime
 	}
-	for _, queue := range b.getQueues() {
-		dueTime := queue.resumeTime
-		if !b.isBatchReadyLocked() && !b.isBackingOffLocked(queue) {
-			dueTime = b.lastSendTime.Add(routing.MaxBatchDelay)
+	for _, queue := range b.queues {
+		if b.countSendableLocked(queue) <= 0 || len(queue.batchesInFlight) >= maxBatchesInFlight {
+			continue
 		}
-		if len(queue.writes) > 0 && (!canSend || dueTime.Before(sendTime)) {
-			sendTime, canSend = dueTime, true
+		dueTime := getLatestTime(now, queue.window.resumeTime, b.classWindow.resumeTime, queue.writes[0].retryTime)
+		if !b.isBatchReadyLocked(queue) {
+			dueTime = getLatestTime(dueTime, queue.lastSendTime.Add(routing.MaxBatchDelay))
+		}
+		if next == nil || dueTime.Before(sendTime) || dueTime.Equal(sendTime) && queue.writes[0].sequence < next.writes[0].sequence {
+			next, sendTime = queue, dueTime
 		}
 	}
-	return sendTime, canSend
+	return next, sendTime
 }
 
-// startBatchLocked sends the oldest writes, and appends those whose context has ended to expired.
-func (b *batcher) startBatchLocked(expired []*pendingWrite, now time.Time) []*pendingWrite {
-	next := &batch{writes: make([]*pendingWrite, 0, min(len(b.starts.writes)+len(b.others.writes), maxBatchSize))}
-	batchBytes := min(maxBatchBytes, b.window.getFreeBytes())
-	// The first pass gives each queue half of the batch, so that neither starves the other.
-	for passIndex := range 2 {
-		for _, queue := range b.getQueues() {
-			maxCount, maxBytes := maxBatchSize, batchBytes
-			if passIndex == 0 {
-				maxCount, maxBytes = len(next.writes)+maxBatchSize/2, next.size+batchBytes/2
-			}
-			if !queue.resumeTime.After(now) {
-				queue.moveToBatch(next, maxCount, maxBytes)
-			}
-		}
+// startBatchLocked sends the oldest writes of queue, and appends those whose context has ended to expired.
+func (b *batcher) startBatchLocked(expired []*pendingWrite, queue *scopeQueue, now time.Time) []*pendingWrite {
+	maxCount := min(b.countSendableLocked(queue), queue.window.getMaxBatchSize(), b.classWindow.getMaxBatchSize())
+	maxBytes := min(b.linkWindow.getFreeBytes(), maxBatchBytes)
+	next := &batch{
+		queue: queue, writes: make([]*pendingWrite, 0, maxCount), sendTime: now, queueRound: queue.window.round, classRound: b.classWindow.round,
 	}
-	for _, write := range next.expired {
+	for len(queue.writes) > 0 && len(next.writes) < maxCount {
+		write := queue.writes[0]
+		// An empty batch takes a write of any size.
+		if write.retryTime.After(now) || next.size > 0 && next.size+write.size > maxBytes {
+			break
+		}
+		heap.Pop(&queue.writes)
 		expired = b.expireLocked(expired, write)
+		if write.state == writeQueued {
+			write.state = writeInFlight
+			next.writes, next.size = append(next.writes, write), next.size+write.size
+		}
 	}
 	if len(next.writes) > 0 {
-		b.batchesInFlight, b.lastSendTime = append(b.batchesInFlight, next), now
-		b.inFlightWriteCount += len(next.writes)
-		b.window.addBatch(next.size)
+		queue.batchesInFlight, queue.lastSendTime = append(queue.batchesInFlight, next), now
+		queue.window.inFlightCount += len(next.writes)
+		b.classWindow.inFlightCount += len(next.writes)
+		b.linkWindow.addBatch(next.size)
 		b.client.goroutines.Go(func() { b.submitBatch(next) })
 	}
 	return expired
 }
 
-func (b *batcher) submitBatch(current *batch) {
-	writes := make([]request.Write, len(current.writes))
-	for index, write := range current.writes {
-		writes[index] = write.Write
-	}
-	startTime := time.Now()
-	results := b.client.router.SubmitOnce(b.client.lifetime, b.group, writes)
-	runCallbacks(b.recordResults(current, results, startTime))
-}
-
-// recordResults requeues the writes of a batch that need another attempt, and returns the finished ones.
-func (b *batcher) recordResults(current *batch, results []request.WriteResult, startTime time.Time) []*pendingWrite {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	now := time.Now()
-	b.batchesInFlight = slices.DeleteFunc(b.batchesInFlight, func(other *batch) bool { return other == current })
-	b.inFlightWriteCount -= len(current.writes)
-	b.window.removeBatch(current.size, startTime, now, results[0].Error.GetCode() != request.OutcomeUnknown)
-	finished := make([]*pendingWrite, 0, len(current.writes))
-	for _, queue := range b.getQueues() {
-		var retries []*pendingWrite
-		var retryErr *request.Error
-		for index, write := range current.writes {
-			if write.state == writeFinished || b.getQueue(write) != queue {
-				continue
-			}
-			err := results[index].Error
-			if err == nil {
-				queue.backoff = routing.Backoff{}
-				result := WriteResult{Duplicate: write.failures.IsDuplicate(results[index]), Expired: results[index].Expired}
-				queue.finishWrite(write, result, nil)
-				finished = append(finished, write)
-				continue
-			}
-			write.failures.RecordFailure(err)
-			write.state = writeQueued
-			if !err.Code.IsRetryable() {
-				queue.finishWrite(write, WriteResult{}, write.newFinalError(nil))
-				finished = append(finished, write)
-			} else {
-				finished = b.expireLocked(finished, write)
-				if write.state == writeQueued {
-					retries, retryErr = append(retries, write), err
-				}
-			}
-		}
-		if len(retries) > 0 {
-			if retryErr.Code == request.Overloaded {
-				// The group may refuse only these writes, so they must not precede the others in every batch.
-				queue.writes = append(queue.writes, retries...)
-			} else {
-				queue.writes = append(retries, queue.writes...)
-			}
-			// Batches that were in flight together count as one failure.
-			if !startTime.Before(queue.resumeTime) {
-				queue.resumeTime = now.Add(queue.backoff.RecordFailure(rpc.ToAPIError(retryErr)))
-			}
-		}
-	}
-	if len(b.starts.writes)+len(b.others.writes) > 0 {
-		b.wakeScheduler()
-	}
-	return finished
-}
-
-func runCallbacks(finished []*pendingWrite) {
-	for _, write := range finished {
-		write.callback(write.result, write.err)
-	}
-}
+func getLatestTime(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

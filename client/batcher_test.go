@@ -26,9 +26,9 @@ func TestLongSweepDoesNotDelayTheNext(t *testing.T) {
 		lifetime, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		ctx := slowContext{t.Context(), make(chan time.Time, 10_000)}
-		b := &batcher{client: &Client{lifetime: lifetime}, batchesInFlight: []*batch{{}}}
-		b.starts.addWrite(&pendingWrite{ctx: ctx, callback: func(WriteResult, error) {}})
-		b.starts.resumeTime = time.Now().Add(time.Hour)
+		b := &batcher{client: &Client{lifetime: lifetime}}
+		b.queues = []*scopeQueue{{writes: writeHeap{{ctx: ctx, batcher: b, callback: func(WriteResult, error) {}}}}}
+		b.classWindow.resumeTime = time.Now().Add(time.Hour)
 		go b.runScheduler()
 		time.Sleep(time.Minute)
 		first, second := <-ctx.sweepTimes, <-ctx.sweepTimes

@@ -59,7 +59,7 @@ type Client struct {
 	topology  *reprisev1.Topology
 	transport *rpc.Transport
 	router    *routing.Router
-	batchers  []*batcher // By group.
+	batchers  []groupBatchers // By group.
 
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
@@ -101,7 +101,7 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 	}
 	client.lifetime, client.endLifetime = context.WithCancelCause(context.Background())
 	for group := range client.topology.Groups {
-		client.batchers = append(client.batchers, startBatcher(client, group, settings))
+		client.batchers = append(client.batchers, startGroupBatchers(client, group, settings))
 	}
 	seedAddresses := slices.Clone(addresses)
 	client.goroutines.Go(func() { client.followTopology(seedAddresses) })

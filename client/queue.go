@@ -22,86 +22,70 @@ type pendingWrite struct {
 	request.Write
 	ctx      context.Context
 	callback Callback
-	group    int
+	batcher  *batcher
 	size     int
 
 	// The remaining fields are guarded by the batcher's mutex. Whoever sets state to
 	// writeFinished sets result and err, which never change afterwards, and runs the callback.
-	failures routing.WriteFailures
-	state    writeState
-	result   WriteResult
-	err      error
+	sequence  uint64
+	retryTime time.Time
+	failures  routing.WriteFailures
+	state     writeState
+	result    WriteResult
+	err       error
 }
 
 // newFinalError returns the error of a write that gets no further attempt. cause, unless nil, ended the retries.
 func (w *pendingWrite) newFinalError(cause error) error {
-	return newError(rpc.ToAPIError(w.failures.GetFinalError(w.Kind, w.group)), cause)
+	return newError(rpc.ToAPIError(w.failures.GetFinalError(w.Kind, w.batcher.group)), cause)
 }
 
-// writeQueue holds the writes of one priority for one group. The batcher's mutex guards it.
-type writeQueue struct {
-	// writes await an attempt, oldest first. Finished ones stay until the next batch or sweep.
-	writes []*pendingWrite
-	// pendingCount and pendingBytes cover the unfinished writes, queued or in flight.
-	pendingCount, pendingBytes int
-	// capacityFreed, if not nil, is closed when a write finishes.
-	capacityFreed chan struct{}
-
-	backoff routing.Backoff
-	// resumeTime is when the queue may be sent again after a failed attempt.
-	resumeTime time.Time
+// scopeKey identifies a queue of a batcher. name is set for request.ScopeProgram and request.ScopeWrite.
+type scopeKey struct {
+	scope            request.Scope
+	name             string
+	destinationGroup int
 }
 
-// hasCapacity admits any write to an empty queue, so that no limit blocks a write forever.
-func (q *writeQueue) hasCapacity(write *pendingWrite, settings config) bool {
-	return q.pendingCount == 0 || q.pendingCount < settings.maxPendingWrites && q.pendingBytes+write.size <= settings.maxPendingBytes
-}
-
-func (q *writeQueue) addWrite(write *pendingWrite) {
-	q.writes = append(q.writes, write)
-	q.pendingCount++
-	q.pendingBytes += write.size
-}
-
-func (q *writeQueue) finishWrite(write *pendingWrite, result WriteResult, err error) {
-	write.state, write.result, write.err = writeFinished, result, err
-	q.pendingCount--
-	q.pendingBytes -= write.size
-	if q.capacityFreed != nil {
-		close(q.capacityFreed)
-		q.capacityFreed = nil
+// getRefusalKey returns the queue of a write that was refused with err, whose scope is not the class.
+func getRefusalKey(write *pendingWrite, err *request.Error) scopeKey {
+	if err.Scope == request.ScopeDestination {
+		return scopeKey{scope: err.Scope, destinationGroup: err.DestinationGroup}
 	}
+	return scopeKey{scope: err.Scope, name: write.Name}
 }
 
-// moveToBatch moves the oldest writes to target until it holds maxCount writes or maxBytes bytes. An empty target
-// takes a write of any size.
-func (q *writeQueue) moveToBatch(target *batch, maxCount, maxBytes int) {
-	takenCount := 0
-	for _, write := range q.writes {
-		// A write whose context has ended is not sent, so it stays refused.
-		if write.state == writeQueued && write.ctx.Err() != nil {
-			target.expired = append(target.expired, write)
-		} else if write.state == writeQueued {
-			if len(target.writes) >= maxCount || len(target.writes) > 0 && target.size+write.size > maxBytes {
-				break
-			}
-			write.state = writeInFlight
-			target.writes, target.size = append(target.writes, write), target.size+write.size
-		}
-		takenCount++
-	}
-	clear(q.writes[:takenCount])
-	if takenCount == len(q.writes) {
-		q.writes = q.writes[:0]
-	} else {
-		q.writes = q.writes[takenCount:]
-	}
+// scopeQueue holds the writes of one scope, which share batches. The batcher's mutex guards it.
+type scopeQueue struct {
+	key scopeKey
+	// writes await an attempt. Finished ones stay until the next batch or sweep.
+	writes          writeHeap
+	window          refusalWindow
+	batchesInFlight []*batch
+	lastSendTime    time.Time
+}
+
+// writeHeap implements heap.Interface, with the lowest sequence number first.
+type writeHeap []*pendingWrite
+
+func (h writeHeap) Len() int           { return len(h) }
+func (h writeHeap) Less(a, b int) bool { return h[a].sequence < h[b].sequence }
+func (h writeHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
+func (h *writeHeap) Push(write any)    { *h = append(*h, write.(*pendingWrite)) }
+
+func (h *writeHeap) Pop() any {
+	last := len(*h) - 1
+	write := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return write
 }
 
 // batch is the writes of one Submit call.
 type batch struct {
-	writes []*pendingWrite
-	size   int
-	// expired are the writes that were left out because their context had ended.
-	expired []*pendingWrite
+	queue    *scopeQueue
+	writes   []*pendingWrite
+	size     int
+	sendTime time.Time
+	// queueRound and classRound are the rounds of the two windows at sendTime.
+	queueRound, classRound int
 }

@@ -132,9 +132,9 @@ func (c *Client) enqueueWrite(write *pendingWrite, callback Callback) error {
 	if err := validation.CheckWrite(&write.Write); err != nil {
 		return newError(err, nil)
 	}
-	write.group = routing.GetGroup(&write.Write, len(c.batchers))
+	write.batcher = c.batchers[routing.GetGroup(&write.Write, len(c.batchers))].selectBatcher(write)
 	write.size, write.callback = rpc.GetWriteSize(&write.Write), callback
-	return c.batchers[write.group].selectBatcher(write).enqueueWrite(write)
+	return write.batcher.enqueueWrite(write)
 }
 
 func (c *Client) performWrite(write *pendingWrite, encodingErr error) (WriteResult, error) {
@@ -148,7 +148,7 @@ func (c *Client) performWrite(write *pendingWrite, encodingErr error) (WriteResu
 	select {
 	case <-finished:
 	case <-write.ctx.Done():
-		c.batchers[write.group].selectBatcher(write).abandonWrite(write)
+		write.batcher.abandonWrite(write)
 	}
 	return write.result, write.err
 }

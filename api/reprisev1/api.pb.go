@@ -420,8 +420,10 @@ type Error struct {
 	Scope *OverloadScope `protobuf:"varint,8,opt,name=scope,proto3,enum=reprise.v1.OverloadScope,oneof" json:"scope,omitempty"`
 	// With OVERLOAD_SCOPE_DESTINATION.
 	DestinationGroup *uint32 `protobuf:"varint,9,opt,name=destination_group,json=destinationGroup,proto3,oneof" json:"destination_group,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With scope, unless the caller has disabled forwarding: the group that has refused the write.
+	RefusingGroup *uint32 `protobuf:"varint,10,opt,name=refusing_group,json=refusingGroup,proto3,oneof" json:"refusing_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -513,6 +515,13 @@ func (x *Error) GetScope() OverloadScope {
 func (x *Error) GetDestinationGroup() uint32 {
 	if x != nil && x.DestinationGroup != nil {
 		return *x.DestinationGroup
+	}
+	return 0
+}
+
+func (x *Error) GetRefusingGroup() uint32 {
+	if x != nil && x.RefusingGroup != nil {
+		return *x.RefusingGroup
 	}
 	return 0
 }
@@ -3265,7 +3274,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04cbor\x18\x01 \x01(\fR\x04cbor\x127\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x1b.reprise.v1.PayloadEncodingR\bencoding\x12\x12\n" +
-	"\x04json\x18\x03 \x01(\fR\x04json\"\x9d\x04\n" +
+	"\x04json\x18\x03 \x01(\fR\x04json\"\xdc\x04\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.reprise.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3276,14 +3285,17 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x12began_cancellation\x18\x06 \x01(\bH\x03R\x11beganCancellation\x88\x01\x01\x12)\n" +
 	"\x0eretry_after_ms\x18\a \x01(\rH\x04R\fretryAfterMs\x88\x01\x01\x124\n" +
 	"\x05scope\x18\b \x01(\x0e2\x19.reprise.v1.OverloadScopeH\x05R\x05scope\x88\x01\x01\x120\n" +
-	"\x11destination_group\x18\t \x01(\rH\x06R\x10destinationGroup\x88\x01\x01B\x0e\n" +
+	"\x11destination_group\x18\t \x01(\rH\x06R\x10destinationGroup\x88\x01\x01\x12*\n" +
+	"\x0erefusing_group\x18\n" +
+	" \x01(\rH\aR\rrefusingGroup\x88\x01\x01B\x0e\n" +
 	"\f_leader_slotB\x0f\n" +
 	"\r_caused_abortB\x17\n" +
 	"\x15_cancellation_pendingB\x15\n" +
 	"\x13_began_cancellationB\x11\n" +
 	"\x0f_retry_after_msB\b\n" +
 	"\x06_scopeB\x14\n" +
-	"\x12_destination_group\"\x84\x01\n" +
+	"\x12_destination_groupB\x11\n" +
+	"\x0f_refusing_group\"\x84\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12)\n" +

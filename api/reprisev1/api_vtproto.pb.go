@@ -101,6 +101,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusingGroup != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RefusingGroup))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.DestinationGroup != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DestinationGroup))
 		i--
@@ -2770,6 +2775,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.DestinationGroup != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DestinationGroup))
 	}
+	if m.RefusingGroup != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RefusingGroup))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4154,6 +4162,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DestinationGroup = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusingGroup", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusingGroup = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10908,6 +10936,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DestinationGroup = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusingGroup", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusingGroup = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

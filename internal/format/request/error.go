@@ -71,6 +71,8 @@ type Error struct {
 	Scope Scope
 	// DestinationGroup, with ScopeDestination, is the congested group.
 	DestinationGroup int
+	// RefusingGroup is set by a forwarding node, unless Scope is ScopeWrite.
+	RefusingGroup *uint32
 }
 
 // NewError returns an Error with the given code and a formatted message.

@@ -29,7 +29,7 @@ type Backoff struct {
 	failureCount int
 }
 
-// RecordFailure returns the delay before the retry of an attempt that failed with err.
+// RecordFailure returns the delay before the retry of an attempt that failed with err, at least its RetryAfterMs.
 func (b *Backoff) RecordFailure(err *reprisev1.Error) time.Duration {
 	b.failureCount++
 	if b.failureCount <= immediateRetryCount && err.Code != rpc.Overloaded {
@@ -37,7 +37,8 @@ func (b *Backoff) RecordFailure(err *reprisev1.Error) time.Duration {
 	}
 	exponent := min(max(b.failureCount-immediateRetryCount-1, 0), 16)
 	delay := min(minRetryDelay<<exponent, maxRetryDelay)
-	return delay/2 + rand.N(delay/2)
+	retryAfter := time.Duration(err.GetRetryAfterMs()) * time.Millisecond
+	return max(delay/2+rand.N(delay/2), retryAfter+rand.N(retryAfter/2+1))
 }
 
 // Wait records the failure err and sleeps until the retry is due. It returns false if ctx ends first.

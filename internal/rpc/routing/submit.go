@@ -77,6 +77,7 @@ func (r *Router) submitWithRetries(
 	ctx context.Context, batch *groupBatch, writes []request.Write, results []request.WriteResult,
 ) {
 	// A leader refuses a cancellation that has to wait, so that it does not delay its batch. A single one delays nothing.
+	// A refusal of a wider scope is about load, and only the client retries it.
 	retriesOverload := len(writes) == 1 && writes[0].Kind.IsAbort()
 	submitPending := func(ctx context.Context, node Node, _ *attempt) (retryErr error) {
 		attemptResults, err := node.SubmitWrites(ctx, batch.selectPending(writes))
@@ -92,7 +93,7 @@ func (r *Router) submitWithRetries(
 			result := attemptResults[pendingIndex]
 			if result.Error != nil {
 				write.failures.RecordFailure(result.Error)
-				if routingErr := getRoutingError(result.Error); r.shouldRetry(routingErr.Code, retriesOverload) {
+				if routingErr := getRoutingError(result.Error); r.shouldRetry(routingErr.Code, retriesOverload && routingErr.Scope == request.ScopeWrite) {
 					remaining, retryErr = append(remaining, write), routingErr
 					continue
 				}
@@ -141,7 +142,12 @@ func (r *Router) newFailure(
 	if r.config.LocalOnly && lastErr.GetCode().IsRefusal() && !failures.mayHaveApplied {
 		return request.WriteResult{Error: lastErr}
 	}
-	return request.WriteResult{Error: failures.GetFinalError(kind, group)}
+	err := failures.GetFinalError(kind, group)
+	if err.Scope != request.ScopeWrite {
+		err = new(*err)
+		err.RefusingGroup = new(uint32(group))
+	}
+	return request.WriteResult{Error: err}
 }
 
 // SubmitOnce makes one attempt to perform validated writes in group, and returns one result per write. The writes

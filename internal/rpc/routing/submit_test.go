@@ -94,3 +94,15 @@ func TestRetryOfCancellationThatCausedAbortIsNoDuplicate(t *testing.T) {
 		}
 	}
 }
+
+func TestForwardingRouterReturnsARefusalOfTheClassWithItsGroup(t *testing.T) {
+	refusal := request.NewOverloadError(request.ScopeClass, time.Second, "too many cancellations")
+	node, results := &scriptedNode{results: [][]request.WriteResult{{{Error: refusal}}}}, make([]request.WriteResult, 1)
+	runWithNode(t, node, func(t *testing.T, router *Router) {
+		router.config.RetryTimeout = time.Minute
+		router.Submit(t.Context(), []request.Write{{Kind: request.Cancellation, ID: "a"}}, results)
+	})
+	if err := results[0].Error; len(node.batches) != 1 || err.RetryAfter != time.Second || err.RefusingGroup == nil || refusal.RefusingGroup != nil {
+		t.Errorf("%d attempts give %+v, expected one attempt and a copy of the refusal with its group", len(node.batches), err)
+	}
+}

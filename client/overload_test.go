@@ -1,0 +1,159 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/node/server/servertest"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+const (
+	modelCapacity    = 10_000
+	modelMaxWait     = 50 * time.Millisecond
+	modelRoundTrip   = time.Millisecond
+	modelCommitDelay = 10 * time.Millisecond
+)
+
+// modelLeader serves modelCapacity starts per second in their order, and refuses those that would wait beyond modelMaxWait.
+type modelLeader struct {
+	scope request.Scope
+
+	mutex sync.Mutex
+	// idleTime is when the admitted starts will have been served.
+	idleTime                      time.Time
+	retryTimes                    map[string]time.Time
+	admittedIDs                   []string
+	refusalCount, earlyRetryCount int
+}
+
+func (m *modelLeader) submitStarts(_ context.Context, batch *reprisev1.SubmitRequest, _ applyFunc) (*reprisev1.SubmitResponse, error) {
+	m.mutex.Lock()
+	response, now, delay := new(reprisev1.SubmitResponse), time.Now(), modelRoundTrip
+	for _, start := range batch.Starts {
+		if now.Before(m.retryTimes[start.Id]) {
+			m.earlyRetryCount++
+		}
+		result, wait := new(reprisev1.WriteResult), max(m.idleTime.Sub(now), 0)
+		if wait > modelMaxWait {
+			m.refusalCount++
+			m.retryTimes[start.Id] = now.Add(wait / 4)
+			result.Error = rpc.ToAPIError(request.NewOverloadError(m.scope, wait/4, "the expected wait is too long"))
+		} else {
+			m.admittedIDs = append(m.admittedIDs, start.Id)
+			m.idleTime, delay = now.Add(wait+time.Second/modelCapacity), modelRoundTrip+wait+modelCommitDelay
+		}
+		response.Starts = append(response.Starts, result)
+	}
+	m.mutex.Unlock()
+	time.Sleep(delay)
+	return response, nil
+}
+
+func TestOverloadKeepsGoodputAndOrder(t *testing.T) {
+	const offeredRate, writeCount = modelCapacity * 5 / 2, 10 * modelCapacity
+	for _, test := range []struct {
+		scope       request.Scope
+		clientCount int
+		// New writes do not know that they belong to the last two scopes, so most of them are refused once.
+		maxRefusalsPerWrite float64
+	}{
+		{request.ScopeClass, 1, 0.2}, {request.ScopeProgram, 1, 0.2}, {request.ScopeClass, 25, 1},
+		{request.ScopeDestination, 1, 1}, {request.ScopeWrite, 1, 1.5},
+	} {
+		t.Run(fmt.Sprintf("scope=%d/clients=%d", test.scope, test.clientCount), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster, handlersByAddress := newInMemoryCluster(t, 1)
+				leader := &modelLeader{scope: test.scope, retryTimes: map[string]time.Time{}}
+				cluster.Groups[0].SetSubmitHook(leader.submitStarts)
+				var connections []*client.Client
+				for range test.clientCount {
+					connections = append(connections, connectInMemory(t, handlersByAddress, cluster.Groups[0].Nodes[0].Address))
+				}
+				var unfinished sync.WaitGroup
+				unfinished.Add(writeCount)
+				startTime := time.Now()
+				for index := range writeCount {
+					time.Sleep(time.Until(startTime.Add((time.Duration(index) * time.Second / offeredRate).Truncate(time.Millisecond))))
+					testkit.RequireNoError(t, connections[index%test.clientCount].StartAsync(t.Context(), newStart(strconv.Itoa(index)),
+						func(client.WriteResult, error) { unfinished.Done() }))
+				}
+				unfinished.Wait()
+				goodput := float64(len(leader.admittedIDs)) / time.Since(startTime).Seconds() / modelCapacity
+				refusalsPerWrite, maxOvertakerCount := float64(leader.refusalCount)/writeCount, 0
+				for position, id := range leader.admittedIDs {
+					index, _ := strconv.Atoi(id)
+					maxOvertakerCount = max(maxOvertakerCount, position-index)
+				}
+				t.Logf("goodput %.3f, %.3f refusals per write, overtaken by up to %d", goodput, refusalsPerWrite, maxOvertakerCount)
+				if len(leader.admittedIDs) != writeCount || leader.earlyRetryCount > 0 {
+					t.Errorf("%d of %d starts were admitted, and %d retries were early", len(leader.admittedIDs), writeCount, leader.earlyRetryCount)
+				}
+				if goodput < 0.9 || refusalsPerWrite >= test.maxRefusalsPerWrite {
+					t.Errorf("expected a goodput of 0.9 and fewer than %v refusals per write", test.maxRefusalsPerWrite)
+				}
+				if test.maxRefusalsPerWrite < 1 && maxOvertakerCount > modelCapacity/4 {
+					t.Errorf("expected no start to be overtaken by more than those of 250 ms")
+				}
+			})
+		})
+	}
+}
+
+func TestRefusedScopeDelaysNoOtherWrite(t *testing.T) {
+	for _, scope := range []request.Scope{request.ScopeWrite, request.ScopeClass, request.ScopeProgram, request.ScopeDestination} {
+		t.Run(fmt.Sprint("scope=", scope), func(t *testing.T) {
+			runInVirtualTime(t, 1, func(t *testing.T, cluster *servertest.Cluster, connection *client.Client) {
+				var refusalCount atomic.Int64
+				cluster.Groups[0].SetSubmitHook(func(_ context.Context, batch *reprisev1.SubmitRequest, _ applyFunc) (*reprisev1.SubmitResponse, error) {
+					writes := rpc.FromSubmitRequest(batch)
+					results := make([]request.WriteResult, len(writes))
+					for index, write := range writes {
+						if strings.HasPrefix(write.ID, "refused") {
+							refusalCount.Add(1)
+							results[index].Error = request.NewOverloadError(scope, time.Second, "congested")
+						}
+					}
+					return rpc.ToSubmitResponse(writes, results), nil
+				})
+				const refusedCount = 5000
+				for index := range refusedCount {
+					enqueueStart(t, t.Context(), connection, newStart(fmt.Sprint("refused-", index)))
+				}
+				if scope != request.ScopeClass {
+					go connection.Send(t.Context(), client.Message{ID: "refused", Name: "congested"})
+				}
+				time.Sleep(10 * time.Second)
+				if count := refusalCount.Load(); count > 3*refusedCount {
+					t.Errorf("%d writes were refused %d times", refusedCount, count)
+				}
+				requireSuccess := func(_ client.WriteResult, err error) { t.Helper(); testkit.RequireNoError(t, err) }
+				ctx := newTimeoutContext(t, routing.MaxBatchDelay)
+				requireSuccess(connection.Send(ctx, client.Message{ID: "m", Name: "proofs"}))
+				requireSuccess(connection.Cancel(ctx, "c"))
+				if scope != request.ScopeClass {
+					requireSuccess(connection.Start(ctx, client.StartRequest{ID: "c", Program: "other"}))
+				}
+				_, err := connection.Start(ctx, newStart("same-program"))
+				if scope == request.ScopeClass || scope == request.ScopeProgram {
+					requireError(t, err, client.ErrOverloaded, "congested")
+				} else {
+					testkit.RequireNoError(t, err)
+				}
+			})
+		})
+	}
+}

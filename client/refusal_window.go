@@ -1,0 +1,77 @@
+package client
+
+import (
+	"math"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+)
+
+// journal/client-windows.md explains these values.
+const (
+	minWindowSize = 4
+	// minRotationSize is the minimum for request.ScopeWrite. Each of those writes has to be tried in turn.
+	minRotationSize = 256
+	// windowIncrement is the growth in a round trip without a refusal.
+	windowIncrement = 128
+	// maxGrowthRatio keeps the small windows of many clients from overshooting together.
+	maxGrowthRatio = 0.5
+	// batchesPerWindow keeps the group busy. A batch is answered as a whole, so a single one would leave gaps.
+	batchesPerWindow = 4
+)
+
+// refusalWindow limits the writes in flight in one scope, from a refusal until the scope has no backlog. The Python and
+// TypeScript clients have the same rule.
+type refusalWindow struct {
+	// size is 0 while there is no limit.
+	size float64
+	// refusal is the latest failure, if that was a refusal and the limit is still in effect.
+	refusal       *request.Error
+	inFlightCount int
+	// resumeTime is the end of the pause after a failed attempt.
+	resumeTime time.Time
+	// round counts the failures that were the first of their round trip.
+	round   int
+	backoff routing.Backoff
+}
+
+func (w *refusalWindow) getFreeCount() int {
+	if w.size == 0 {
+		return math.MaxInt
+	}
+	return int(w.size) - w.inFlightCount
+}
+
+func (w *refusalWindow) getMaxBatchSize() int {
+	if w.size == 0 {
+		return maxBatchSize
+	}
+	return min(int(w.size)/batchesPerWindow, maxBatchSize)
+}
+
+func (w *refusalWindow) recordAcceptance(writeCount int, hasBacklog bool) {
+	w.backoff = routing.Backoff{}
+	if hasBacklog && w.size > 0 {
+		w.size += float64(writeCount) * min(maxGrowthRatio, windowIncrement/w.size)
+	} else {
+		w.size, w.refusal = 0, nil
+	}
+}
+
+// recordFailure pauses the scope, and halves its window if err is a refusal. The failed batch left in round, and must
+// still count as in flight. Batches that were in flight together count once.
+func (w *refusalWindow) recordFailure(err *request.Error, round int, now time.Time) {
+	if round != w.round {
+		return
+	}
+	w.round++
+	w.resumeTime, w.refusal = now.Add(w.backoff.RecordFailure(rpc.ToAPIError(err))), nil
+	if err.Code == request.Overloaded {
+		w.size, w.refusal = max(float64(w.inFlightCount+min(w.getFreeCount(), 0))/2, minWindowSize), err
+		if err.Scope == request.ScopeWrite {
+			w.size = max(w.size, minRotationSize)
+		}
+	}
+}
