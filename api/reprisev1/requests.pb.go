@@ -129,8 +129,12 @@ type UnresolvedRequest struct {
 	// The header Idempotency-Key.
 	Key      string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Endpoint string `protobuf:"bytes,4,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	// The JSON request body.
+	// The request body as JSON: a string for a form, and null if there is none.
 	Body []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	// What the program has chosen; empty for a plain POST. path has the escaped path and query that follow the endpoint's URL.
+	Method  string            `protobuf:"bytes,13,opt,name=method,proto3" json:"method,omitempty"`
+	Path    string            `protobuf:"bytes,14,opt,name=path,proto3" json:"path,omitempty"`
+	Headers map[string]string `protobuf:"bytes,15,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// No further attempt starts. cause says why.
 	IsHeld     bool   `protobuf:"varint,6,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	Cause      string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
@@ -208,6 +212,27 @@ func (x *UnresolvedRequest) GetEndpoint() string {
 func (x *UnresolvedRequest) GetBody() []byte {
 	if x != nil {
 		return x.Body
+	}
+	return nil
+}
+
+func (x *UnresolvedRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *UnresolvedRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *UnresolvedRequest) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
 	}
 	return nil
 }
@@ -323,7 +348,9 @@ type Resolution struct {
 	// The body that the service has answered. For "reply" it is JSON, or empty for the reply type struct{}.
 	Reply []byte `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
 	// Zero, 2xx for "reply", or a final 4xx for "reply" or "failed".
-	HttpStatus    uint32 `protobuf:"varint,5,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
+	HttpStatus uint32 `protobuf:"varint,5,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
+	// The headers of the reply, for a program that reads them.
+	Headers       map[string]string `protobuf:"bytes,6,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +418,13 @@ func (x *Resolution) GetHttpStatus() uint32 {
 		return x.HttpStatus
 	}
 	return 0
+}
+
+func (x *Resolution) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
 }
 
 type ResolveRequestsResponse struct {
@@ -493,13 +527,16 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"s\n" +
 	"\x1eListUnresolvedRequestsResponse\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.reprise.v1.UnresolvedRequestR\brequests\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\x88\x03\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xb6\x04\n" +
 	"\x11UnresolvedRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x1a\n" +
 	"\bendpoint\x18\x04 \x01(\tR\bendpoint\x12\x12\n" +
-	"\x04body\x18\x05 \x01(\fR\x04body\x12\x17\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\x12\x16\n" +
+	"\x06method\x18\r \x01(\tR\x06method\x12\x12\n" +
+	"\x04path\x18\x0e \x01(\tR\x04path\x12D\n" +
+	"\aheaders\x18\x0f \x03(\v2*.reprise.v1.UnresolvedRequest.HeadersEntryR\aheaders\x12\x17\n" +
 	"\ais_held\x18\x06 \x01(\bR\x06isHeld\x12\x14\n" +
 	"\x05cause\x18\a \x01(\tR\x05cause\x12 \n" +
 	"\fis_in_flight\x18\b \x01(\bR\n" +
@@ -508,10 +545,13 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x16first_send_time_micros\x18\n" +
 	" \x01(\x03R\x13firstSendTimeMicros\x12\x1e\n" +
 	"\vis_in_doubt\x18\v \x01(\bR\tisInDoubt\x12\x1e\n" +
-	"\vhas_held_id\x18\f \x01(\bR\thasHeldId\"k\n" +
+	"\vhas_held_id\x18\f \x01(\bR\thasHeldId\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
 	"\x16ResolveRequestsRequest\x128\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x16.reprise.v1.ResolutionR\vresolutions\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\x04R\x06callId\"\x94\x01\n" +
+	"\acall_id\x18\x02 \x01(\x04R\x06callId\"\x8f\x02\n" +
 	"\n" +
 	"Resolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x10\n" +
@@ -519,7 +559,11 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x14\n" +
 	"\x05reply\x18\x04 \x01(\fR\x05reply\x12\x1f\n" +
 	"\vhttp_status\x18\x05 \x01(\rR\n" +
-	"httpStatus\"Q\n" +
+	"httpStatus\x12=\n" +
+	"\aheaders\x18\x06 \x03(\v2#.reprise.v1.Resolution.HeadersEntryR\aheaders\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Q\n" +
 	"\x17ResolveRequestsResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.reprise.v1.ResolutionResultR\aresults\";\n" +
 	"\x10ResolutionResult\x12'\n" +
@@ -540,7 +584,7 @@ func file_reprise_v1_requests_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_requests_proto_rawDescData
 }
 
-var file_reprise_v1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_reprise_v1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_reprise_v1_requests_proto_goTypes = []any{
 	(*ListUnresolvedRequestsRequest)(nil),  // 0: reprise.v1.ListUnresolvedRequestsRequest
 	(*ListUnresolvedRequestsResponse)(nil), // 1: reprise.v1.ListUnresolvedRequestsResponse
@@ -549,22 +593,26 @@ var file_reprise_v1_requests_proto_goTypes = []any{
 	(*Resolution)(nil),                     // 4: reprise.v1.Resolution
 	(*ResolveRequestsResponse)(nil),        // 5: reprise.v1.ResolveRequestsResponse
 	(*ResolutionResult)(nil),               // 6: reprise.v1.ResolutionResult
-	(*Error)(nil),                          // 7: reprise.v1.Error
+	nil,                                    // 7: reprise.v1.UnresolvedRequest.HeadersEntry
+	nil,                                    // 8: reprise.v1.Resolution.HeadersEntry
+	(*Error)(nil),                          // 9: reprise.v1.Error
 }
 var file_reprise_v1_requests_proto_depIdxs = []int32{
 	2, // 0: reprise.v1.ListUnresolvedRequestsResponse.requests:type_name -> reprise.v1.UnresolvedRequest
-	4, // 1: reprise.v1.ResolveRequestsRequest.resolutions:type_name -> reprise.v1.Resolution
-	6, // 2: reprise.v1.ResolveRequestsResponse.results:type_name -> reprise.v1.ResolutionResult
-	7, // 3: reprise.v1.ResolutionResult.error:type_name -> reprise.v1.Error
-	0, // 4: reprise.v1.RequestService.ListUnresolvedRequests:input_type -> reprise.v1.ListUnresolvedRequestsRequest
-	3, // 5: reprise.v1.RequestService.ResolveRequests:input_type -> reprise.v1.ResolveRequestsRequest
-	1, // 6: reprise.v1.RequestService.ListUnresolvedRequests:output_type -> reprise.v1.ListUnresolvedRequestsResponse
-	5, // 7: reprise.v1.RequestService.ResolveRequests:output_type -> reprise.v1.ResolveRequestsResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 1: reprise.v1.UnresolvedRequest.headers:type_name -> reprise.v1.UnresolvedRequest.HeadersEntry
+	4, // 2: reprise.v1.ResolveRequestsRequest.resolutions:type_name -> reprise.v1.Resolution
+	8, // 3: reprise.v1.Resolution.headers:type_name -> reprise.v1.Resolution.HeadersEntry
+	6, // 4: reprise.v1.ResolveRequestsResponse.results:type_name -> reprise.v1.ResolutionResult
+	9, // 5: reprise.v1.ResolutionResult.error:type_name -> reprise.v1.Error
+	0, // 6: reprise.v1.RequestService.ListUnresolvedRequests:input_type -> reprise.v1.ListUnresolvedRequestsRequest
+	3, // 7: reprise.v1.RequestService.ResolveRequests:input_type -> reprise.v1.ResolveRequestsRequest
+	1, // 8: reprise.v1.RequestService.ListUnresolvedRequests:output_type -> reprise.v1.ListUnresolvedRequestsResponse
+	5, // 9: reprise.v1.RequestService.ResolveRequests:output_type -> reprise.v1.ResolveRequestsResponse
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_requests_proto_init() }
@@ -579,7 +627,7 @@ func file_reprise_v1_requests_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_requests_proto_rawDesc), len(file_reprise_v1_requests_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,7 +15,7 @@ func exportConfiguration(configuration *enginepb.Configuration) *exportpb.Config
 			Name: endpoint.Name, Url: endpoint.Url, Idempotent: endpoint.Idempotent, ReadOnly: endpoint.ReadOnly,
 			PublicKeys: endpoint.PublicKeys, MaxConcurrency: endpoint.MaxConcurrency, Timeout: endpoint.Timeout,
 			KeyRetention: endpoint.KeyRetention, SecretNames: endpoint.SecretNames,
-			PublicHeaders: endpoint.PublicHeaders, SecretFingerprints: endpoint.SecretFingerprints,
+			PublicHeaders: endpoint.PublicHeaders, SecretFingerprints: endpoint.SecretFingerprints, MaxRequestsPerSecond: endpoint.MaxRequestsPerSecond,
 		})
 	}
 	return row
@@ -32,7 +32,7 @@ func exportFetchState(state *enginepb.FetchState) *exportpb.FetchState {
 		WasIdempotent: state.WasIdempotent, SendCallId: state.SendCallId, KeyHasDigest: state.KeyHasDigest,
 	}
 	if reply := state.UnverifiedReply; reply != nil {
-		row.UnverifiedReply = &exportpb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody}
+		row.UnverifiedReply = &exportpb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}
 	}
 	if hold := state.Hold; hold != nil {
 		row.Hold = &exportpb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}

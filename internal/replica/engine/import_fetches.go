@@ -15,7 +15,7 @@ func importConfiguration(row *exportpb.Configuration) *enginepb.Configuration {
 			Name: endpoint.Name, Url: endpoint.Url, Idempotent: endpoint.Idempotent, ReadOnly: endpoint.ReadOnly,
 			PublicKeys: endpoint.PublicKeys, MaxConcurrency: endpoint.MaxConcurrency, Timeout: endpoint.Timeout,
 			KeyRetention: endpoint.KeyRetention, SecretNames: endpoint.SecretNames,
-			PublicHeaders: endpoint.PublicHeaders, SecretFingerprints: endpoint.SecretFingerprints,
+			PublicHeaders: endpoint.PublicHeaders, SecretFingerprints: endpoint.SecretFingerprints, MaxRequestsPerSecond: endpoint.MaxRequestsPerSecond,
 		})
 	}
 	return configuration
@@ -33,7 +33,7 @@ func (s *State) importFetch(pending *enginepb.PendingOperation, row *exportpb.Pe
 		state.FirstSendTime = s.getSendTime() // Format version 2 has no trace of attempts to an idempotent endpoint.
 	}
 	if reply := row.Fetch.GetUnverifiedReply(); reply != nil {
-		state.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody}
+		state.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}
 	}
 	if fetch := row.Fetch; fetch != nil && fetch.MayBeProcessed != nil {
 		pending.Claimed, state.MayBeProcessed, state.HasFailed = row.IsClaimed, *fetch.MayBeProcessed, fetch.HasFailed

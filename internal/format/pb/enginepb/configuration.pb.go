@@ -172,16 +172,18 @@ type EndpointDeclaration struct {
 	Timeout        int64    `protobuf:"varint,7,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// How long the service remembers an idempotency key.
 	KeyRetention int64 `protobuf:"varint,8,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
-	// The canonical names of the headers that each node takes from its own file, and "?" if the URL has a query. Sorted.
+	// The canonical names of the headers that each node takes from its own file, and the names that package topology
+	// gives its other secrets. Sorted.
 	SecretNames []string `protobuf:"bytes,9,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
 	// Requests have no effect, and need no claim. It implies idempotent.
 	ReadOnly bool `protobuf:"varint,10,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Sorted lines of the form "Name: value".
 	PublicHeaders []string `protobuf:"bytes,11,rep,name=public_headers,json=publicHeaders,proto3" json:"public_headers,omitempty"`
 	// The values of topology.Fingerprint with which a node may send. Sorted.
-	SecretFingerprints []uint32 `protobuf:"fixed32,12,rep,packed,name=secret_fingerprints,json=secretFingerprints,proto3" json:"secret_fingerprints,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	SecretFingerprints   []uint32 `protobuf:"fixed32,12,rep,packed,name=secret_fingerprints,json=secretFingerprints,proto3" json:"secret_fingerprints,omitempty"`
+	MaxRequestsPerSecond float64  `protobuf:"fixed64,13,opt,name=max_requests_per_second,json=maxRequestsPerSecond,proto3" json:"max_requests_per_second,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *EndpointDeclaration) Reset() {
@@ -291,6 +293,13 @@ func (x *EndpointDeclaration) GetSecretFingerprints() []uint32 {
 	return nil
 }
 
+func (x *EndpointDeclaration) GetMaxRequestsPerSecond() float64 {
+	if x != nil {
+		return x.MaxRequestsPerSecond
+	}
+	return 0
+}
+
 var File_reprise_engine_v1_configuration_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
@@ -307,7 +316,7 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId\"\x82\x03\n" +
+	" \x01(\tR\tclusterId\"\xb9\x03\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +
@@ -323,7 +332,8 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\tread_only\x18\n" +
 	" \x01(\bR\breadOnly\x12%\n" +
 	"\x0epublic_headers\x18\v \x03(\tR\rpublicHeaders\x12/\n" +
-	"\x13secret_fingerprints\x18\f \x03(\aR\x12secretFingerprintsJ\x04\b\x06\x10\aB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x13secret_fingerprints\x18\f \x03(\aR\x12secretFingerprints\x125\n" +
+	"\x17max_requests_per_second\x18\r \x01(\x01R\x14maxRequestsPerSecondJ\x04\b\x06\x10\aB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_configuration_proto_rawDescOnce sync.Once

@@ -242,7 +242,9 @@ type UnverifiedReply struct {
 	Body       []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
 	Signature  []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Like Choice.signed_body.
-	SignedBody    []byte `protobuf:"bytes,4,opt,name=signed_body,json=signedBody,proto3" json:"signed_body,omitempty"`
+	SignedBody []byte `protobuf:"bytes,4,opt,name=signed_body,json=signedBody,proto3" json:"signed_body,omitempty"`
+	// The headers that the request selects, as lines of the form "Name: value".
+	Headers       []string `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *UnverifiedReply) GetSignature() []byte {
 func (x *UnverifiedReply) GetSignedBody() []byte {
 	if x != nil {
 		return x.SignedBody
+	}
+	return nil
+}
+
+func (x *UnverifiedReply) GetHeaders() []string {
+	if x != nil {
+		return x.Headers
 	}
 	return nil
 }
@@ -467,7 +476,9 @@ type FetchResolution struct {
 	// The authenticated subject, or empty in a cluster without credentials.
 	Operator string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
 	// It is the same in each repetition of a call, and not zero.
-	CallId        uint64 `protobuf:"fixed64,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId uint64 `protobuf:"fixed64,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// The headers of reply, as lines of the form "Name: value".
+	Headers       []string `protobuf:"bytes,8,rep,name=headers,proto3" json:"headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +562,13 @@ func (x *FetchResolution) GetCallId() uint64 {
 	return 0
 }
 
+func (x *FetchResolution) GetHeaders() []string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
@@ -577,14 +595,15 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"sendCallId\x12(\n" +
 	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12$\n" +
 	"\x0ekey_has_digest\x18\x0f \x01(\bR\fkeyHasDigestB\x10\n" +
-	"\x0e_decodes_reply\"\x85\x01\n" +
+	"\x0e_decodes_reply\"\x9f\x01\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vsigned_body\x18\x04 \x01(\fR\n" +
-	"signedBody\"\xeb\x01\n" +
+	"signedBody\x12\x18\n" +
+	"\aheaders\x18\x05 \x03(\tR\aheaders\"\xeb\x01\n" +
 	"\vFetchUpdate\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12M\n" +
@@ -597,7 +616,7 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"httpStatus\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12&\n" +
 	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\x12%\n" +
-	"\x0edeadline_delay\x18\x04 \x01(\x03R\rdeadlineDelay\"\x8a\x02\n" +
+	"\x0edeadline_delay\x18\x04 \x01(\x03R\rdeadlineDelay\"\xa4\x02\n" +
 	"\x0fFetchResolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12;\n" +
@@ -606,7 +625,8 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\vhttp_status\x18\x06 \x01(\rR\n" +
 	"httpStatus\x12\x1a\n" +
 	"\boperator\x18\x05 \x01(\tR\boperator\x12\x17\n" +
-	"\acall_id\x18\a \x01(\x06R\x06callId*\xa9\x01\n" +
+	"\acall_id\x18\a \x01(\x06R\x06callId\x12\x18\n" +
+	"\aheaders\x18\b \x03(\tR\aheaders*\xa9\x01\n" +
 	"\x10ResolutionAction\x12!\n" +
 	"\x1dRESOLUTION_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RESOLUTION_ACTION_REPLY\x10\x01\x12\x1a\n" +

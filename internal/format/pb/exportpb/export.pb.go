@@ -756,11 +756,12 @@ type Endpoint struct {
 	KeyRetention   int64                  `protobuf:"varint,7,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
 	SecretNames    []string               `protobuf:"bytes,8,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
 	// From the topology of the leader that has sealed the group. False in a backup.
-	ReadOnly           bool     `protobuf:"varint,9,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	PublicHeaders      []string `protobuf:"bytes,100,rep,name=public_headers,json=publicHeaders,proto3" json:"public_headers,omitempty"`
-	SecretFingerprints []uint32 `protobuf:"fixed32,101,rep,packed,name=secret_fingerprints,json=secretFingerprints,proto3" json:"secret_fingerprints,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	ReadOnly             bool     `protobuf:"varint,9,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	PublicHeaders        []string `protobuf:"bytes,100,rep,name=public_headers,json=publicHeaders,proto3" json:"public_headers,omitempty"`
+	SecretFingerprints   []uint32 `protobuf:"fixed32,101,rep,packed,name=secret_fingerprints,json=secretFingerprints,proto3" json:"secret_fingerprints,omitempty"`
+	MaxRequestsPerSecond float64  `protobuf:"fixed64,102,opt,name=max_requests_per_second,json=maxRequestsPerSecond,proto3" json:"max_requests_per_second,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Endpoint) Reset() {
@@ -868,6 +869,13 @@ func (x *Endpoint) GetSecretFingerprints() []uint32 {
 		return x.SecretFingerprints
 	}
 	return nil
+}
+
+func (x *Endpoint) GetMaxRequestsPerSecond() float64 {
+	if x != nil {
+		return x.MaxRequestsPerSecond
+	}
+	return 0
 }
 
 type Restoration struct {
@@ -2065,6 +2073,7 @@ type UnverifiedReply struct {
 	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
 	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	SignedBody    []byte                 `protobuf:"bytes,100,opt,name=signed_body,json=signedBody,proto3" json:"signed_body,omitempty"`
+	Headers       []string               `protobuf:"bytes,101,rep,name=headers,proto3" json:"headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2123,6 +2132,13 @@ func (x *UnverifiedReply) GetSignature() []byte {
 func (x *UnverifiedReply) GetSignedBody() []byte {
 	if x != nil {
 		return x.SignedBody
+	}
+	return nil
+}
+
+func (x *UnverifiedReply) GetHeaders() []string {
+	if x != nil {
+		return x.Headers
 	}
 	return nil
 }
@@ -3190,7 +3206,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +
 	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18d \x01(\tR\tclusterId\"\xf1\x02\n" +
+	"cluster_id\x18d \x01(\tR\tclusterId\"\xa8\x03\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +
@@ -3205,7 +3221,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\fsecret_names\x18\b \x03(\tR\vsecretNames\x12\x1b\n" +
 	"\tread_only\x18\t \x01(\bR\breadOnly\x12%\n" +
 	"\x0epublic_headers\x18d \x03(\tR\rpublicHeaders\x12/\n" +
-	"\x13secret_fingerprints\x18e \x03(\aR\x12secretFingerprints\"\xcb\x03\n" +
+	"\x13secret_fingerprints\x18e \x03(\aR\x12secretFingerprints\x125\n" +
+	"\x17max_requests_per_second\x18f \x01(\x01R\x14maxRequestsPerSecond\"\xcb\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -3344,14 +3361,15 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x04hold\x18i \x01(\v2\x1e.reprise.export.v1.RequestHoldR\x04hold\x12$\n" +
 	"\x0ekey_has_digest\x18j \x01(\bR\fkeyHasDigestB\x10\n" +
 	"\x0e_decodes_replyB\x13\n" +
-	"\x11_may_be_processed\"\x85\x01\n" +
+	"\x11_may_be_processed\"\x9f\x01\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vsigned_body\x18d \x01(\fR\n" +
-	"signedBody\"\xb2\x01\n" +
+	"signedBody\x12\x18\n" +
+	"\aheaders\x18e \x03(\tR\aheaders\"\xb2\x01\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x124\n" +

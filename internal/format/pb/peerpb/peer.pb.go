@@ -1302,8 +1302,9 @@ type AttemptReport struct {
 	Signature  []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	SignedBody []byte `protobuf:"bytes,7,opt,name=signed_body,json=signedBody,proto3" json:"signed_body,omitempty"`
 	// In nanoseconds.
-	RetryAfter    int64  `protobuf:"varint,8,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
-	Detail        string `protobuf:"bytes,9,opt,name=detail,proto3" json:"detail,omitempty"`
+	RetryAfter    int64    `protobuf:"varint,8,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	Detail        string   `protobuf:"bytes,9,opt,name=detail,proto3" json:"detail,omitempty"`
+	Headers       []string `protobuf:"bytes,10,rep,name=headers,proto3" json:"headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,6 +1400,13 @@ func (x *AttemptReport) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *AttemptReport) GetHeaders() []string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
 }
 
 var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
@@ -1534,7 +1542,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x1a\n" +
 	"\bclaimant\x18\x03 \x01(\x06R\bclaimant\x12\x1f\n" +
 	"\vclaim_count\x18\x04 \x01(\rR\n" +
-	"claimCount\"\xb3\x02\n" +
+	"claimCount\"\xcd\x02\n" +
 	"\rAttemptReport\x12;\n" +
 	"\aattempt\x18\x01 \x01(\v2!.reprise.peer.v1.AttemptReferenceR\aattempt\x12 \n" +
 	"\fis_in_flight\x18\x02 \x01(\bR\n" +
@@ -1548,7 +1556,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"signedBody\x12\x1f\n" +
 	"\vretry_after\x18\b \x01(\x03R\n" +
 	"retryAfter\x12\x16\n" +
-	"\x06detail\x18\t \x01(\tR\x06detailB=Z;github.com/gendry-freight/reprise/internal/format/pb/peerpbb\x06proto3"
+	"\x06detail\x18\t \x01(\tR\x06detail\x12\x18\n" +
+	"\aheaders\x18\n" +
+	" \x03(\tR\aheadersB=Z;github.com/gendry-freight/reprise/internal/format/pb/peerpbb\x06proto3"
 
 var (
 	file_reprise_peer_v1_peer_proto_rawDescOnce sync.Once

@@ -307,7 +307,7 @@ type Operation struct {
 	// For SELECT: a fixed end of the wait, or zero. If it precedes timeout, the Choice of the timeout has it as its number.
 	TimeoutTime int64  `protobuf:"varint,20,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
 	Endpoint    string `protobuf:"bytes,9,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	// The JSON request body of a FETCH.
+	// The request of a FETCH, as package httprequest encodes it.
 	Body []byte `protobuf:"bytes,10,opt,name=body,proto3" json:"body,omitempty"`
 	// Identifies a FETCH within its transaction independently of id, and so of the order of the choices. digest does not
 	// cover it. Zero if the executable's SDK predates Step.has_fetch_ids.
@@ -594,9 +594,10 @@ type Choice struct {
 	Value []byte `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
 	// SELECT on a topic: the publication's sequence. FETCH: the HTTP status. READ: the counter's value.
 	// NOW: the time since the Unix epoch.
-	Number     int64        `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
-	MessageId  string       `protobuf:"bytes,8,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
-	Sender     string       `protobuf:"bytes,9,opt,name=sender,proto3" json:"sender,omitempty"`
+	Number    int64  `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	MessageId string `protobuf:"bytes,8,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
+	Sender    string `protobuf:"bytes,9,opt,name=sender,proto3" json:"sender,omitempty"`
+	// FETCH: the reply headers that the request selects.
 	Attributes []*Attribute `protobuf:"bytes,10,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	Signature  []byte       `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
 	// FETCH: the bytes that signature covers, if value is their conversion to UTF-8.
