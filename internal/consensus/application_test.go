@@ -44,6 +44,8 @@ func (p *testProcess) Receive(from platform.NodeID, channel platform.Channel, pa
 	p.client.Receive(from, channel, payload)
 }
 
+func (p *testProcess) ReportUnreachable(peer platform.NodeID) { p.client.ReportUnreachable(peer) }
+
 func (p *testProcess) Flush() {
 	p.client.Flush()
 	status, reported := p.client.GetStatus(), p.reportedStatus
@@ -70,6 +72,9 @@ func (p *testProcess) Apply(index, term uint64, data []byte) {
 	}
 	p.state = testState{Index: index, Digest: xxh3.HashSeed(data, p.state.Digest^term)}
 	p.cluster.checkApplied(p.slot, p.state, term, data)
+	if delay := p.cluster.applyDelays[p.slot]; delay > 0 {
+		p.cluster.getMachine(p.slot).StallStage(platform.StageState, delay)
+	}
 }
 
 func (p *testProcess) ChangeRole() {

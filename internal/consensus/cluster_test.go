@@ -37,10 +37,10 @@ type testCluster struct {
 	world *simulation.World
 
 	// These fields configure the processes.
-	snapshotLogBytes       int64
-	tableBytes             int
-	cannotLead, cannotVote [platform.GroupSize]bool
-	loadDelays             [platform.GroupSize]time.Duration
+	snapshotLogBytes        int64
+	tableBytes              int
+	cannotLead, cannotVote  [platform.GroupSize]bool
+	loadDelays, applyDelays [platform.GroupSize]time.Duration
 	// loadErrors holds the result of each slot's next LoadSnapshot.
 	loadErrors [platform.GroupSize]error
 	// isDiskIntact, if not nil, names the nodes that must not find their disk empty or old.

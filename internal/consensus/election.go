@@ -13,7 +13,7 @@ const (
 	fallbackElectionTimeouts = 3
 	// abstentionTimeouts is the number of election timeouts for which a node cannot lead after StepDown.
 	abstentionTimeouts = 5
-	// maxBacklogBytes is the committed and unapplied log with which a node still campaigns or asks for
+	// maxBacklogBytes is the committed and unapplied log with which a node still can lead or asks for
 	// promotion. A leader serves nothing until it has applied its backlog.
 	maxBacklogBytes = 16 << 20
 	// maxBackoffDoublings limits the growth of a candidate's timeout.
@@ -27,8 +27,12 @@ type electionState struct {
 	leaderlessTicks int
 	// failureCount is the number of terms in which this node was candidate since it last knew a leader.
 	failureCount int
-	// isExpedited means that the first election was brought forward, or that a leader has been known.
+	// isExpedited means that the first election was brought forward.
 	isExpedited bool
+	// hasKnownLeader is false from the start of the process until its first leader.
+	hasKnownLeader bool
+	// failoverTerm is the term whose leader is unreachable, while this node waits for its turn to campaign.
+	failoverTerm uint64
 	// hasTimedOut means that Raft was stopped only to learn a commit index, after a whole election timeout.
 	hasTimedOut bool
 	// candidateNonce is that of the vote request that raft has handled last.
@@ -65,7 +69,7 @@ func (n *Node) restartElectionTimer() {
 		e.timeoutTicks = n.electionTicks + 1 + random.IntN(third)
 	}
 	if n.softState.Lead != raft.None {
-		e.leaderlessTicks, e.failureCount, e.isExpedited = 0, 0, true
+		e.leaderlessTicks, e.failureCount, e.hasKnownLeader = 0, 0, true
 	}
 }
 
@@ -78,17 +82,29 @@ func (n *Node) recordLeaderContact(term uint64) {
 // expediteFirstElection shortens the timeout of a group that has just started. It is called once no peer
 // is still verifying its disk: such a peer would have to rejoin under a new ID if it found a leader.
 func (n *Node) expediteFirstElection() {
-	if e := &n.election; !e.isExpedited && n.raft != nil && e.canLead {
+	if e := &n.election; !e.isExpedited && !e.hasKnownLeader && n.shouldCampaign() {
 		e.isExpedited = true
 		// The order differs by group, to spread the leaders of groups that share machines.
 		rank := (n.config.Self.Slot + platform.GroupSize - n.config.Self.Group%platform.GroupSize) % platform.GroupSize
+		if !e.canLead {
+			rank += platform.GroupSize
+		}
 		e.timeoutTicks = min(e.timeoutTicks, e.elapsedTicks+1+rank*heartbeatTicks)
 	}
 }
 
 // canCampaign reports whether the node may start an election at all.
 func (n *Node) canCampaign() bool {
-	return n.raft != nil && n.diskState == diskCurrent && n.writer.fault == "" && !n.hasBacklog() && !n.hasStalledStage()
+	return n.raft != nil && n.diskState == diskCurrent && n.writer.fault == "" && !n.hasStalledStage()
+}
+
+// shouldCampaign prefers the nodes that can lead. After a restart of the whole group, only the longest log may be able to
+// win. It then campaigns before its replay, replicates its tail, and hands over to the first peer that has applied that.
+func (n *Node) shouldCampaign() bool {
+	e := &n.election
+	isReplaying := !e.hasKnownLeader && n.canCampaign() && n.hasBacklog()
+	isFallbackCandidate := e.leaderlessTicks >= (1+fallbackElectionTimeouts)*n.electionTicks
+	return n.canCampaign() && n.membership.isVoter(n.identity.RaftId) && (e.canLead || isReplaying || isFallbackCandidate)
 }
 
 func (n *Node) hasBacklog() bool {
@@ -98,7 +114,7 @@ func (n *Node) hasBacklog() bool {
 // updateReadiness decides what the node's messages say about it.
 func (n *Node) updateReadiness() {
 	e := &n.election
-	isReady := n.canCampaign() && n.snapshots.incoming == nil && n.damageReason == ""
+	isReady := n.canCampaign() && !n.hasBacklog() && n.snapshots.incoming == nil && n.damageReason == ""
 	e.canLead = isReady && n.tickCount >= e.noCampaignUntilTick && n.readiness.canLead
 	// A report from before the installation of a snapshot describes another state.
 	e.requestsPromotion = isReady && n.identity.RaftId == n.membership.learnerIDs[n.config.Self.Slot] &&
@@ -131,11 +147,9 @@ func (n *Node) tickElection() {
 	if e.elapsedTicks < e.timeoutTicks {
 		return
 	}
-	isFallbackCandidate := e.leaderlessTicks >= (1+fallbackElectionTimeouts)*n.electionTicks
-	mayCampaign := n.canCampaign() && n.membership.isVoter(n.identity.RaftId) && (e.canLead || isFallbackCandidate)
 	n.callRaft(func(r *raft.RawNode) {
 		_ = r.ForgetLeader()
-		if mayCampaign {
+		if n.shouldCampaign() {
 			_ = r.Campaign()
 		}
 	})
@@ -155,8 +169,8 @@ func (n *Node) tickLeader() {
 	if e.isTransferring && n.tickCount == e.offerCompletionTick {
 		n.completeOffer()
 	}
-	// A backlog alone is no reason to transfer, because the followers have to apply the same entries.
-	if !e.canLead && n.tickCount >= e.nextTransferTick && (!n.hasBacklog() || n.hasStalledStage()) {
+	// A backlog of its own term is no reason to transfer, because the followers have to apply the same entries.
+	if !e.canLead && n.tickCount >= e.nextTransferTick && (!n.hasBacklog() || !n.isEstablishedLeader() || n.hasStalledStage()) {
 		n.transferLeadership(n.getStallReason(mandatoryStallTimeouts) != "", platform.NoSlot)
 	}
 }

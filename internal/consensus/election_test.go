@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 )
 
@@ -43,13 +44,46 @@ func TestFailoverTime(t *testing.T) {
 	for seed := range uint64(20 * *scriptedSeedCount) {
 		c := newCluster(t, seed, noSnapshots)
 		durations = append(durations, measureFailover(c, func(leader int) { c.world.Isolate(getNodeID(leader)) }))
-		durations = append(durations, measureFailover(c, func(leader int) { c.crashNodes(leader) }))
+		durations = append(durations, measureFailover(c, func(leader int) { c.losePower(leader) }))
 	}
 	slices.Sort(durations)
 	t.Logf("%d failovers: median %v, p99 %v, maximum %v", len(durations), durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
 	if slices.Max(durations) > 2*time.Second {
 		t.Errorf("a failover took %v, expected at most 2s", slices.Max(durations))
 	}
+}
+
+func TestClosedConnectionsStartAnElectionAtOnce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20 * *scriptedSeedCount) {
+		c := newCluster(t, seed, noSnapshots)
+		for range 2 {
+			duration := measureFailover(c, func(leader int) {
+				// The followers' logs differ in length.
+				c.dropMessages(func(simulation.Message) bool { return c.world.Random().IntN(2) == 0 })
+				c.proposeEntries(leader, 1)
+				c.world.RunFor(time.Millisecond)
+				c.crashNodes(leader)
+				c.dropMessages(nil)
+			})
+			if duration > 150*time.Millisecond {
+				t.Errorf("seed %d: the failover took %v, expected at most 150ms", seed, duration)
+			}
+		}
+	}
+}
+
+func TestUnreachableLeaderOfAMinorityCausesNoElection(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, noSnapshots)
+		leader, followers := c.waitForLeader(), c.listFollowers()
+		term := c.getStatus(leader).Term
+		c.world.Partition(getNodeIDs(leader), getNodeIDs(followers[:2]...))
+		for _, slot := range followers[:2] {
+			c.getMachine(slot).CallOn(platform.StageLog, func() { c.getProcess(slot).ReportUnreachable(getNodeID(leader)) })
+		}
+		c.requireNever("the term changes", func() bool { return c.getStatus(followers[0]).Term != term || c.findLeader() != leader })
+	})
 }
 
 func TestPausesCauseNoElection(t *testing.T) {
@@ -185,4 +219,27 @@ func TestNodeThatCannotLeadIsFallbackCandidate(t *testing.T) {
 		c.cannotLead[successor] = false
 		c.waitUntil("the node that can lead serves", 500*time.Millisecond, func() bool { return c.findLeader() == successor })
 	})
+}
+
+func TestLongestLogCampaignsBeforeItsReplay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, noSnapshots)
+	leader := c.waitForLeader()
+	for range 2 * maxBacklogBytes / maxApplyBytes {
+		c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(maxApplyBytes)) })
+		c.commitEntries(1)
+	}
+	c.world.Isolate(getNodeID(leader))
+	c.proposeEntries(leader, 1)
+	c.world.RunFor(100 * time.Millisecond)
+	c.losePower(allSlots...)
+	c.world.Heal()
+	c.applyDelays[leader] = 100 * time.Millisecond
+	c.startNodes(allSlots...)
+	c.waitUntil("a leader serves", 1300*time.Millisecond, c.hasLeader)
+	if !c.getProcess(leader).node.hasBacklog() {
+		c.failTest("slot %d has replayed its log before a peer serves", leader)
+	}
+	c.applyDelays[leader] = 0
+	c.requireRecovery()
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,70 +14,89 @@ import (
 )
 
 const (
-	// leaseContextPrefix begins the context of a read index that renews the lease. The monotonic time and the wall
-	// time of the request follow. It is longer than the context of a readBatch.
+	// leaseContextPrefix begins the context of a read index that renews the lease. The monotonic time of the request
+	// follows. It is longer than the context of a readBatch.
 	leaseContextPrefix = "lease at "
-	allSlotBits        = 1<<platform.GroupSize - 1
+	// leaseRoundTrips is the duration of a lease in round trips to a majority, within the limits of the Config.
+	leaseRoundTrips = 4
 )
 
-// leaseState makes sure that no leader serves while an earlier one has a valid lease.
+// leaseState tells a leader when no earlier one has a valid lease; see platform.Lease.IsExclusive.
 //
-// A lease counts from the request of a read index, and needs its confirmation by a majority. A node that answers a
-// heartbeat grants the sender a longer period, from a later moment. Each vote reports the voter's unexpired grants, and
-// the voters of a new leader include a member of that majority. The new leader waits until each holder of such a grant
-// has responded in the new term, which it does only after revoking its lease, or until any grant has expired.
-//
-// Grants are shorter than the election timeout, and a leader that transfers its leadership responds at once, so
-// neither a failover nor a handover usually waits.
+// A lease counts from the request of a read index, and needs its confirmation by a majority. Each heartbeat names the
+// longest lease that it can confirm. A node that answers it grants the sender a longer period, from a later moment. Each
+// vote reports the remainder of the voter's grants, and the voters of a new leader include a member of that majority. So
+// an earlier lease has ended once the longest reported grant to its holder has, or once the holder has responded in the
+// new term, which it does only after revoking its lease. Nothing else counts as evidence, in particular no closed connection.
 type leaseState struct {
 	// own is nil unless this node leads. Each term has a new one.
 	own             *platform.Lease
 	nextRenewalTime time.Duration
+	// renewals holds the unconfirmed requests, the oldest first.
+	renewals []leaseRenewal
+	// roundTrips are the delays of the last two confirmations. The shorter one counts, so a pause extends no lease.
+	roundTrips [2]time.Duration
 	// grantEndTimes and responseTerms are indexed by slot. The latter holds the highest term of a response.
 	grantEndTimes [platform.GroupSize]time.Duration
 	responseTerms [platform.GroupSize]uint64
-	// holderSlots has the bit 1<<slot for each node that may have a lease of an earlier term until holderEndTime.
-	holderSlots   uint32
-	holderEndTime time.Duration
+	// holderEndTimes holds, by slot, the end of the longest grant that a voter for this node has reported.
+	holderEndTimes [platform.GroupSize]time.Duration
 }
 
-func (c *Config) getLeaseDuration() time.Duration { return c.ElectionTimeout * 5 / 6 }
+type leaseRenewal struct {
+	requestTime, duration time.Duration
+	wallTime              time.Time
+}
 
-// getGrantDuration allows the rates of two monotonic clocks to differ by 10%.
-func (c *Config) getGrantDuration() time.Duration { return c.getLeaseDuration() * 11 / 10 }
+func (c *Config) getMinLeaseDuration() time.Duration { return c.ElectionTimeout * 5 / 6 }
+
+// getMaxLeaseDuration is what a restarted node must assume to have granted. Renewals overlap, so such a lease has no gap
+// at any round trip below the election timeout, beyond which a new leader fails its first quorum check.
+func (c *Config) getMaxLeaseDuration() time.Duration { return 2 * c.getMinLeaseDuration() }
 
 // assumeEarlierGrants accounts for the heartbeats that this node may have answered before it restarted.
 func (n *Node) assumeEarlierGrants() {
 	for slot := range platform.GroupSize {
-		n.grantLease(slot)
+		n.grantLease(slot, n.config.getMaxLeaseDuration())
 	}
 }
 
-func (n *Node) grantLease(slot int) {
-	n.lease.grantEndTimes[slot] = n.stage.Now() + n.config.getGrantDuration()
+// grantLease allows the rates of two monotonic clocks to differ by 10%.
+func (n *Node) grantLease(slot int, duration time.Duration) {
+	n.lease.grantEndTimes[slot] = max(n.lease.grantEndTimes[slot], n.stage.Now()+duration*11/10)
 }
 
-func (n *Node) getExpiredGrantSlots() (slots uint32) {
-	for slot, endTime := range n.lease.grantEndTimes {
-		if n.stage.Now() >= endTime {
-			slots |= 1 << slot
-		}
+// listGrantRemainders returns RaftMessage.GrantRemainders.
+func (n *Node) listGrantRemainders() (remainders []int64) {
+	for _, endTime := range n.lease.grantEndTimes {
+		remainders = append(remainders, int64(max(0, endTime-n.stage.Now())))
 	}
-	return slots
+	return remainders
+}
+
+// getRequestedDuration returns RaftMessage.LeaseDuration.
+func (l *leaseState) getRequestedDuration() (duration time.Duration) {
+	for _, renewal := range l.renewals {
+		duration = max(duration, renewal.duration)
+	}
+	return duration
 }
 
 // trackLeases is called for each message before Raft sees it.
 func (n *Node) trackLeases(slot int, message *consensuspb.RaftMessage) {
-	switch messageType := raftpb.MessageType(message.Type); messageType {
+	l := &n.lease
+	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgHeartbeat:
 		if message.Term >= n.hardState.term {
-			n.grantLease(slot)
+			n.grantLease(slot, time.Duration(message.LeaseDuration))
 		}
-	case raftpb.MsgVoteResp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		n.lease.responseTerms[slot] = max(n.lease.responseTerms[slot], message.Term)
-		if messageType == raftpb.MsgVoteResp && !message.Reject && !n.isLeader() {
-			n.lease.holderSlots |= allSlotBits &^ message.ExpiredGrantSlots
+	case raftpb.MsgVoteResp:
+		for holder, remainder := range message.GrantRemainders {
+			l.holderEndTimes[holder] = max(l.holderEndTimes[holder], n.stage.Now()+time.Duration(remainder))
 		}
+		fallthrough
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		l.responseTerms[slot] = max(l.responseTerms[slot], message.Term)
 	}
 }
 
@@ -86,19 +106,16 @@ func (n *Node) replaceLease() {
 	if l.own != nil {
 		l.own.SetExpiryTime(0, time.Time{})
 	}
-	if !n.isLeader() {
-		l.own, l.holderSlots = nil, 0
-		return
+	l.own, l.nextRenewalTime, l.renewals, l.roundTrips = nil, 0, nil, [2]time.Duration{}
+	if n.isLeader() {
+		l.own = platform.NewLease(n.stage)
 	}
-	l.own, l.nextRenewalTime = platform.NewLease(n.stage), 0
-	l.holderSlots |= allSlotBits &^ n.getExpiredGrantSlots()
-	l.holderSlots &^= 1 << n.config.Self.Slot
-	l.holderEndTime = n.stage.Now() + n.config.getGrantDuration()
 }
 
 func (n *Node) hasEarlierLeaseHolder() bool {
-	for slot, term := range n.lease.responseTerms {
-		if n.lease.holderSlots&(1<<slot) != 0 && term < n.hardState.term {
+	l := &n.lease
+	for slot, term := range l.responseTerms {
+		if slot != n.config.Self.Slot && term < n.hardState.term && n.stage.Now() < max(l.holderEndTimes[slot], l.grantEndTimes[slot]) {
 			return true
 		}
 	}
@@ -111,25 +128,26 @@ func (n *Node) maintainLease() {
 	if l.own == nil {
 		return
 	}
-	now := n.stage.Now()
-	if now >= l.holderEndTime {
-		l.holderSlots = 0
+	if !l.own.IsExclusive() && !n.hasEarlierLeaseHolder() {
+		l.own.MarkExclusive()
 	}
-	if now >= l.nextRenewalTime {
-		l.nextRenewalTime = now + n.config.getLeaseDuration()/4
-		context := binary.LittleEndian.AppendUint64([]byte(leaseContextPrefix), uint64(now))
-		n.sendReadIndex(binary.LittleEndian.AppendUint64(context, uint64(n.stage.WallTime().UnixMicro())))
+	if now := n.stage.Now(); now >= l.nextRenewalTime {
+		minDuration := n.config.getMinLeaseDuration()
+		duration := min(max(minDuration, leaseRoundTrips*slices.Min(l.roundTrips[:])), n.config.getMaxLeaseDuration())
+		l.nextRenewalTime = now + minDuration/4
+		l.renewals = append(l.renewals, leaseRenewal{requestTime: now, duration: duration, wallTime: n.stage.WallTime()})
+		n.sendReadIndex(binary.LittleEndian.AppendUint64([]byte(leaseContextPrefix), uint64(now)))
 	}
 }
 
 func (n *Node) confirmLease(states []raft.ReadState) {
+	l := &n.lease
 	for _, state := range states {
 		encodedTime, isRenewal := bytes.CutPrefix(state.RequestCtx, []byte(leaseContextPrefix))
-		if isRenewal && n.lease.own != nil {
-			requestTime := time.Duration(binary.LittleEndian.Uint64(encodedTime))
-			wallTime := time.UnixMicro(int64(binary.LittleEndian.Uint64(encodedTime[8:])))
-			duration := n.config.getLeaseDuration()
-			n.lease.own.SetExpiryTime(requestTime+duration, wallTime.Add(duration))
+		for isRenewal && len(l.renewals) > 0 && l.renewals[0].requestTime <= time.Duration(binary.LittleEndian.Uint64(encodedTime)) {
+			renewal := l.renewals[0]
+			l.renewals, l.roundTrips = l.renewals[1:], [2]time.Duration{l.roundTrips[1], n.stage.Now() - renewal.requestTime}
+			l.own.SetExpiryTime(renewal.requestTime+renewal.duration, renewal.wallTime.Add(renewal.duration))
 		}
 	}
 }

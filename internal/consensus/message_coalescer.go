@@ -128,7 +128,12 @@ func (n *Node) sendRaftMessage(message *raftpb.Message, recipientIDs []uint64) {
 			entries[i].Term, entries[i].Type, entries[i].Data = entry.GetTerm(), int32(entry.GetType()), entry.GetData()
 			encoded.Entries[i] = &entries[i]
 		}
+	case raftpb.MsgPreVoteResp:
+		if !encoded.Reject {
+			n.election.failoverTerm = 0 // The candidate gets every vote that this node would.
+		}
 	case raftpb.MsgHeartbeat:
+		encoded.LeaseDuration = int64(n.lease.getRequestedDuration())
 		// Entries beyond the durable ones may be about to replace what the log returns.
 		if encoded.Commit <= n.applied.index {
 			encoded.LogTerm, _ = n.log.GetTerm(encoded.Commit)
@@ -136,7 +141,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message, recipientIDs []uint64) {
 	case raftpb.MsgVote:
 		encoded.CandidateNonce = n.raftNonce
 	case raftpb.MsgVoteResp:
-		encoded.CandidateNonce, encoded.ExpiredGrantSlots = message.GetVote(), n.getExpiredGrantSlots()
+		encoded.CandidateNonce, encoded.GrantRemainders = message.GetVote(), n.listGrantRemainders()
 	case raftpb.MsgSnap:
 		encoded.Snapshot = n.pinSnapshot(message)
 		if encoded.Snapshot == nil {

@@ -78,11 +78,11 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 		}
 	case raftpb.MsgVoteResp:
 		// A rolled-back node may campaign twice in one term. Votes for its earlier self must not count.
-		if message.CandidateNonce != n.raftNonce {
+		if message.CandidateNonce != n.raftNonce || len(message.GrantRemainders) != platform.GroupSize {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if !n.canCampaign() {
+		if !n.canCampaign() || n.hasBacklog() {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:

@@ -38,7 +38,7 @@ type Status struct {
 	LeaderSlot int
 	// Serving means that the node is the leader, has applied an entry of its own term, and is not
 	// transferring its leadership. After a failed transfer it becomes true again in the same term.
-	// No earlier leader has a valid lease by then.
+	// An earlier leader may still have a valid lease.
 	Serving bool
 	// CommitIndex is the highest index that the node knows to be committed.
 	CommitIndex   uint64
@@ -94,8 +94,7 @@ func (n *Node) getRoleState() roleState {
 	if n.softState.Lead != raft.None {
 		state.leaderSlot = getSlot(n.softState.Lead)
 	}
-	state.isServing = n.isEstablishedLeader() && !n.election.isTransferring && n.writer.fault == "" &&
-		!n.hasEarlierLeaseHolder()
+	state.isServing = n.isEstablishedLeader() && !n.election.isTransferring && n.writer.fault == ""
 	return state
 }
 

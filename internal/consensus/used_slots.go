@@ -38,7 +38,7 @@ func (n *Node) loadUsedSlots() {
 		n.usedSlots = usedSlots{known: payload[0], stored: payload[0]}
 	case !errors.Is(err, fs.ErrNotExist):
 	case n.writer.durableLast.index > maxInitialIndex:
-		n.usedSlots.known = allSlotBits &^ (1 << n.config.Self.Slot)
+		n.usedSlots.known = (1<<platform.GroupSize - 1) &^ (1 << n.config.Self.Slot)
 	default:
 		if err := n.writeUsedSlots(0); err != nil {
 			n.logger.Warn("cannot create the file of the used slots", "error", err)

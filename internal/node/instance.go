@@ -116,6 +116,12 @@ func (n *node) connectStages(loop *eventloop.Loop) (stages platform.Stages) {
 	return stages
 }
 
+func (n *node) reportUnreachable(peer platform.NodeID) {
+	if current := n.instance.Load(); current != nil {
+		current.loop.GetStage(platform.StageLog).Dispatch(func() { current.replica.ReportUnreachable(peer) })
+	}
+}
+
 func (n *node) deliverMessage(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
 	current := n.instance.Load()
 	if current == nil {

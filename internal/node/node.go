@@ -163,7 +163,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	addresses := n.addresses
 	transportConfig := transport.Config{
 		Self: config.Self, Topology: config.Topology, Listener: peerListener, Logger: config.Logger,
-		Deliver: delayMessages(runContext, config.InjectedRoundTrip/2, n.deliverMessage),
+		Deliver: delayMessages(runContext, config.InjectedRoundTrip/2, n.deliverMessage), ReportUnreachable: n.reportUnreachable,
 	}
 	if n.credentials != nil {
 		transportConfig.TLS, transportConfig.VerifyPeer = n.credentials.NewMutualTLSConfig(), n.credentials.VerifyPeer

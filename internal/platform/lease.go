@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
-// Lease is the period of one leader's term in which no later leader serves. It is safe for concurrent use.
+// Lease is the period of one leader's term in which it may write requests to endpoints. It is safe for concurrent use.
 type Lease struct {
 	loop       Loop
 	expiryTime atomic.Int64
 	// wallExpiryTime, in microseconds since the Unix epoch, ends the lease of a machine that was suspended, which stops
 	// Loop.Now. A jump of the wall clock can only end the lease early, until its next renewal.
 	wallExpiryTime atomic.Int64
+	isExclusive    atomic.Bool
 }
 
 // NewLease returns an expired lease on the clock of loop.
@@ -27,3 +28,9 @@ func (l *Lease) SetExpiryTime(expiryTime time.Duration, wallExpiryTime time.Time
 func (l *Lease) IsValid() bool {
 	return time.Duration(l.expiryTime.Load()) > l.loop.Now() && l.wallExpiryTime.Load() > l.loop.WallTime().UnixMicro()
 }
+
+// MarkExclusive records that the leases of all earlier terms have ended.
+func (l *Lease) MarkExclusive() { l.isExclusive.Store(true) }
+
+// IsExclusive reports whether no earlier leader can write a request any more.
+func (l *Lease) IsExclusive() bool { return l.isExclusive.Load() }

@@ -147,6 +147,7 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 		r.config.Observer.ObserveApplied(index)
 	}
 	r.clock.ObserveEntry(entry.Time)
+	r.revocations.HandleApplied(index, entry, result)
 	r.config.Statistics.recordTerm(r.consensus.GetStatus().Term)
 	if !r.IsLeading() {
 		// The leader's outputs wait for the confirmation, so it leaves before the audit and the replays.

@@ -21,7 +21,7 @@ func TestStoppedReplicaDoesNotFlushLeader(t *testing.T) {
 				if isStopped {
 					replica.StopWithError(errors.New("injected read error"))
 				}
-				c.Hooks.OnProposal = func(*simulator.Node, *enginepb.Entry) { hasProposed = true }
+				c.Hooks.OnProposal = func(node *simulator.Node, _ *enginepb.Entry) { hasProposed = hasProposed || node == leader }
 			})
 			c.World.RunFor(20 * time.Millisecond)
 			c.Hooks.OnProposal = nil

@@ -22,6 +22,9 @@ func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payloa
 	}
 }
 
+// ReportUnreachable is consensus.Client.ReportUnreachable. It is called on the log stage.
+func (r *Replica) ReportUnreachable(peer platform.NodeID) { r.consensus.ReportUnreachable(peer) }
+
 // decodeFrame returns nil if payload does not decode.
 func (r *Replica) decodeFrame(from platform.NodeID, payload []byte) *peerpb.Frame {
 	frame := &peerpb.Frame{}

@@ -26,6 +26,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
@@ -51,6 +52,7 @@ type Replica struct {
 	appliedIndex uint64
 	// appliedHash is the state hash that this replica confirms to the leader.
 	appliedHash peerpb.StateHash
+	revocations fetches.RevocationTracker
 
 	consensus         *consensus.Client
 	transfer          *transfer.Service

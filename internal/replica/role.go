@@ -69,6 +69,7 @@ func (r *Replica) startLeading(term uint64) {
 			Settings: config.Settings,
 			Logger:   config.Logger, Log: newObservedLog(proposer, config.Observer),
 			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryBytes: config.MemoryBytes,
+			InheritsRevocation: r.revocations.HasRevocationAfter(r.replayCheck.confirmed.Index),
 		},
 		Stage: config.Stages[platform.StageState], Scheduling: r.scheduling,
 		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock, Peers: r.peers,

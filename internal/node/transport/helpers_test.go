@@ -53,7 +53,8 @@ type delivery struct {
 type testNode struct {
 	*Transport
 	*Sender
-	deliveries chan delivery
+	deliveries       chan delivery
+	unreachablePeers chan platform.NodeID
 
 	logMutex sync.Mutex
 	log      strings.Builder
@@ -64,12 +65,13 @@ func startNode(t testing.TB, cluster *topology.Topology, id platform.NodeID, tls
 }
 
 func startNodeOnListener(t testing.TB, cluster *topology.Topology, id platform.NodeID, tlsConfig *tls.Config, listener net.Listener) *testNode {
-	node := &testNode{deliveries: make(chan delivery, 20_000)}
+	node := &testNode{deliveries: make(chan delivery, 20_000), unreachablePeers: make(chan platform.NodeID, 20_000)}
 	node.Transport = New(Config{
 		Self: id, Topology: cluster, Listener: listener, TLS: tlsConfig, Logger: slog.New(slog.NewTextHandler(node, nil)),
 		Deliver: func(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
 			node.deliveries <- delivery{from, message{channel, payload}, release}
 		},
+		ReportUnreachable: func(peer platform.NodeID) { node.unreachablePeers <- peer },
 	})
 	node.Sender = node.NewSender()
 	t.Cleanup(func() { testkit.RequireNoError(t, node.Close()) })

@@ -39,6 +39,8 @@ type link struct {
 	isWriting   bool
 	isDialing   bool
 	isClosed    bool
+	// receivedBytesAtRedial is receivedBytes at the last dial of redialIfMonitored.
+	receivedBytesAtRedial uint64
 	// minGeneration is the lowest generation that an open connection may have.
 	minGeneration int64
 }
@@ -109,7 +111,13 @@ func (l *link) processQueueLocked() {
 		l.transport.goroutines.Go(func() {
 			l.finishWrite(current, getAccountedBytes(batch...), current.writeFrames(batch))
 		})
-	} else if !l.isDialing {
+	} else {
+		l.startDialLocked()
+	}
+}
+
+func (l *link) startDialLocked() {
+	if !l.isDialing && !l.isClosed {
 		l.isDialing = true
 		earlierMessageCount := len(l.queue)
 		l.transport.goroutines.Go(func() { l.establishConnection(earlierMessageCount) })
@@ -133,6 +141,9 @@ func (l *link) establishConnection(earlierMessageCount int) {
 	dialed, err := l.transport.dialPeer(l.peer, l.isBulk)
 	if err != nil {
 		l.transport.logWarning("peer is unreachable", "peer", l.peer.String(), "error", err)
+		if l.isMonitored() && !l.isConnected() {
+			l.transport.config.ReportUnreachable(l.peer)
+		}
 		contexttime.Sleep(l.transport.ctx, redialInterval)
 	}
 	l.mutex.Lock()
@@ -146,6 +157,29 @@ func (l *link) establishConnection(earlierMessageCount int) {
 		l.queue = slices.Delete(l.queue, 0, len(dropped))
 	}
 	l.processQueueLocked()
+}
+
+// isMonitored reports whether Config.ReportUnreachable applies to the link.
+func (l *link) isMonitored() bool {
+	config := &l.transport.config
+	return config.ReportUnreachable != nil && !l.isBulk && l.peer.Group == config.Self.Group && l.transport.ctx.Err() == nil
+}
+
+func (l *link) isConnected() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getConnectionLocked() != nil
+}
+
+// redialIfMonitored finds out whether the peer of an ended connection still listens.
+func (l *link) redialIfMonitored() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// A peer that refuses this node closes each connection before its first frame, and must not be dialed in a loop.
+	if byteCount := l.receivedBytes.Load(); l.isMonitored() && l.getConnectionLocked() == nil && byteCount != l.receivedBytesAtRedial {
+		l.receivedBytesAtRedial = byteCount
+		l.startDialLocked()
+	}
 }
 
 func (l *link) attachAccepted(accepted *connection) {
@@ -169,6 +203,7 @@ func (l *link) attachLocked(field **connection, added *connection) {
 	l.transport.goroutines.Go(func() {
 		l.detachConnection(added, l.readFrames(added))
 		l.disconnectCount.Add(1)
+		l.redialIfMonitored()
 	})
 	l.transport.goroutines.Go(func() { l.watchCertificate(added) })
 }

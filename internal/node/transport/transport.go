@@ -60,6 +60,9 @@ type Config struct {
 	// payload, and calls release once, from any goroutine, when it has consumed or dropped the message.
 	// Reading from a peer pauses while 16 MiB of its messages are not released.
 	Deliver func(from platform.NodeID, channel platform.Channel, payload []byte, release func())
+	// ReportUnreachable, unless nil, is called after each failed dial to a peer of the own group with which there is no
+	// connection. Such a peer is dialed as soon as its last connection ends. The function must not block.
+	ReportUnreachable func(peer platform.NodeID)
 }
 
 // Transport carries the messages of one node, which each loop sends through its own Sender. It is safe for
@@ -83,7 +86,7 @@ type Transport struct {
 	lastWarningTime time.Time
 }
 
-// New starts accepting connections. It dials a peer only when there is a message for it.
+// New starts accepting connections. It first dials a peer when there is a message for it.
 func New(config Config) *Transport {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

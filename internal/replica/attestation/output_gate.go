@@ -29,6 +29,9 @@ type OutputGate struct {
 	// unlogged is the latest confirmation that ProposeConfirmation has not passed on, or zero.
 	unlogged    Confirmation
 	requiresLog bool
+	// deferred is the latest confirmation that has matched while isPaused was set.
+	isPaused bool
+	deferred indexedHash
 }
 
 type indexedHash struct {
@@ -106,11 +109,28 @@ func (g *OutputGate) addConfirmation(confirmation indexedHash) {
 	if !exists || g.unconfirmed[position].hash != confirmation.hash {
 		return
 	}
+	if g.isPaused {
+		if confirmation.index > g.deferred.index {
+			g.deferred = confirmation
+		}
+		return
+	}
 	g.unconfirmed = slices.Delete(g.unconfirmed, 0, position+1)
 	if g.requiresLog {
 		g.unlogged = Confirmation{confirmation.index, confirmation.hash}
 	} else {
 		g.ReleaseOutputs(confirmation.index)
+	}
+}
+
+// PauseConfirmations defers all further confirmations until ResumeConfirmations.
+func (g *OutputGate) PauseConfirmations() { g.isPaused = true }
+
+// ResumeConfirmations has no effect unless the confirmations are paused.
+func (g *OutputGate) ResumeConfirmations() {
+	if g.isPaused {
+		g.isPaused = false
+		g.addConfirmation(g.deferred)
 	}
 }
 

@@ -113,6 +113,9 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	d.createEntryComponents(c, initial.history)
 	d.monitors = d.newProgressMonitors()
 
+	if c.InheritsRevocation {
+		d.fetches.AwaitEarlierLeases()
+	}
 	d.resumer.TakeOverWork(&initial.work, stage.Now())
 	d.handleTick()
 	return d

@@ -71,6 +71,8 @@ type DispatcherConfig struct {
 	Log         Log
 	Executor    platform.Executor
 	Fetcher     platform.Fetcher
+	// InheritsRevocation means that an earlier leader may not have applied an entry that revokes one of its requests.
+	InheritsRevocation bool
 }
 
 // GroupStatus is what the dispatcher needs to know besides the state.

@@ -223,6 +223,9 @@ func (m *Machine) handleCrash(isPowerLoss bool) {
 	if m.process != nil {
 		m.process.isStopped = true
 		m.process = nil
+		if !isPowerLoss {
+			m.world.ReportUnreachable(m.id)
+		}
 	}
 	if isPowerLoss {
 		m.markerDisk.root = newDirectory()

@@ -185,6 +185,28 @@ func (w *World) RecordDisconnect(first, second platform.NodeID) {
 	w.GetMachine(second).getLink(w.GetMachine(first)).disconnectCount++
 }
 
+// ConnectionObserver is an optional interface of a Process.
+type ConnectionObserver interface {
+	// ReportUnreachable is called on the log stage when a peer of the own group refuses a connection.
+	ReportUnreachable(peer platform.NodeID)
+}
+
+// ReportUnreachable makes a node refuse one connection of each peer in its group, behind its messages in flight. A crash
+// does that too. A blocked link drops the refusal.
+func (w *World) ReportUnreachable(id platform.NodeID) {
+	source := w.GetMachine(id)
+	for _, peer := range w.machines {
+		observer, isObserver := peer.GetProcess().(ConnectionObserver)
+		if !isObserver || peer == source || peer.id.Group != id.Group || source.getLink(peer).isBlocked {
+			continue
+		}
+		p := peer.process
+		p.scheduleCallback(w.drawArrivalTime(source.getLink(peer), Message{})-w.now, func() {
+			p.stages[platform.StageLog].deliverEvent(func() { observer.ReportUnreachable(id) })
+		})
+	}
+}
+
 func (m *Machine) receiveMessage(message Message) {
 	if !message.Channel.IsBulk() {
 		m.AddReceivedBytes(message.From, len(message.Payload))

@@ -45,8 +45,8 @@ type FetchFaults struct {
 	// SurplusHTTPStatus, unless zero, is read from a shared connection in place of the reply. Only read-only requests
 	// share connections.
 	SurplusHTTPStatus int
-	// ReplyDelay is added to the delay of every reply.
-	ReplyDelay time.Duration
+	// ConnectDelay and ReplyDelay are added to the delay of every connection and every reply.
+	ConnectDelay, ReplyDelay time.Duration
 	// KeyRetention and Timeout are the settings of every endpoint. No attempt ends by Timeout.
 	KeyRetention, Timeout time.Duration
 }
@@ -101,7 +101,7 @@ func (f fetcher) Fetch(request platform.FetchRequest, done func(platform.FetchRe
 	if c.drawChance(c.FetchFaults.SlowProbability) {
 		connectDelay = c.drawDuration(0, maxConnectDelay)
 	}
-	f.loop.After(connectDelay, func() {
+	f.loop.After(connectDelay+c.FetchFaults.ConnectDelay, func() {
 		if request.MaySend() {
 			f.writeRequest(request, done)
 		} else {

@@ -40,7 +40,7 @@ var faultKinds = []weighted[func(*faultInjector, *Node)]{
 	{(*faultInjector).stallDisk, 2}, {(*faultInjector).fillDisk, 2}, {(*faultInjector).failSyncs, 2},
 	{(*faultInjector).wipeDisk, 2}, {(*faultInjector).rollBackDisk, 3}, {(*faultInjector).corruptDisk, 2},
 	{(*faultInjector).alterExecutions, 1}, {(*faultInjector).alterState, 2}, {(*faultInjector).damageState, 4},
-	{(*faultInjector).pauseBeforeRequest, 2}, {(*faultInjector).slowDownTasks, 2},
+	{(*faultInjector).pauseBeforeRequest, 2}, {(*faultInjector).slowDownTasks, 2}, {(*faultInjector).refuseConnections, 4},
 }
 
 // recoveryFaultKinds stress the rules for disks that may be empty or old.
@@ -285,6 +285,12 @@ func (f *faultInjector) isolateMinority(node *Node) {
 		return isInside[from] != isInside[to] && (from.ID.Group == to.ID.Group || !reachesOtherGroups) &&
 			(direction > 1 || isInside[from] == (direction == 0))
 	})
+}
+
+// refuseConnections makes the peers of node take it for dead, while it keeps running and reaches the endpoints.
+func (f *faultInjector) refuseConnections(node *Node) {
+	f.World.ReportUnreachable(node.ID)
+	f.blockLinks("refused connections", node, func(from, to *Node) bool { return from == node || to == node })
 }
 
 func (f *faultInjector) blockRandomLinks(node *Node) {

@@ -250,10 +250,12 @@ type RaftMessage struct {
 	RequestsPromotion bool `protobuf:"varint,14,opt,name=requests_promotion,json=requestsPromotion,proto3" json:"requests_promotion,omitempty"`
 	// In MsgSnap: the snapshot that the recipient downloads.
 	Snapshot *SnapshotManifest `protobuf:"bytes,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// In a vote response: the bit 1<<slot for each node that has no lease which depends on the voter.
-	ExpiredGrantSlots uint32 `protobuf:"varint,16,opt,name=expired_grant_slots,json=expiredGrantSlots,proto3" json:"expired_grant_slots,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a heartbeat: the longest lease that a response can confirm, in nanoseconds.
+	LeaseDuration int64 `protobuf:"varint,17,opt,name=lease_duration,json=leaseDuration,proto3" json:"lease_duration,omitempty"`
+	// In a vote response: for each slot, the nanoseconds for which it may have a lease that depends on the voter.
+	GrantRemainders []int64 `protobuf:"varint,18,rep,packed,name=grant_remainders,json=grantRemainders,proto3" json:"grant_remainders,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -391,11 +393,18 @@ func (x *RaftMessage) GetSnapshot() *SnapshotManifest {
 	return nil
 }
 
-func (x *RaftMessage) GetExpiredGrantSlots() uint32 {
+func (x *RaftMessage) GetLeaseDuration() int64 {
 	if x != nil {
-		return x.ExpiredGrantSlots
+		return x.LeaseDuration
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetGrantRemainders() []int64 {
+	if x != nil {
+		return x.GrantRemainders
+	}
+	return nil
 }
 
 type Entry struct {
@@ -1133,7 +1142,7 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\v2\x1b.reprise.consensus.v1.ProbeR\x05probe\x12A\n" +
 	"\vprobe_reply\x18\x05 \x01(\v2 .reprise.consensus.v1.ProbeReplyR\n" +
 	"probeReply\x12M\n" +
-	"\x0fsnapshot_report\x18\x06 \x01(\v2$.reprise.consensus.v1.SnapshotReportR\x0esnapshotReport\"\x93\x04\n" +
+	"\x0fsnapshot_report\x18\x06 \x01(\v2$.reprise.consensus.v1.SnapshotReportR\x0esnapshotReport\"\xbb\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1151,8 +1160,9 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x0fcandidate_nonce\x18\f \x01(\x06R\x0ecandidateNonce\x12\x19\n" +
 	"\bcan_lead\x18\r \x01(\bR\acanLead\x12-\n" +
 	"\x12requests_promotion\x18\x0e \x01(\bR\x11requestsPromotion\x12B\n" +
-	"\bsnapshot\x18\x0f \x01(\v2&.reprise.consensus.v1.SnapshotManifestR\bsnapshot\x12.\n" +
-	"\x13expired_grant_slots\x18\x10 \x01(\rR\x11expiredGrantSlots\"C\n" +
+	"\bsnapshot\x18\x0f \x01(\v2&.reprise.consensus.v1.SnapshotManifestR\bsnapshot\x12%\n" +
+	"\x0elease_duration\x18\x11 \x01(\x03R\rleaseDuration\x12)\n" +
+	"\x10grant_remainders\x18\x12 \x03(\x03R\x0fgrantRemaindersJ\x04\b\x10\x10\x11\"C\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

@@ -75,6 +75,8 @@ type Scheduler struct {
 	ledger    *attemptLedger
 	inherited [platform.GroupSize]inheritedClaims
 	held      heldRequests
+	// deferredJobs are inherited and unclaimed, and wait until the lease is exclusive.
+	deferredJobs fifo.Queue[*Job]
 	// resolutionStatuses are those of the last applied entry.
 	resolutionStatuses []engine.ResolutionStatus
 	// uncheckedCalls wait for the checks of their replies.
@@ -127,8 +129,8 @@ type Job struct {
 	attempt *fetchAttempt
 	// ownsClaim is set while this Leader has to end the operation's claim. awaitsReport is set if it has inherited that.
 	ownsClaim, awaitsReport bool
-	// needsAttestation is set for an inherited job until it enters the gate.
-	needsAttestation bool
+	// isInherited is set if an earlier term has issued the fetch, and needsAttestation until such a job enters the gate.
+	isInherited, needsAttestation bool
 	// needsOwnConnection is set after a failure on a shared connection.
 	needsOwnConnection bool
 	// firstAttempt is this Leader's last attempt that began while no earlier one may have been processed.
@@ -250,12 +252,14 @@ func (f *Scheduler) takeOverFetch(fetch *stateview.Fetch) {
 		return
 	}
 	job := f.addJob(fetch)
+	job.isInherited = true
 	f.takeOverRetry(job)
 	if job.IsClaimed {
 		job.needsAttestation = true
 		f.inheritClaim(job)
 	} else {
-		f.gate.HoldInheritedFetch(job)
+		f.deferredJobs.Push(job)
+		f.resumeAfterEarlierLeases()
 	}
 }
 
@@ -264,15 +268,20 @@ func (f *Scheduler) EndOperations(applied *stateview.AppliedEntry) {
 	f.resolutionStatuses = applied.Resolutions
 	for _, key := range applied.EndedFetches {
 		f.held.removeRequest(key)
-		f.removeJob(key)
+		if job := f.removeJob(key); job == nil || job.isInherited {
+			f.AwaitEarlierLeases()
+		}
+	}
+	if f.State.Configuration != f.configuration {
+		f.AwaitEarlierLeases()
 	}
 }
 
 // removeJob also keeps a request that still waits for its connection from being written.
-func (f *Scheduler) removeJob(key stateview.FetchKey) {
+func (f *Scheduler) removeJob(key stateview.FetchKey) *Job {
 	job := f.jobs.Delete(key.GetHash(), key)
 	if job == nil {
-		return // It is held, has ended in the entry that issued it, or has not been taken over yet.
+		return nil // It is held, has ended in the entry that issued it, or has not been taken over yet.
 	}
 	f.recordByteCount -= job.recordByteCount
 	job.isOperationEnded, job.recordByteCount = true, 0
@@ -282,6 +291,7 @@ func (f *Scheduler) removeJob(key stateview.FetchKey) {
 	if job.attempt != nil {
 		job.attempt.isRevoked.Store(true)
 	}
+	return job
 }
 
 // HandleApplied follows EndOperations.
@@ -315,7 +325,9 @@ func (f *Scheduler) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 // HandleTick runs the timeouts.
 func (f *Scheduler) HandleTick(now time.Duration) {
 	f.gate.HandleTick(now)
-	f.queryClaimants()
+	if f.resumeAfterEarlierLeases() {
+		f.queryClaimants()
+	}
 	f.completePause()
 	f.removeEndedJobs()
 }

@@ -191,6 +191,7 @@ func (c *Checker) ObserveOutcomes(group int, cursor uint64, batch *reprisev1.Out
 
 func (t *transaction) checkReportedOutcome(actual *reprisev1.Transaction) {
 	expected := t.outcome
+	t.isOutcomeReported = true
 	if actual.Id != t.id || actual.Status != t.getStatus() || actual.ErrorCode != expected.ErrorCode || actual.Timestamp != expected.Timestamp ||
 		actual.ReleasePending != expected.ReleasePending || !bytes.Equal(apipayload.GetBytes(actual.Result), expected.Result) ||
 		(actual.Audit != nil && (!bytes.Equal(actual.Audit.Record, t.record) || !bytes.Equal(actual.Audit.Completion, t.audit.Completion))) {

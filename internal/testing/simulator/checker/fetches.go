@@ -82,6 +82,9 @@ func (c *Checker) ObserveRequestWrite(node platform.NodeID, request platform.Fet
 		Fail(CheckFetch, "node %v writes the request %s to the endpoint %q, which correct code does not issue",
 			node, request.Body, request.Endpoint)
 	}
+	if t := c.getFetch(request.Body).transaction; t.isOutcomeReported {
+		Fail(CheckFetch, "node %v writes the request %s after a client has seen the outcome of transaction %q", node, request.Body, t.id)
+	}
 	c.checkClaimedWrite(request.Endpoint, request.IdempotencyKey)
 	if !isIdempotent && c.getFetch(request.Body).isAnswered {
 		Fail(CheckFetch, "node %v writes the request %s after its answer was recorded", node, request.Body)

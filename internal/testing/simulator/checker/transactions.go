@@ -26,6 +26,9 @@ const maxOverdueEntries = 4
 
 // transaction is what the committed log and the executors have shown of one ID.
 type transaction struct {
+	// isOutcomeReported is set once a client has seen the outcome.
+	isOutcomeReported bool
+
 	id   string
 	home int
 	// start is nil until it is committed.

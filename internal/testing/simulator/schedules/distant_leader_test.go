@@ -1,13 +1,11 @@
 package schedules
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestLeaderWhoseLeaseExpiresInTransitHandsOver(t *testing.T) {
@@ -31,7 +29,7 @@ func TestLeaderWhoseLeaseExpiresInTransitHandsOver(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGroupWithOnlySlowLinksSendsNoFetch(t *testing.T) {
+func TestGroupWithOnlySlowLinksSendsFetches(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		setDelays := func(delay time.Duration) {
 			for _, node := range s.GetGroup(0) {
@@ -45,12 +43,8 @@ func TestKnownIssueGroupWithOnlySlowLinksSendsNoFetch(t *testing.T) {
 		setDelays(400 * time.Millisecond)
 		id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.IdempotentEndpoint})
 		s.World.RunFor(15 * time.Second)
-		var violation error
-		if s.findOpen(0, id) != nil {
-			violation = errors.New("the fetch is pending after 15s with a round trip of 800ms on every link")
-			s.require(hasAlarm(s.WaitForLeader(0), "leader's lease"), "the leader has no alarm")
-		}
-		testkit.ExpectFailure(s.t, violation)
+		s.require(s.findOpen(0, id) == nil, "the fetch is pending after 15s with a round trip of 800ms on every link")
+		s.requireOutcome(id, committed)
 		setDelays(0)
 	})
 }

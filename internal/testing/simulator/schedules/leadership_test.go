@@ -147,9 +147,10 @@ func TestCommitsResumeInTime(t *testing.T) {
 		limit  time.Duration
 		inject func(s *scenario, leader *simulator.Node)
 	}{
-		{"crash", 2 * time.Second, func(_ *scenario, leader *simulator.Node) { stopNodes(leader) }},
-		{"crash with a follower", 2 * time.Second, func(s *scenario, leader *simulator.Node) { stopNodes(leader, s.listPeers(leader)[0]) }},
-		{"crash and immediate restart", 2 * time.Second, func(_ *scenario, leader *simulator.Node) { leader.Crash() }},
+		{"crash", 500 * time.Millisecond, func(_ *scenario, leader *simulator.Node) { stopNodes(leader) }},
+		{"crash with a follower", 500 * time.Millisecond, func(s *scenario, leader *simulator.Node) { stopNodes(leader, s.listPeers(leader)[0]) }},
+		{"crash and immediate restart", 500 * time.Millisecond, func(_ *scenario, leader *simulator.Node) { leader.Crash() }},
+		{"power loss", 2 * time.Second, func(_ *scenario, leader *simulator.Node) { leader.LosePower() }},
 		{"silent partition", 3 * time.Second, func(s *scenario, leader *simulator.Node) { s.World.Isolate(leader.ID, s.listPeers(leader)[0].ID) }},
 		{"partition that other groups do not see", 3 * time.Second, func(s *scenario, leader *simulator.Node) {
 			s.World.Partition(listIDs(leader), listIDs(s.listPeers(leader)...))
@@ -165,10 +166,12 @@ func TestCommitsResumeInTime(t *testing.T) {
 			runSchedule(t, test.name+" of the "+role, simulator.Options{GroupCount: 2}, func(s *scenario) {
 				s.measureCommit(0)
 				s.World.RunFor(settleTime + time.Duration(s.World.Random().Int64N(int64(time.Second))))
+				term := s.WaitForLeader(group).GetStatus().Term
 				test.inject(s, s.WaitForLeader(group))
 				elapsed := s.measureCommit(0)
 				s.t.Logf("commits resume after %v", elapsed)
-				s.require(elapsed > settleTime && elapsed <= test.limit, "commits resume after %v, expected an election and at most %v", elapsed, test.limit)
+				hasNewLeader := s.FindLeader(group).GetStatus().Term > term
+				s.require(hasNewLeader && elapsed <= test.limit, "commits resume after %v, expected an election and at most %v", elapsed, test.limit)
 			})
 		}
 	}
