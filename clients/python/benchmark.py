@@ -47,7 +47,7 @@ async def run_benchmark(client: Client, prefix: str, contract_count: int, concur
     balances = {counter_key.key: amount for counter_key, amount in snapshot.amounts.items()}
     if balances != expected_balances:
         raise RuntimeError(f"the balances are {balances}, expected {expected_balances}")
-    print(f"{contract_count} contracts in {seconds:.1f} s, {cpu_seconds / contract_count * 1e6:.0f} us of client CPU per contract")
+    print(f"{contract_count / seconds:.0f} contracts/s, {cpu_seconds / contract_count * 1e6:.0f} us of client CPU per contract")
 
 
 async def main() -> None:

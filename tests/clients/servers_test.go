@@ -26,6 +26,7 @@ type proxy struct {
 	// isResponseLost, if not nil, is called after a Submit has been answered.
 	isResponseLost func(body []byte) bool
 	seenRequests   sync.Map
+	overloaded     *overloadedCluster
 }
 
 func startProxy(t *testing.T, nodes *localcluster.Cluster, isResponseLost func(body []byte) bool) *proxy {
@@ -38,6 +39,7 @@ func startProxy(t *testing.T, nodes *localcluster.Cluster, isResponseLost func(b
 			request.Out.URL.Scheme, request.Out.URL.Host = "https", addresses[int(requestCount.Add(1))%len(addresses)]
 		},
 	}}
+	p.overloaded = newOverloadedCluster(t)
 	p.Server = httptest.NewUnstartedServer(p)
 	p.Config.ErrorLog = logger
 	p.StartTLS()
@@ -56,6 +58,8 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case fault == "/limit-size" && len(body) > 8<<10:
 		http.Error(writer, "<html>Request Entity Too Large</html>", http.StatusRequestEntityTooLarge)
+	case fault == "/overload":
+		p.overloaded.submitStarts(writer, body)
 	case fault == "/refuse-retry" && isRetry:
 		http.Error(writer, "the token has expired", http.StatusUnauthorized)
 	case method == "Submit":

@@ -122,6 +122,12 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await self.client.wait_for_outcome(id)).error_code, "cancelled")
         self.assertTrue((await self.client.cancel_transaction(id)).duplicate)
 
+    async def test_paces_refused_starts_and_no_others(self) -> None:
+        client = self.create_faulty_client("overload")
+        ids = [f"blocked-{index}" for index in range(100)] + [f"paced-{index}" for index in range(4000)]
+        await asyncio.gather(*(client.start_transaction(id, "store") for id in ids))
+        await self.require_error(client.start_transaction("postponed", "store"), "overloaded")
+
     async def test_reports_a_pending_cancellation_its_refusal_and_the_sent_request(self) -> None:
         id = "py-payment"
         await self.client.start_transaction(id, "pay")

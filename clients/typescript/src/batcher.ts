@@ -2,14 +2,12 @@
 
 import { setImmediate } from "node:timers/promises";
 import { convertError, RepriseError, RequestTooLargeError } from "./errors.js";
-import { computeDelayMs, type Transport } from "./transport.js";
+import { computeDelayMs, MAX_TIMER_MS, type Transport } from "./transport.js";
 
 const MAX_BATCHES_IN_FLIGHT = 8;
 const MAX_BATCH_ITEMS = 1000;
 /** This is above the largest valid write, and below nginx's default limit of 1 MiB. */
 const MAX_BATCH_BYTES = 512 << 10;
-/** setTimeout fires at once for a longer delay. */
-const MAX_TIMER_MS = 2 ** 31 - 1;
 
 interface Item<Result> {
   body: string;

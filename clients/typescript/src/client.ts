@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Batcher } from "./batcher.js";
 import { type AttemptResult, convertError, RepriseError, WriteAttempts } from "./errors.js";
 import { encodeJson } from "./json.js";
+import { OverloadControl } from "./overload.js";
 import { GroupStream, mergeStreams } from "./stream.js";
 import { computeBackoffMs, computeDelayMs, Transport } from "./transport.js";
 import type {
@@ -40,6 +41,7 @@ export class Client {
   readonly #transport: Transport;
   readonly #timeoutMs: number;
   readonly #writes: Partial<Record<WriteKind, Batcher<AttemptResult>>> = {};
+  readonly #overloadControl = new OverloadControl();
   readonly #lookups: Batcher<Transaction>;
   #longPollCount = 0;
 
@@ -169,7 +171,11 @@ export class Client {
     }
   }
 
-  async #submitWrite(kind: WriteKind, request: object, options?: CallOptions): Promise<WriteResult> {
+  async #submitWrite(
+    kind: WriteKind,
+    request: { id: string; program?: string; name?: string },
+    options?: CallOptions,
+  ): Promise<WriteResult> {
     const body = encodeJson(request);
     const deadline = this.#computeDeadline(options);
     const attempts = new WriteAttempts(kind === "cancellations" || kind === "terminations");
@@ -184,8 +190,9 @@ export class Client {
         throw error;
       }
     };
+    const name = request.program ?? request.name ?? "";
     try {
-      return await this.#transport.retryCall(runAttempt, deadline);
+      return await this.#transport.retryCall(() => this.#overloadControl.retryRefusals(runAttempt, kind, name, deadline), deadline);
     } catch (error) {
       throw attempts.getFinalError(convertError(error));
     }

@@ -43,7 +43,33 @@ export interface AttemptResult {
   duplicate: boolean;
   expired?: boolean;
   was_cancelled?: boolean;
-  error?: { code: ErrorCode; message?: string; caused_abort?: boolean; cancellation_pending?: boolean; began_cancellation?: boolean };
+  error?: AttemptError;
+}
+
+interface AttemptError {
+  code: ErrorCode;
+  message?: string;
+  caused_abort?: boolean;
+  cancellation_pending?: boolean;
+  began_cancellation?: boolean;
+  retry_after_ms?: bigint;
+  scope?: string;
+  refusing_group?: bigint;
+  destination_group?: bigint;
+}
+
+/** A group has refused one write of a batch. Only OverloadControl retries it. */
+export class OverloadError extends RepriseError {
+  readonly scope: string | undefined;
+  readonly groups: string;
+  readonly retryAfterMs: number;
+
+  constructor(fields: AttemptError) {
+    super("overloaded", fields.message ?? "");
+    this.scope = fields.scope;
+    this.groups = `${fields.refusing_group}/${fields.destination_group}`;
+    this.retryAfterMs = Number(fields.retry_after_ms ?? 0);
+  }
 }
 
 /**
@@ -70,7 +96,7 @@ export class WriteAttempts {
       this.#causedAbort ||= error.caused_abort === true;
       this.#wasPending ||= error.cancellation_pending === true;
       this.#beganCancellation ||= error.began_cancellation === true;
-      throw new RepriseError(error.code, error.message ?? "");
+      throw error.code === "overloaded" ? new OverloadError(error) : new RepriseError(error.code, error.message ?? "");
     }
   }
 

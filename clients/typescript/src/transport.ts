@@ -5,13 +5,15 @@ import https from "node:https";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
-import { convertError, type ErrorCode, RepriseError, RequestTooLargeError } from "./errors.js";
+import { convertError, type ErrorCode, OverloadError, RepriseError, RequestTooLargeError } from "./errors.js";
 import { decodeJson } from "./json.js";
 import type { ClientOptions } from "./types.js";
 
 const ATTEMPT_TIMEOUT_MS = 15_000;
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1000;
+/** setTimeout fires at once for a longer delay. */
+export const MAX_TIMER_MS = 2 ** 31 - 1;
 const FRAME_HEADER_BYTES = 5;
 const END_OF_STREAM_FLAG = 2;
 
@@ -151,7 +153,7 @@ export class Transport {
       } catch (failure) {
         const error = convertError(failure);
         const backoffMs = computeBackoffMs(attemptCount);
-        const isTransient = ["unavailable", "overloaded", "outcome_unknown"].includes(error.code);
+        const isTransient = ["unavailable", "overloaded", "outcome_unknown"].includes(error.code) && !(error instanceof OverloadError);
         // An attempt that begins just before the deadline would turn a refusal into an unknown outcome.
         if (!isTransient || this.#isClosed || signal?.aborted || performance.now() + 2 * backoffMs >= deadline) {
           throw error;

@@ -55,7 +55,7 @@ async function runBenchmark(client: Client, prefix: string, contractCount: numbe
   const snapshot = await client.readSnapshot([...expectedBalances.keys()].map((key) => ({ counter: "accounts", key })));
   assert.deepEqual(snapshot.values, [...expectedBalances.values()]);
   const cpuMicros = Math.round((user + system) / contractCount);
-  console.log(`${contractCount} contracts in ${seconds.toFixed(1)} s, ${cpuMicros} us of client CPU per contract`);
+  console.log(`${Math.round(contractCount / seconds)} contracts/s, ${cpuMicros} us of client CPU per contract`);
 }
 
 const { values } = parseArgs({ options: { contracts: { type: "string" }, concurrency: { type: "string" }, prefix: { type: "string" } } });

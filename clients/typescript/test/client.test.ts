@@ -29,6 +29,12 @@ async function startPayment(id: string): Promise<string> {
 }
 
 describe("Client", { concurrency: true }, () => {
+  test("paces refused starts and no others", async () => {
+    const sender = createFaultyClient("overload");
+    await Promise.all([...createIds("blocked", 100), ...createIds("paced", 4000)].map((id) => startStore(sender, id)));
+    await assert.rejects(startStore(sender, "postponed"), { code: "overloaded" });
+  });
+
   test("keeps values exact on a node with TLS", async () => {
     const direct = createClient({ token: `\ufeff${REPRISE_TOKEN}\r\n` });
     const id = "ts-exact";

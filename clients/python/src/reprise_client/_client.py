@@ -11,6 +11,7 @@ from typing import Any, Self
 
 from ._batcher import Batcher
 from ._errors import RepriseError, WriteAttempts
+from ._overload import OverloadControl
 from ._stream import GroupStream, merge_streams
 from ._transport import Transport, compute_backoff, encode_json
 from ._types import CounterKey, MapKey, OutcomeBatch, Snapshot, Transaction, WriteResult, decode_transaction
@@ -43,6 +44,7 @@ class Client:
         self._transport = Transport(url, ca_file, token)
         self._timeout_ms = timeout_ms
         self._writes = {kind: Batcher(self._transport, "Submit", kind, kind) for kind in ("starts", "sends", "publications", *ABORT_KINDS)}
+        self._overload_control = OverloadControl()
         self._lookups = Batcher(self._transport, "Lookup", "ids", "transactions")
         self._long_polls = asyncio.Semaphore(MAX_LONG_POLLS)
 
@@ -191,8 +193,11 @@ class Client:
                 raise
             return WriteResult(attempts.is_duplicate(result), result.get("expired", False))
 
+        name = request.get("program") or request.get("name")
         try:
-            return await self._transport.retry_call(run_attempt, deadline)
+            return await self._transport.retry_call(
+                lambda: self._overload_control.retry_refusals(run_attempt, kind, name, deadline), deadline
+            )
         except RepriseError as error:
             raise attempts.get_final_error(error) from None
 

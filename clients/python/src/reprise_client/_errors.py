@@ -41,6 +41,17 @@ class RequestTooLargeError(RepriseError):
     """The response had the HTTP status 413."""
 
 
+class OverloadError(RepriseError):
+    """A group has refused one write of a batch. Only OverloadControl retries it."""
+
+    def __init__(self, code: ErrorCode, message: str, fields: dict[str, Any] | None = None) -> None:
+        super().__init__(code, message)
+        fields = fields or {}
+        self.scope: str | None = fields.get("scope")
+        self.groups = (fields.get("refusing_group"), fields.get("destination_group"))
+        self.retry_after_seconds: float = fields.get("retry_after_ms", 0) / 1000
+
+
 class WriteAttempts:
     """Summarizes the attempts of one write.
 
@@ -61,6 +72,8 @@ class WriteAttempts:
             self._caused_abort |= error.get("caused_abort", False)
             self._was_pending |= error.get("cancellation_pending", False)
             self._began_cancellation |= error.get("began_cancellation", False)
+            if error["code"] == "overloaded":
+                raise OverloadError("overloaded", error.get("message", ""), error)
             raise RepriseError(error["code"], error.get("message", ""))
 
     def is_duplicate(self, result: dict[str, Any]) -> bool:

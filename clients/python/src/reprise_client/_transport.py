@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 
 import aiohttp
 
-from ._errors import ErrorCode, RepriseError, RequestTooLargeError
+from ._errors import ErrorCode, OverloadError, RepriseError, RequestTooLargeError
 
 ATTEMPT_TIMEOUT_SECONDS = 15.0
 MIN_BACKOFF_SECONDS = 0.02
@@ -127,7 +127,7 @@ class Transport:
                 return await run_attempt()
             except RepriseError as error:
                 backoff = compute_backoff(attempt_count)
-                is_transient = error.code in ("unavailable", "overloaded", "outcome_unknown")
+                is_transient = error.code in ("unavailable", "overloaded", "outcome_unknown") and not isinstance(error, OverloadError)
                 # An attempt that begins just before the deadline would turn a refusal into an unknown outcome.
                 if not is_transient or self._session.closed or time.monotonic() + 2 * backoff >= deadline:
                     raise
