@@ -8,6 +8,12 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
+func (b *batcher) runSender(first *batch) {
+	for next := first; next != nil; next = <-b.idleSenders {
+		b.submitBatch(next)
+	}
+}
+
 func (b *batcher) submitBatch(current *batch) {
 	writes := make([]request.Write, len(current.writes))
 	for index, write := range current.writes {

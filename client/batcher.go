@@ -29,7 +29,7 @@ type groupBatchers struct{ starts, messages, aborts *batcher }
 
 func startGroupBatchers(client *Client, group int, settings config) groupBatchers {
 	startBatcher := func() *batcher {
-		b := &batcher{client: client, group: group, settings: settings, wakeup: make(chan struct{}, 1)}
+		b := &batcher{client: client, group: group, settings: settings, wakeup: make(chan struct{}, 1), idleSenders: make(chan *batch)}
 		b.linkWindow.limitBytes = maxWindowBytes
 		client.goroutines.Go(b.runScheduler)
 		return b
@@ -56,6 +56,8 @@ type batcher struct {
 	group    int
 	settings config
 	wakeup   chan struct{}
+	// idleSenders is read by the goroutines of answered batches. A new one would have to grow its stack.
+	idleSenders chan *batch
 
 	mutex sync.Mutex
 	// queues lacks the scopes that were idle at the latest sweep.
@@ -219,6 +221,7 @@ func (b *batcher) sweepLocked(now time.Time) (finished []*pendingWrite) {
 func (b *batcher) runScheduler() {
 	timer := time.NewTimer(sweepInterval)
 	defer timer.Stop()
+	defer close(b.idleSenders)
 	var sweepTime time.Time
 	for isClosed := false; !isClosed; {
 		select {
@@ -309,7 +312,11 @@ func (b *batcher) startBatchLocked(expired []*pendingWrite, queue *scopeQueue, n
 		queue.window.inFlightCount += len(next.writes)
 		b.classWindow.inFlightCount += len(next.writes)
 		b.linkWindow.addBatch(next.size)
-		b.client.goroutines.Go(func() { b.submitBatch(next) })
+		select {
+		case b.idleSenders <- next:
+		default:
+			b.client.goroutines.Go(func() { b.runSender(next) })
+		}
 	}
 	return expired
 }

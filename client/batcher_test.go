@@ -26,7 +26,7 @@ func TestLongSweepDoesNotDelayTheNext(t *testing.T) {
 		lifetime, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		ctx := slowContext{t.Context(), make(chan time.Time, 10_000)}
-		b := &batcher{client: &Client{lifetime: lifetime}}
+		b := &batcher{client: &Client{lifetime: lifetime}, idleSenders: make(chan *batch)}
 		b.queues = []*scopeQueue{{writes: writeHeap{{ctx: ctx, batcher: b, callback: func(WriteResult, error) {}}}}}
 		b.classWindow.resumeTime = time.Now().Add(time.Hour)
 		go b.runScheduler()

@@ -1,7 +1,9 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -128,6 +130,9 @@ func (c httpClient) sendRequest(request *http.Request) (*http.Response, error) {
 	if c.transport.usesHTTP2(request.URL.Path) {
 		return c.transport.http2.RoundTrip(request)
 	}
+	if err := bufferBody(request); err != nil {
+		return nil, err
+	}
 	response, err := c.transport.http1.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -137,4 +142,17 @@ func (c httpClient) sendRequest(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	return response, nil
+}
+
+// bufferBody gives a small body a type that net/http knows to be in memory. It sends any other in a system call and a
+// packet of its own, after the headers.
+func bufferBody(request *http.Request) error {
+	if request.ContentLength <= 0 || request.ContentLength > connectionBufferBytes {
+		return nil
+	}
+	defer request.Body.Close()
+	content := make([]byte, request.ContentLength)
+	_, err := io.ReadFull(request.Body, content)
+	request.Body = io.NopCloser(bytes.NewReader(content))
+	return err
 }

@@ -21,7 +21,7 @@ func TestMain(m *testing.M) { servertest.RunTestsOrBenchmarkServers(m) }
 // BenchmarkPlay plays b.N contracts of the standard profile through the real client, against servers that store nothing
 // and answer after 2 to 4 ms. Run it with -benchtime 1000000x.
 func BenchmarkPlay(b *testing.B) {
-	for _, test := range []struct{ groupCount, rate int }{{1, 60_000}, {2, 100_000}, {4, 100_000}, {4, 250_000}} {
+	for _, test := range []struct{ groupCount, rate int }{{2, 30_000}, {2, 60_000}, {4, 150_000}, {4, 250_000}} {
 		b.Run(fmt.Sprintf("groups=%d/rate=%d", test.groupCount, test.rate), func(b *testing.B) {
 			if b.N < 1000 {
 				return // The percentiles need some outcomes.

@@ -128,7 +128,7 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 		r.player.Cluster = jsonclient.Start(playContext, e.client)
 	}
 	if e.cluster != nil {
-		defer limitThreads()()
+		defer limitThreads(config.Index)()
 	}
 	var events, monitor sync.WaitGroup
 	monitorContext, stopMonitor := context.WithCancel(playContext)

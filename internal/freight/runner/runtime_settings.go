@@ -4,24 +4,28 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
 const (
 	// garbageAllowanceBytes is about how much the player allocates between two collections.
 	garbageAllowanceBytes = 256 << 20
-	// A local cluster needs more than playerCPUDivisor times the player's CPU time at any rate.
-	playerCPUDivisor = 6
-	minPlayerThreads = 4
+	// The player gets a thread for each contractsPerThread per second, and at most one CPU in playerCPUDivisor.
+	contractsPerThread = 15_000
+	playerCPUDivisor   = 3
+	minPlayerThreads   = 4
 )
 
 // limitThreads lowers GOMAXPROCS until restoreLimit is called, unless that variable is set. Threads that the player
 // does not need would spin on the CPUs of a local cluster (journal/freight-at-scale.md).
-func limitThreads() (restoreLimit func()) {
+func limitThreads(index *trace.Index) (restoreLimit func()) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return func() {}
 	}
 	cpuCount := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(cpuCount, max(minPlayerThreads, cpuCount/playerCPUDivisor)))
+	rate := (index.Contracts.Len() - index.InheritedCount) / int(max(index.EndAt/trace.Second, 1))
+	runtime.GOMAXPROCS(min(cpuCount, max(minPlayerThreads, min(1+rate/contractsPerThread, cpuCount/playerCPUDivisor))))
 	return runtime.SetDefaultGOMAXPROCS
 }
 
