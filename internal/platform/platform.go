@@ -87,6 +87,9 @@ const (
 	ChannelScheduling                // Messages for a leader's scheduling stage.
 	ChannelSnapshot                  // Transfers of snapshots, within a group.
 	ChannelCount
+
+	// ChannelDisconnect cannot be sent. Its empty message reports that a connection with a node of another group has ended.
+	ChannelDisconnect = ChannelCount
 )
 
 // GetStage returns the stage on which the channel's messages are received.

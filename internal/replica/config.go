@@ -24,8 +24,6 @@ type Config struct {
 	StoreShardMap func() error
 	// ListTopologyConflicts, unless nil, returns the nodes that Network has recently refused for their topology.
 	ListTopologyConflicts func() []topology.Conflict
-	// GetReceivedBytes and GetDisconnectCount are those of peers.RouterConfig.
-	GetReceivedBytes, GetDisconnectCount func(peer platform.NodeID) uint64
 	// ListUnusedDeployments is that of leader.Config. It calls done on the state stage.
 	ListUnusedDeployments func(done func(ids []string))
 

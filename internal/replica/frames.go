@@ -9,9 +9,13 @@ import (
 func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payload []byte) {
 	switch {
 	case channel == platform.ChannelReplica:
-		r.receiveStateFrame(from, payload)
+		if !r.isStopped {
+			r.receiveFrame(from, channel, payload, r.receiveStateFrame)
+		}
 	case channel == platform.ChannelScheduling:
-		r.receiveSchedulingFrame(from, payload)
+		r.receiveFrame(from, channel, payload, r.receiveSchedulingFrame)
+	case channel == platform.ChannelDisconnect:
+		r.relays.HandleDisconnect(r.config.Stages[platform.StageState], from)
 	case channel.GetStage() == platform.StageLog:
 		r.consensus.Receive(from, channel, payload)
 	case channel == platform.ChannelTransfer:
@@ -25,22 +29,22 @@ func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payloa
 // ReportUnreachable is consensus.Client.ReportUnreachable. It is called on the log stage.
 func (r *Replica) ReportUnreachable(peer platform.NodeID) { r.consensus.ReportUnreachable(peer) }
 
-// decodeFrame returns nil if payload does not decode.
-func (r *Replica) decodeFrame(from platform.NodeID, payload []byte) *peerpb.Frame {
+// receiveFrame decodes payload, and passes the frames that it makes deliverable to handleFrame.
+func (r *Replica) receiveFrame(
+	from platform.NodeID, channel platform.Channel, payload []byte, handleFrame func(platform.NodeID, *peerpb.Frame),
+) {
 	frame := &peerpb.Frame{}
 	if err := frame.UnmarshalVTUnsafe(payload); err != nil {
 		r.config.Logger.Warn("dropping a frame that does not decode", "from", from, "error", err)
-		return nil
+	} else if frame.Packet != nil {
+		r.relays.Receive(r.config.Stages[channel.GetStage()], channel, frame, payload, handleFrame)
+	} else {
+		handleFrame(from, frame)
 	}
-	return frame
 }
 
 // receiveSchedulingFrame runs on the scheduling stage.
-func (r *Replica) receiveSchedulingFrame(from platform.NodeID, payload []byte) {
-	frame := r.decodeFrame(from, payload)
-	if frame == nil {
-		return
-	}
+func (r *Replica) receiveSchedulingFrame(from platform.NodeID, frame *peerpb.Frame) {
 	isForeign := r.shardMap.isForeign(frame)
 	if !isForeign {
 		r.scheduling.Receive(from, frame)
@@ -50,15 +54,7 @@ func (r *Replica) receiveSchedulingFrame(from platform.NodeID, payload []byte) {
 	}
 }
 
-func (r *Replica) receiveStateFrame(from platform.NodeID, payload []byte) {
-	frame := r.decodeFrame(from, payload)
-	if frame == nil {
-		return
-	}
-	if frame.Packet != nil && !r.isStopped && !r.shardMap.isForeign(frame) {
-		r.router.ReceivePacket(from, frame.Packet)
-		return
-	}
+func (r *Replica) receiveStateFrame(from platform.NodeID, frame *peerpb.Frame) {
 	isAccepted, leaderChanged := r.acceptHeader(from, frame)
 	if !isAccepted {
 		return

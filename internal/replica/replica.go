@@ -29,6 +29,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
 	"github.com/gendry-freight/reprise/internal/replica/read"
+	"github.com/gendry-freight/reprise/internal/replica/relay"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
@@ -59,7 +60,7 @@ type Replica struct {
 	history           *history.Store
 	executables       *executables.Store
 	peers             *peers.Directory
-	router            *peers.Router
+	relays            *relay.Layer
 	scheduling        *leader.SchedulingStage
 	clock             *groupclock.Clock
 	certificateExpiry time.Time
@@ -103,10 +104,8 @@ func Open(config Config) (*Replica, error) {
 		Loop: config.Loop, FileSystem: config.FileSystem, Directory: config.Directory,
 		Transfer: r.transfer, Executor: config.Executor, Logger: config.Logger,
 	})
-	r.peers = peers.New(config.Self, config.GroupCount, config.Stages[platform.StageState], r.Receive)
-	r.router = r.peers.StartRouter(peers.RouterConfig{
-		GetReceivedBytes: config.GetReceivedBytes, GetDisconnectCount: config.GetDisconnectCount, Logger: config.Logger,
-	})
+	r.relays = relay.New(config.Self, config.Loop.Random().Uint64(), config.Logger)
+	r.peers = peers.New(config.Self, config.GroupCount, config.Stages[platform.StageState], r.relays, r.Receive)
 	r.scheduling = leader.NewSchedulingStage(config.Stages[platform.StageScheduling])
 	if err := r.openConsensus(); err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func (r *Replica) handleTick() {
 	}
 	r.handover.handleTick()
 	r.lostState.handleTick()
-	r.router.HandleTick()
+	r.relays.HandleTick(r.config.Stages[platform.StageState])
 	// The statuses come last, so that they include the changes of this tick.
 	r.broadcastStatus()
 	// The confirmation that followed Apply may have been lost.

@@ -55,6 +55,7 @@ type testNode struct {
 	*Sender
 	deliveries       chan delivery
 	unreachablePeers chan platform.NodeID
+	disconnects      chan platform.NodeID
 
 	logMutex sync.Mutex
 	log      strings.Builder
@@ -66,10 +67,15 @@ func startNode(t testing.TB, cluster *topology.Topology, id platform.NodeID, tls
 
 func startNodeOnListener(t testing.TB, cluster *topology.Topology, id platform.NodeID, tlsConfig *tls.Config, listener net.Listener) *testNode {
 	node := &testNode{deliveries: make(chan delivery, 20_000), unreachablePeers: make(chan platform.NodeID, 20_000)}
+	node.disconnects = make(chan platform.NodeID, 20_000)
 	node.Transport = New(Config{
 		Self: id, Topology: cluster, Listener: listener, TLS: tlsConfig, Logger: slog.New(slog.NewTextHandler(node, nil)),
 		Deliver: func(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
-			node.deliveries <- delivery{from, message{channel, payload}, release}
+			if channel == platform.ChannelDisconnect {
+				node.disconnects <- from
+			} else {
+				node.deliveries <- delivery{from, message{channel, payload}, release}
+			}
 		},
 		ReportUnreachable: func(peer platform.NodeID) { node.unreachablePeers <- peer },
 	})

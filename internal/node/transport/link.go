@@ -23,10 +23,8 @@ type link struct {
 	peer      platform.NodeID
 	isBulk    bool
 	window    receiveWindow
-	// receivedBytes counts the bytes of all connections, without their handshakes.
-	receivedBytes atomic.Uint64
-	// disconnectCount counts the connections that have ended after their handshake.
-	disconnectCount atomic.Uint64
+	// hasFrameSinceRedial is cleared by redialIfMonitored.
+	hasFrameSinceRedial atomic.Bool
 
 	mutex sync.Mutex
 	// There are two connections if both nodes dialed at once, or if the peer has abandoned the dialed
@@ -39,8 +37,6 @@ type link struct {
 	isWriting   bool
 	isDialing   bool
 	isClosed    bool
-	// receivedBytesAtRedial is receivedBytes at the last dial of redialIfMonitored.
-	receivedBytesAtRedial uint64
 	// minGeneration is the lowest generation that an open connection may have.
 	minGeneration int64
 }
@@ -176,8 +172,7 @@ func (l *link) redialIfMonitored() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// A peer that refuses this node closes each connection before its first frame, and must not be dialed in a loop.
-	if byteCount := l.receivedBytes.Load(); l.isMonitored() && l.getConnectionLocked() == nil && byteCount != l.receivedBytesAtRedial {
-		l.receivedBytesAtRedial = byteCount
+	if l.isMonitored() && l.getConnectionLocked() == nil && l.hasFrameSinceRedial.Swap(false) {
 		l.startDialLocked()
 	}
 }
@@ -202,7 +197,7 @@ func (l *link) attachLocked(field **connection, added *connection) {
 	*field, l.isDialedNewer = added, field == &l.dialed
 	l.transport.goroutines.Go(func() {
 		l.detachConnection(added, l.readFrames(added))
-		l.disconnectCount.Add(1)
+		l.reportDisconnect()
 		l.redialIfMonitored()
 	})
 	l.transport.goroutines.Go(func() { l.watchCertificate(added) })
@@ -224,21 +219,29 @@ func (l *link) detachConnection(failed *connection, cause error) {
 	}
 }
 
-// GetDisconnectCount counts the ended connections with peer for the channels that are not bulk. Each may have lost
-// messages. A message that is sent after the call uses none of them.
-func (t *Transport) GetDisconnectCount(peer platform.NodeID) uint64 {
-	return t.getLink(peer, false).disconnectCount.Load()
+// reportDisconnect delivers the message of platform.ChannelDisconnect. It drops the queue, which would delay the
+// repetitions that this message causes.
+func (l *link) reportDisconnect() {
+	if l.isBulk || l.peer.Group == l.transport.config.Self.Group || l.transport.ctx.Err() != nil {
+		return
+	}
+	l.mutex.Lock()
+	l.queuedBytes -= getAccountedBytes(l.queue...)
+	l.queue = nil
+	l.mutex.Unlock()
+	l.transport.config.Deliver(l.peer, platform.ChannelDisconnect, nil, func() {})
 }
 
 // readFrames delivers messages until source fails.
 func (l *link) readFrames(source *connection) error {
-	reader := bufio.NewReaderSize(countingReader{source.stream, &l.receivedBytes}, bufferBytes)
+	reader := bufio.NewReaderSize(source.stream, bufferBytes)
 	header := make([]byte, frameHeaderBytes)
 	for l.window.waitForSpace(source.ctx) {
 		received, err := readFrame(reader, header)
 		if err != nil {
 			return err
 		}
+		l.hasFrameSinceRedial.Store(true)
 		// The buffer of a closed connection may hold frames of a replaced machine.
 		if source.ctx.Err() == nil && !l.transport.isBlocked(l.peer) {
 			release := l.window.acquireBytes(getAccountedBytes(received))

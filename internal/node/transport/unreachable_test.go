@@ -13,10 +13,14 @@ func TestClosedPeerIsReported(t *testing.T) {
 	second.sendText(firstID, "before the reset")
 	first.expectText(t, secondID, "before the reset")
 
-	inspectLink(second, firstID, (*link).getConnectionLocked).closeSocket()
+	getConnections := func() (*connection, *connection) {
+		return inspectLink(first, secondID, (*link).getConnectionLocked), inspectLink(second, firstID, (*link).getConnectionLocked)
+	}
+	firstBefore, secondBefore := getConnections()
+	secondBefore.closeSocket()
 	testkit.WaitUntil(t, "the nodes have reconnected without a message", func() bool {
-		return first.GetDisconnectCount(secondID) > 0 && second.GetDisconnectCount(firstID) > 0 &&
-			first.getLink(secondID, false).isConnected() && second.getLink(firstID, false).isConnected()
+		firstAfter, secondAfter := getConnections()
+		return firstAfter != nil && firstAfter != firstBefore && secondAfter != nil && secondAfter != secondBefore
 	})
 	second.sendText(firstID, "after the reset")
 	first.expectText(t, secondID, "after the reset")

@@ -1,43 +1,40 @@
-// Package peers coalesces the frames that a replica sends, tracks the leaders of all groups, and selects the routes
-// to them.
+// Package peers coalesces the frames that a replica sends, and tracks the leaders of all groups.
 package peers
 
 import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/relay"
 )
 
 const (
 	// flushBytes is the size at which a frame leaves before the end of the loop's batch.
 	flushBytes = 1 << 20
 	// maxHeaderBytes covers the fields that Flush adds.
-	maxHeaderBytes = 32
+	maxHeaderBytes = 32 + relay.MaxHeaderBytes
 )
 
 // Directory sends at most one frame per node, stage and loop batch. Concatenated encodings of a protobuf
 // message decode as their merge, so each part is encoded at once and may then be modified.
 type Directory struct {
-	self  platform.NodeID
-	stage platform.Stage
+	self    platform.NodeID
+	stage   platform.Stage
+	stageID platform.StageID
 	// receive gets the frames that the node sends to itself, on the stage of their channel.
 	receive func(from platform.NodeID, channel platform.Channel, payload []byte)
 	groups  []group
 	// pending lists the frames that the next Flush sends.
 	pending        []*pendingFrame
 	shardMapDigest uint64
-	// router is shared with the clones.
-	router *Router
+	// relays carries the frames for other groups. It is shared with the clones.
+	relays *relay.Layer
 }
 
 type group struct {
 	term                          uint64
 	leaderSlot                    int
 	stateFrames, schedulingFrames [platform.GroupSize]pendingFrame
-	// disconnectCounts holds the counts at the last PollDisconnect.
-	disconnectCounts [platform.GroupSize]uint64
-	// knowsNoLeader is set for each slot whose latest frame named no leader.
-	knowsNoLeader [platform.GroupSize]bool
 }
 
 type pendingFrame struct {
@@ -47,21 +44,22 @@ type pendingFrame struct {
 	encoded   []byte
 }
 
-// New returns a directory that knows no leader.
+// New returns a directory for the state stage that knows no leader.
 func New(
-	self platform.NodeID, groupCount int, stage platform.Stage, receive func(platform.NodeID, platform.Channel, []byte),
+	self platform.NodeID, groupCount int, stage platform.Stage, relays *relay.Layer,
+	receive func(platform.NodeID, platform.Channel, []byte),
 ) *Directory {
-	d := &Directory{self: self, stage: stage, receive: receive, groups: make([]group, groupCount)}
+	d := &Directory{self: self, stage: stage, relays: relays, receive: receive, groups: make([]group, groupCount)}
 	for i := range d.groups {
 		d.groups[i].leaderSlot = platform.NoSlot
 	}
 	return d
 }
 
-// Clone returns a directory for another stage, which knows the same leaders and has no pending frame.
+// Clone returns a directory for the scheduling stage, which knows the same leaders and has no pending frame.
 func (d *Directory) Clone(stage platform.Stage) *Directory {
-	clone := New(d.self, len(d.groups), stage, d.receive)
-	clone.shardMapDigest, clone.router = d.shardMapDigest, d.router
+	clone := New(d.self, len(d.groups), stage, d.relays, d.receive)
+	clone.shardMapDigest, clone.stageID = d.shardMapDigest, platform.StageScheduling
 	for i := range d.groups {
 		clone.groups[i].term, clone.groups[i].leaderSlot = d.groups[i].term, d.groups[i].leaderSlot
 	}
@@ -103,28 +101,17 @@ func (d *Directory) SendToLeader(group int, part *peerpb.Frame) bool {
 	return slot != platform.NoSlot
 }
 
-// PollDisconnect reports whether the route to the presumed leader of group is direct, and one of its connections has
-// ended since the previous call.
-func (d *Directory) PollDisconnect(group int) (hasDisconnected bool) {
-	g := &d.groups[group]
-	for slot, previousCount := range g.disconnectCounts {
-		peer := platform.NodeID{Group: group, Slot: slot}
-		g.disconnectCounts[slot] = d.router.GetDisconnectCount(peer)
-		if slot == g.leaderSlot && g.disconnectCounts[slot] != previousCount {
-			hasDisconnected = d.router.getRelay(peer) == nil
-		}
-	}
-	return hasDisconnected
-}
+// GetLeaderSlot returns the slot of the presumed leader of group, or platform.NoSlot.
+func (d *Directory) GetLeaderSlot(group int) int { return d.groups[group].leaderSlot }
 
-// ProbeGroup asks every node of another group for its leader, and tells it the leader of this group. It also tests
-// the routes to and from the presumed leader.
+// RepeatsLostFrames reports whether the frames for group travel through the relay layer.
+func (d *Directory) RepeatsLostFrames(group int) bool { return group != d.self.Group }
+
+// ProbeGroup asks every node of another group for its leader, and tells it the leader of this group.
 func (d *Directory) ProbeGroup(group int) {
 	if group == d.self.Group {
 		return
 	}
-	leader := platform.NodeID{Group: group, Slot: d.groups[group].leaderSlot}
-	d.stage.PostTo(platform.StageState, func() { d.router.testRoutesToLeader(leader) })
 	// Any answer is accepted, because a term may have been learned from a node that later lost it.
 	d.groups[group].term = 0
 	for slot := range platform.GroupSize {
@@ -148,7 +135,6 @@ func (d *Directory) SetOwnLeader(term uint64, leaderSlot int) {
 func (d *Directory) LearnLeader(from platform.NodeID, frame *peerpb.Frame) bool {
 	g := &d.groups[from.Group]
 	namesLeader := frame.LeaderSlot != nil && *frame.LeaderSlot < platform.GroupSize
-	g.knowsNoLeader[from.Slot] = !namesLeader
 	if from.Group == d.self.Group || !namesLeader || frame.Term < g.term {
 		return false
 	}
@@ -171,8 +157,8 @@ func (d *Directory) Flush() {
 		channel, payload := frame.channel, wire.Append(frame.encoded, header)
 		if frame.to == d.self {
 			d.stage.PostTo(channel.GetStage(), func() { d.receive(d.self, channel, payload) })
-		} else if relay := d.router.getRelay(frame.to); relay != nil && channel == platform.ChannelReplica {
-			d.sendFragments(*relay, frame.to, payload)
+		} else if d.RepeatsLostFrames(frame.to.Group) {
+			d.relays.Send(d.stage, d.stageID, frame.to, channel, payload)
 		} else {
 			d.stage.Send(frame.to, channel, payload)
 		}

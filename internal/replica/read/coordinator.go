@@ -16,7 +16,7 @@ const (
 	readTimeout = 4 * time.Second
 	// readAttemptTimeout leaves a leader the time to say why its session has not ended, which it does at a tick.
 	readAttemptTimeout = sessionTimeout + 500*time.Millisecond
-	// readResendInterval is when an unanswered request is repeated, in case it was lost or the leader has changed.
+	// readResendInterval is when an unanswered request is repeated, if the leader has changed or it may be lost.
 	readResendInterval = 500 * time.Millisecond
 	minReadRetryDelay  = 2 * time.Millisecond
 	maxReadRetryDelay  = 100 * time.Millisecond
@@ -31,6 +31,10 @@ type Peers interface {
 	Send(to platform.NodeID, part *peerpb.Frame)
 	// SendToLeader reports whether a leader of group is known.
 	SendToLeader(group int, part *peerpb.Frame) bool
+	// GetLeaderSlot returns the destination of SendToLeader.
+	GetLeaderSlot(group int) int
+	// RepeatsLostFrames reports whether a frame for group arrives as long as its destination is reachable.
+	RepeatsLostFrames(group int) bool
 	// ProbeGroup asks the nodes of group for their leader.
 	ProbeGroup(group int)
 }
@@ -84,9 +88,10 @@ type readPart struct {
 	// positions are the indexes of the addresses in the argument of Read.
 	positions []int
 	addresses [][]byte
-	// isAnswered refers to the present phase.
-	isAnswered bool
-	values     [][]byte
+	// isAnswered and requestedSlot refer to the present phase. requestedSlot is platform.NoSlot before its first request.
+	requestedSlot int
+	isAnswered    bool
+	values        [][]byte
 }
 
 // NewCoordinator returns a Coordinator. getOwner returns the group that owns an address.
@@ -159,16 +164,20 @@ func (c *Coordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
 
 func (c *Coordinator) beginPhase(pending *pendingRead) {
 	for i := range pending.parts {
-		pending.parts[i].isAnswered = false
+		pending.parts[i].isAnswered, pending.parts[i].requestedSlot = false, platform.NoSlot
 	}
 	c.sendRequests(pending)
 }
 
 func (c *Coordinator) sendRequests(pending *pendingRead) {
-	for _, part := range pending.parts {
-		if part.isAnswered {
+	for index := range pending.parts {
+		part := &pending.parts[index]
+		leaderSlot := c.peers.GetLeaderSlot(part.group)
+		isUnderWay := leaderSlot != platform.NoSlot && leaderSlot == part.requestedSlot && c.peers.RepeatsLostFrames(part.group)
+		if part.isAnswered || isUnderWay {
 			continue
 		}
+		part.requestedSlot = leaderSlot
 		message := &peerpb.ReadRequest{Id: pending.id, Timestamp: pending.timestamp}
 		if !pending.isCompleting {
 			message.Addresses, message.IsOnlyGroup = part.addresses, len(pending.parts) == 1

@@ -105,6 +105,10 @@ func (p fakePeers) SendToLeader(group int, frame *peerpb.Frame) bool {
 	return g.hasLeader
 }
 
+func (fakePeers) GetLeaderSlot(int) int { return 0 }
+
+func (fakePeers) RepeatsLostFrames(int) bool { return false }
+
 func (p fakePeers) ProbeGroup(group int) { p.fixture.groups[group].probeCount++ }
 
 func newFixture(t testing.TB) *fixture {

@@ -44,9 +44,6 @@ type link struct {
 	isBlocked     bool
 	delay         time.Duration
 	bulk, regular stream
-	// receivedBytes excludes bulk messages.
-	receivedBytes   uint64
-	disconnectCount uint64
 }
 
 type stream struct {
@@ -164,25 +161,11 @@ func (m *Machine) getLink(destination *Machine) *link {
 	return &m.links[destination.index]
 }
 
-// GetReceivedBytes counts the bytes that have arrived from a node on the channels that are not bulk.
-func (m *Machine) GetReceivedBytes(from platform.NodeID) uint64 {
-	return m.world.GetMachine(from).getLink(m).receivedBytes
-}
-
-// AddReceivedBytes raises the result of GetReceivedBytes. A message filter calls it for a message that arrives in parts.
-func (m *Machine) AddReceivedBytes(from platform.NodeID, byteCount int) {
-	m.world.GetMachine(from).getLink(m).receivedBytes += uint64(byteCount)
-}
-
-// GetDisconnectCount counts the calls of RecordDisconnect for this machine and peer.
-func (m *Machine) GetDisconnectCount(peer platform.NodeID) uint64 {
-	return m.getLink(m.world.GetMachine(peer)).disconnectCount
-}
-
-// RecordDisconnect tells both machines that their connection has ended. A message filter must drop its messages.
+// RecordDisconnect tells two machines of different groups that their connection has ended. A message filter must drop
+// its messages.
 func (w *World) RecordDisconnect(first, second platform.NodeID) {
-	w.GetMachine(first).getLink(w.GetMachine(second)).disconnectCount++
-	w.GetMachine(second).getLink(w.GetMachine(first)).disconnectCount++
+	w.Deliver(Message{From: first, To: second, Channel: platform.ChannelDisconnect})
+	w.Deliver(Message{From: second, To: first, Channel: platform.ChannelDisconnect})
 }
 
 // ConnectionObserver is an optional interface of a Process.
@@ -208,9 +191,6 @@ func (w *World) ReportUnreachable(id platform.NodeID) {
 }
 
 func (m *Machine) receiveMessage(message Message) {
-	if !message.Channel.IsBulk() {
-		m.AddReceivedBytes(message.From, len(message.Payload))
-	}
 	if p := m.process; p != nil {
 		p.dispatchCallback(func() {
 			p.stages[message.Channel.GetStage()].deliverEvent(func() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -17,7 +18,14 @@ func TestNewGroupServesOnlyAfterAnotherHasReceivedItsChunk(t *testing.T) {
 		if message.Channel == platform.ChannelReplica || message.Channel == platform.ChannelScheduling {
 			testkit.RequireNoError(t, frame.UnmarshalVT(message.Payload))
 		}
-		return message.From.Group != 1 || len(frame.Chunks) == 0
+		if message.From.Group != 1 || len(frame.Chunks) == 0 {
+			return true
+		}
+		// Dropping the frame would also hold back the acknowledgments that follow it.
+		frame.Chunks = nil
+		message.Payload = wire.Encode(frame)
+		c.World.Deliver(message)
+		return false
 	})
 	c.startNodes()
 	c.WaitForLeader(0)

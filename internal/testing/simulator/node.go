@@ -73,8 +73,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 	}
 	opened, err := replica.Open(replica.Config{
 		ClusterID: clusterID, Self: n.ID, GroupCount: len(c.groups), Settings: c.options.Settings,
-		Stages: stages, Loop: stages[platform.StageState], Network: network, GetReceivedBytes: n.GetReceivedBytes,
-		GetDisconnectCount: n.GetDisconnectCount,
+		Stages: stages, Loop: stages[platform.StageState], Network: network,
 		Fetcher:            fetcher{n, stages[platform.StageScheduling], new(*enginepb.Configuration)},
 		Executor:           newExecutor(n, platform.StageState, fileSystem),
 		SchedulingExecutor: newExecutor(n, platform.StageScheduling, fileSystem),

@@ -69,7 +69,7 @@ type Frame struct {
 	// Between the coordinator of a read and leaders.
 	ReadRequests []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	ReadReplies  []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
-	// A frame with a packet has no other field than shard_map_digest.
+	// Every frame between groups has a packet. The other fields count only if it has a sequence and no fragment.
 	Packet        *Packet `protobuf:"bytes,53,opt,name=packet,proto3" json:"packet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -273,26 +273,35 @@ func (x *Frame) GetPacket() *Packet {
 	return nil
 }
 
-// Packet is a ping, an echo or a fragment. It travels between nodes of different groups, directly or through one relay.
+// Packet is the header of the relay layer: a segment, a ping, an echo, or only acknowledgments.
 type Packet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each is 5 times the node's group, plus its slot.
-	Source      uint32 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
-	Destination uint32 `protobuf:"varint,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Each node is 5 times its group, plus its slot. The relays are in the order in which the packet passes them.
+	Source      uint32   `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Destination uint32   `protobuf:"varint,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	Relays      []uint32 `protobuf:"varint,3,rep,packed,name=relays,proto3" json:"relays,omitempty"`
+	// Set if the relays are the source's route for segments. The destination adopts a route with a higher version.
+	RouteVersion uint64 `protobuf:"varint,4,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
+	// Random for each start of the source's replica.
+	Session uint64 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
+	// The sequence of each lane up to which the source awaits no segment from that session of the destination.
+	AcknowledgedSession   uint64   `protobuf:"fixed64,6,opt,name=acknowledged_session,json=acknowledgedSession,proto3" json:"acknowledged_session,omitempty"`
+	AcknowledgedSequences []uint64 `protobuf:"varint,7,rep,packed,name=acknowledged_sequences,json=acknowledgedSequences,proto3" json:"acknowledged_sequences,omitempty"`
+	// A segment has a sequence, which counts from 1 in each lane. The source repeats none up to released_sequence.
+	Lane             uint32 `protobuf:"varint,8,opt,name=lane,proto3" json:"lane,omitempty"`
+	Sequence         uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ReleasedSequence uint64 `protobuf:"varint,10,opt,name=released_sequence,json=releasedSequence,proto3" json:"released_sequence,omitempty"`
+	// A part of an encoded Frame of frame_bytes.
+	Fragment       []byte `protobuf:"bytes,11,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	FragmentOffset uint64 `protobuf:"varint,12,opt,name=fragment_offset,json=fragmentOffset,proto3" json:"fragment_offset,omitempty"`
+	FrameBytes     uint64 `protobuf:"varint,13,opt,name=frame_bytes,json=frameBytes,proto3" json:"frame_bytes,omitempty"`
 	// The destination echoes a ping on the route on which it has arrived.
-	PingRound uint64 `protobuf:"varint,3,opt,name=ping_round,json=pingRound,proto3" json:"ping_round,omitempty"`
-	// The source is missing an answer. If the ping is relayed, the destination tests its own route to the source.
-	RequestsTest bool   `protobuf:"varint,4,opt,name=requests_test,json=requestsTest,proto3" json:"requests_test,omitempty"`
-	EchoedRound  uint64 `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
-	// The bytes that the source of the echo has received from its destination: on the direct link, and in fragments.
-	DirectBytes  uint64 `protobuf:"varint,6,opt,name=direct_bytes,json=directBytes,proto3" json:"direct_bytes,omitempty"`
-	RelayedBytes uint64 `protobuf:"varint,7,opt,name=relayed_bytes,json=relayedBytes,proto3" json:"relayed_bytes,omitempty"`
-	// A part of an encoded Frame of the source. The last part has the XXH3 hash of the whole.
-	Fragment       []byte  `protobuf:"bytes,8,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	FragmentOffset uint64  `protobuf:"varint,9,opt,name=fragment_offset,json=fragmentOffset,proto3" json:"fragment_offset,omitempty"`
-	FrameChecksum  *uint64 `protobuf:"fixed64,10,opt,name=frame_checksum,json=frameChecksum,proto3,oneof" json:"frame_checksum,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	PingRound   uint64 `protobuf:"varint,14,opt,name=ping_round,json=pingRound,proto3" json:"ping_round,omitempty"`
+	EchoedRound uint64 `protobuf:"varint,15,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
+	// In an echo: the segments that have arrived from the destination on any route, including duplicates.
+	ReceivedSegmentCount uint64 `protobuf:"varint,16,opt,name=received_segment_count,json=receivedSegmentCount,proto3" json:"received_segment_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Packet) Reset() {
@@ -339,37 +348,58 @@ func (x *Packet) GetDestination() uint32 {
 	return 0
 }
 
-func (x *Packet) GetPingRound() uint64 {
+func (x *Packet) GetRelays() []uint32 {
 	if x != nil {
-		return x.PingRound
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *Packet) GetRouteVersion() uint64 {
+	if x != nil {
+		return x.RouteVersion
 	}
 	return 0
 }
 
-func (x *Packet) GetRequestsTest() bool {
+func (x *Packet) GetSession() uint64 {
 	if x != nil {
-		return x.RequestsTest
-	}
-	return false
-}
-
-func (x *Packet) GetEchoedRound() uint64 {
-	if x != nil {
-		return x.EchoedRound
+		return x.Session
 	}
 	return 0
 }
 
-func (x *Packet) GetDirectBytes() uint64 {
+func (x *Packet) GetAcknowledgedSession() uint64 {
 	if x != nil {
-		return x.DirectBytes
+		return x.AcknowledgedSession
 	}
 	return 0
 }
 
-func (x *Packet) GetRelayedBytes() uint64 {
+func (x *Packet) GetAcknowledgedSequences() []uint64 {
 	if x != nil {
-		return x.RelayedBytes
+		return x.AcknowledgedSequences
+	}
+	return nil
+}
+
+func (x *Packet) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Packet) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Packet) GetReleasedSequence() uint64 {
+	if x != nil {
+		return x.ReleasedSequence
 	}
 	return 0
 }
@@ -388,9 +418,30 @@ func (x *Packet) GetFragmentOffset() uint64 {
 	return 0
 }
 
-func (x *Packet) GetFrameChecksum() uint64 {
-	if x != nil && x.FrameChecksum != nil {
-		return *x.FrameChecksum
+func (x *Packet) GetFrameBytes() uint64 {
+	if x != nil {
+		return x.FrameBytes
+	}
+	return 0
+}
+
+func (x *Packet) GetPingRound() uint64 {
+	if x != nil {
+		return x.PingRound
+	}
+	return 0
+}
+
+func (x *Packet) GetEchoedRound() uint64 {
+	if x != nil {
+		return x.EchoedRound
+	}
+	return 0
+}
+
+func (x *Packet) GetReceivedSegmentCount() uint64 {
+	if x != nil {
+		return x.ReceivedSegmentCount
 	}
 	return 0
 }
@@ -1447,21 +1498,27 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
 	"\x11_shard_map_digestB\x0e\n" +
-	"\f_queue_delay\"\xf5\x02\n" +
+	"\f_queue_delay\"\xbe\x04\n" +
 	"\x06Packet\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
-	"\vdestination\x18\x02 \x01(\rR\vdestination\x12\x1d\n" +
+	"\vdestination\x18\x02 \x01(\rR\vdestination\x12\x16\n" +
+	"\x06relays\x18\x03 \x03(\rR\x06relays\x12#\n" +
+	"\rroute_version\x18\x04 \x01(\x04R\frouteVersion\x12\x18\n" +
+	"\asession\x18\x05 \x01(\x06R\asession\x121\n" +
+	"\x14acknowledged_session\x18\x06 \x01(\x06R\x13acknowledgedSession\x125\n" +
+	"\x16acknowledged_sequences\x18\a \x03(\x04R\x15acknowledgedSequences\x12\x12\n" +
+	"\x04lane\x18\b \x01(\rR\x04lane\x12\x1a\n" +
+	"\bsequence\x18\t \x01(\x04R\bsequence\x12+\n" +
+	"\x11released_sequence\x18\n" +
+	" \x01(\x04R\x10releasedSequence\x12\x1a\n" +
+	"\bfragment\x18\v \x01(\fR\bfragment\x12'\n" +
+	"\x0ffragment_offset\x18\f \x01(\x04R\x0efragmentOffset\x12\x1f\n" +
+	"\vframe_bytes\x18\r \x01(\x04R\n" +
+	"frameBytes\x12\x1d\n" +
 	"\n" +
-	"ping_round\x18\x03 \x01(\x04R\tpingRound\x12#\n" +
-	"\rrequests_test\x18\x04 \x01(\bR\frequestsTest\x12!\n" +
-	"\fechoed_round\x18\x05 \x01(\x04R\vechoedRound\x12!\n" +
-	"\fdirect_bytes\x18\x06 \x01(\x04R\vdirectBytes\x12#\n" +
-	"\rrelayed_bytes\x18\a \x01(\x04R\frelayedBytes\x12\x1a\n" +
-	"\bfragment\x18\b \x01(\fR\bfragment\x12'\n" +
-	"\x0ffragment_offset\x18\t \x01(\x04R\x0efragmentOffset\x12*\n" +
-	"\x0eframe_checksum\x18\n" +
-	" \x01(\x06H\x00R\rframeChecksum\x88\x01\x01B\x11\n" +
-	"\x0f_frame_checksum\"\x86\b\n" +
+	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
+	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\x86\b\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1622,7 +1679,6 @@ func file_reprise_peer_v1_peer_proto_init() {
 		return
 	}
 	file_reprise_peer_v1_peer_proto_msgTypes[0].OneofWrappers = []any{}
-	file_reprise_peer_v1_peer_proto_msgTypes[1].OneofWrappers = []any{}
 	file_reprise_peer_v1_peer_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

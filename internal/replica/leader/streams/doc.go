@@ -1,7 +1,8 @@
 // Package streams carries the chunks of the outbox to the leaders of other groups, and proposes theirs.
 // The receiver accepts chunks in order only and acknowledges what it has applied. After a timeout the sender
 // asks whether a chunk is missing. The question follows the chunks on their connection, so no delay causes a duplicate.
-// After a gap, a disconnect or a change of leader the sender starts again behind the last acknowledgment.
+// The relay layer repairs the network's losses, so a gap means that the receiver did not lead yet, or was long unreachable.
+// After a gap or a change of leader the sender starts again behind the last acknowledgment.
 //
 // Invariants:
 //

@@ -18,10 +18,6 @@ const (
 	// acknowledgmentDelay is how long an acknowledgment waits for a chunk to travel with.
 	acknowledgmentDelay = 100 * time.Millisecond
 	retransmitTimeout   = 400 * time.Millisecond
-	// retransmitBytesPerSecond bounds the share of a link that repeated chunks can take.
-	retransmitBytesPerSecond = 1 << 20
-	// More than maxBlindRetransmitBytes are repeated only after a frame has shown that the receiver is reachable.
-	maxBlindRetransmitBytes = 16 << 10
 )
 
 // Config holds the dependencies of a Manager.
@@ -61,18 +57,8 @@ type stream struct {
 	bytesInFlight int
 	progressTime  time.Duration
 	recovery      peerRecovery
-	// needsRewind is set from a timeout or a probe until the next rewind or acknowledgment.
-	needsRewind bool
-	// nextRewindTime is the earliest time of a rewind to the same leader.
-	nextRewindTime time.Duration
 	// transmission is peerpb.Frame.Transmission.
 	transmission uint64
-	// reportsGaps is set if the other group's leader of leaderTerm answers peerpb.Frame.SentSequence.
-	reportsGaps bool
-	leaderTerm  uint64
-	// hasGap is set from a gap report until the next acknowledgment. The route has lost chunks and may lose their
-	// retransmission, so up to maxBlindRetransmitBytes are repeated after each timeout.
-	hasGap bool
 
 	// lastProposed is the last incoming chunk that is applied or passed to the ChunkPacer. lastReported is the
 	// last one that the sender was told about, at reportTime.
@@ -186,29 +172,11 @@ func (m *Manager) requestGapReport(group int) {
 	m.Peers.Flush() // A later part of this frame could replace Transmission.
 }
 
-func (m *Manager) rewindIfDue(s *stream) {
-	awaitsGapReport := s.reportsGaps && (!s.hasGap || s.bytesInFlight > maxBlindRetransmitBytes)
-	if s.needsRewind && !awaitsGapReport && m.Loop.Now() >= s.nextRewindTime {
-		m.rewindStream(s)
-	}
-}
-
 func (m *Manager) rewindStream(s *stream) {
-	s.needsRewind = false
 	s.transmission++
-	s.nextRewindTime = m.Loop.Now() + time.Duration(s.bytesInFlight)*time.Second/retransmitBytesPerSecond
 	s.setLastSent(s.lastAcknowledged)
 	s.sentSizes, s.bytesInFlight, s.progressTime = fifo.Queue[int]{}, 0, m.Loop.Now()
 	m.hasWork = true
-}
-
-// handleDisconnect repeats the chunks and the acknowledgment at once, because the next connection may end before a gap
-// report and a retransmission have crossed it.
-func (m *Manager) handleDisconnect(s *stream) {
-	s.lastReported = 0
-	if s.lastSent > s.lastAcknowledged && m.Loop.Now() >= s.nextRewindTime {
-		m.rewindStream(s)
-	}
 }
 
 // HandleTick sends delayed acknowledgments, and runs the timeouts.
@@ -218,9 +186,6 @@ func (m *Manager) HandleTick(now time.Duration) {
 		s, position := &m.streams[group], m.State.Streams[group]
 		s.recovery.handleTick(now, s.lastAcknowledged, position.LastSent)
 		m.isPeerRecovering = m.isPeerRecovering || s.recovery.isActive
-		if m.Peers.PollDisconnect(group) {
-			m.handleDisconnect(s)
-		}
 		if s.lastReported < s.confirmed.LastReceived && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
@@ -229,10 +194,7 @@ func (m *Manager) HandleTick(now time.Duration) {
 		} else if now-s.progressTime >= retransmitTimeout {
 			m.Peers.ProbeGroup(group)
 			m.requestGapReport(group)
-			s.needsRewind, s.progressTime = true, now
-			if s.bytesInFlight <= maxBlindRetransmitBytes {
-				m.rewindIfDue(s)
-			}
+			s.progressTime = now
 		}
 	}
 }
@@ -246,24 +208,17 @@ func (m *Manager) ReceiveFrame(from platform.NodeID, frame *peerpb.Frame, leader
 			s.bytesInFlight -= s.sentSizes.Pop()
 		}
 		s.setLastSent(max(s.lastSent, acknowledged))
-		s.lastAcknowledged, s.progressTime, s.needsRewind = acknowledged, m.Loop.Now(), false
-		s.hasGap, m.hasWork = false, true
+		s.lastAcknowledged, s.progressTime, m.hasWork = acknowledged, m.Loop.Now(), true
 	}
-	isFromLeader := frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot
-	if leaderChanged || isFromLeader && frame.Term != s.leaderTerm {
-		s.leaderTerm, s.reportsGaps = frame.Term, false
-	}
-	s.reportsGaps = s.reportsGaps || isFromLeader && frame.Transmission != 0
 	// A leader probes when it starts to lead and when it misses acknowledgments.
-	if leaderChanged || frame.Probe && isFromLeader {
-		s.needsRewind = s.lastSent > s.lastAcknowledged
+	isLeaderProbe := frame.Probe && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot
+	if leaderChanged || isLeaderProbe {
 		m.sendFrame(from.Group)
 	}
 	if leaderChanged || frame.IncompleteTransmission == s.transmission {
-		s.hasGap = !leaderChanged
 		m.rewindStream(s)
-	} else if isFromLeader {
-		m.rewindIfDue(s)
+	} else if isLeaderProbe && s.lastSent > s.lastAcknowledged {
+		m.requestGapReport(from.Group)
 	}
 	for _, chunk := range frame.Chunks {
 		if chunk.Sequence <= position.LastReceived {

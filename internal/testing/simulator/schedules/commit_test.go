@@ -193,6 +193,9 @@ func TestCommitBetweenSamplesOfOneRead(t *testing.T) {
 			s.World.RunFor(settleTime)
 			s.requireOutcome(s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 30)), committed)
 			s.World.RunFor(settleTime)
+			held = slices.CompactFunc(held, func(first, second simulation.Message) bool { // The relay layer repeats the segment.
+				return decodeFrame(first).Packet.Sequence == decodeFrame(second).Packet.Sequence
+			})
 			s.require(len(held) == 1 && !racing.isDone, "%d requests are held, and the read is %+v", len(held), racing)
 
 			s.World.SetMessageFilter(nil)

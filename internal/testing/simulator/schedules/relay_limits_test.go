@@ -20,16 +20,6 @@ func (s *scenario) disconnectLeaderFromOtherGroup(group int) {
 	}
 }
 
-// checkTransferWithin returns an error if a transaction of group 0 that debits account is open after timeout.
-func (s *scenario) checkTransferWithin(timeout time.Duration, account string) error {
-	id := s.startScript(0, newTransfer(account, s.newName("payee", 0), 1))
-	s.World.RunFor(timeout)
-	if s.findOpen(0, id) != nil {
-		return fmt.Errorf("transaction %s is open after %v", id, timeout)
-	}
-	return nil
-}
-
 func TestRelayedLeaderLearnsLeaderChangeOfIdleGroup(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		account := s.createAccount(1, 100)
@@ -46,15 +36,15 @@ func TestRelayedLeaderLearnsLeaderChangeOfIdleGroup(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLeadersThatNeedTwoRelaysStopCommitsAcrossGroups(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, needsTwoRelays bool) error {
+func TestLeadersCommitThroughTwoRelays(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		account := s.createAccount(1, 100)
 		s.disconnectLeaderFromOtherGroup(0)
-		if needsTwoRelays {
-			s.disconnectLeaderFromOtherGroup(1)
-		}
+		s.disconnectLeaderFromOtherGroup(1)
 		defer s.World.Heal()
-		return s.checkTransferWithin(30*time.Second, account)
+		s.requireTransferWithin(routeChangeTimeout, account)
+		result := s.waitForRead(s.readOnce(s.WaitForLeader(0), account))
+		s.require(result.err == nil && result.balances[0] == 99, "the read ends with %+v, expected the balance 99", result)
 	})
 }
 
@@ -104,9 +94,9 @@ func TestFrequentResetsDoNotStopAStreamWithABacklog(t *testing.T) {
 	})
 }
 
-// A backlog is repeated in frames of 1 MiB, each of which takes over 4 s at 2 Mbit/s.
-func TestKnownIssueResetsOfASlowLinkLoseEveryLargeFrame(t *testing.T) {
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, hasResets bool) error {
+// The backlog has 1.2 MB, and each connection carries 500 kB.
+func TestResetsOfASlowLinkDoNotStopABacklog(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		account, key := s.createAccount(1, 100), s.newName("voyage", 0)
 		sender, receiver := s.WaitForLeader(0).ID, s.WaitForLeader(1).ID
 		s.startSuspended(1, newSubscription(key))
@@ -125,14 +115,12 @@ func TestKnownIssueResetsOfASlowLinkLoseEveryLargeFrame(t *testing.T) {
 		}
 		for index := range time.Duration(6) {
 			s.World.After(index*2*time.Second, func() {
-				if hasResets {
-					link.queues = nil
-					s.World.RecordDisconnect(sender, receiver)
-				}
+				link.queues = nil
+				s.World.RecordDisconnect(sender, receiver)
 			})
 		}
 		link.transmitSegments()
-		return s.checkTransferWithin(12*time.Second, account)
+		s.requireTransferWithin(12*time.Second, account)
 	})
 }
 

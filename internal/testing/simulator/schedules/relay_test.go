@@ -15,8 +15,9 @@ import (
 
 const routeChangeTimeout = 5 * time.Second
 
-func hasFragment(message simulation.Message) bool {
-	return len(decodeFrame(message).Packet.GetFragment()) > 0
+func isRelayedSegment(message simulation.Message) bool {
+	packet := decodeFrame(message).Packet
+	return packet.GetSequence() != 0 && len(packet.Relays) > 0
 }
 
 // requireTransferWithin commits a transaction of group 0 that debits account.
@@ -33,7 +34,7 @@ func TestGroupsCommitDespiteAFailedLinkBetweenTheirLeaders(t *testing.T) {
 			account, leaders := s.createAccount(1, 100), listIDs(s.WaitForLeader(0), s.WaitForLeader(1))
 			var lastRelay *platform.NodeID
 			s.World.SetMessageFilter(func(message simulation.Message) bool {
-				if hasFragment(message) && !slices.Contains(leaders, message.From) {
+				if isRelayedSegment(message) && !slices.Contains(leaders, message.From) {
 					lastRelay = &message.From
 				}
 				return true
@@ -55,17 +56,6 @@ func TestGroupsCommitDespiteAFailedLinkBetweenTheirLeaders(t *testing.T) {
 	}
 }
 
-func TestRelayingEndsIfTheDestinationIgnoresPackets(t *testing.T) {
-	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
-		account := s.createAccount(1, 100)
-		s.World.Partition(listIDs(s.WaitForLeader(0)), listIDs(s.WaitForLeader(1)))
-		s.requireTransferWithin(routeChangeTimeout, account)
-		s.World.SetMessageFilter(func(message simulation.Message) bool { return decodeFrame(message).Packet == nil })
-		s.World.Heal()
-		s.requireTransferWithin(2*routeChangeTimeout, account)
-	})
-}
-
 func TestPartitionOfDistantGroupsChangesNoRoute(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		account := s.createAccount(1, 100)
@@ -75,19 +65,19 @@ func TestPartitionOfDistantGroupsChangesNoRoute(t *testing.T) {
 			s.World.SetLinkDelay(second, first, 300*time.Millisecond)
 			s.World.Partition([]platform.NodeID{first}, []platform.NodeID{second})
 		}
-		fragmentCount, lastPacketTime := 0, s.World.Now()
+		segmentCount, lastPacketTime := 0, s.World.Now()
 		s.World.SetMessageFilter(func(message simulation.Message) bool {
 			if decodeFrame(message).Packet != nil {
 				lastPacketTime = s.World.Now()
 			}
-			if hasFragment(message) {
-				fragmentCount++
+			if isRelayedSegment(message) {
+				segmentCount++
 			}
 			return true
 		})
 		s.World.After(routeChangeTimeout, s.World.Heal)
 		s.requireTransferWithin(3*routeChangeTimeout, account)
-		s.require(fragmentCount == 0, "%d fragments were relayed", fragmentCount)
+		s.require(segmentCount == 0, "%d segments were relayed", segmentCount)
 		s.require(s.World.Now()-lastPacketTime > time.Second, "the idle groups still exchange pings at %v", lastPacketTime)
 	})
 }
@@ -123,9 +113,7 @@ func (l *fairLink) transmitSegments() {
 		queue, message := l.queues[0], l.queues[0].messages[0]
 		segmentBytes = min(segmentBytes, len(message.Payload)-queue.transmittedBytes)
 		queue.transmittedBytes += segmentBytes
-		if queue.transmittedBytes < len(message.Payload) {
-			l.world.GetMachine(message.To).AddReceivedBytes(message.From, segmentBytes)
-		} else {
+		if queue.transmittedBytes == len(message.Payload) {
 			l.world.Deliver(message)
 			queue.messages, queue.transmittedBytes = queue.messages[1:], 0
 		}
@@ -152,7 +140,7 @@ func TestBusyRouteIsNotReplaced(t *testing.T) {
 			link := &fairLink{world: s.World, bytesPerSecond: 250_000}
 			isLinkUp, sentBytes, relays := false, 0, map[platform.NodeID]bool{}
 			s.World.SetMessageFilter(func(message simulation.Message) bool {
-				if message.From == sender && hasFragment(message) {
+				if message.From == sender && isRelayedSegment(message) {
 					relays[message.To] = true
 				}
 				if message.From.Group != 0 || message.To.Group != 1 {

@@ -36,36 +36,39 @@ func TestLeaderFindsTheSuccessorOfAReachableDeposedLeader(t *testing.T) {
 	}
 }
 
-// Each connection carries one round trip after its handshake. The period equals the interval at which a read is resent.
-func TestKnownIssuePeriodicResetsFailReads(t *testing.T) {
-	const linkDelay, period = 100 * time.Millisecond, 500 * time.Millisecond
-	runKnownIssue(t, simulator.Options{GroupCount: 2}, func(s *scenario, hasResets bool) error {
-		account, coordinator := s.createAccount(1, 100), s.WaitForLeader(0)
-		leaders, startTime := listIDs(coordinator, s.WaitForLeader(1)), s.World.Now()
-		if hasResets {
-			for index := range time.Duration(40) {
+// Each connection carries between one and two round trips after its handshake.
+func TestReadsSurvivePeriodicResets(t *testing.T) {
+	for _, milliseconds := range [][2]time.Duration{{30, 165}, {100, 500}, {100, 550}, {300, 1650}} {
+		linkDelay, period := milliseconds[0]*time.Millisecond, milliseconds[1]*time.Millisecond
+		runSchedule(t, period.String(), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			accounts, coordinator := []string{s.createAccount(1, 100), s.createAccount(0, 100)}, s.WaitForLeader(0)
+			leaders, startTime := listIDs(coordinator, s.WaitForLeader(1)), s.World.Now()
+			for index := range time.Duration(60) {
 				s.World.After(index*period, func() { s.World.RecordDisconnect(leaders[0], leaders[1]) })
 			}
-		}
-		s.World.SetMessageFilter(func(message simulation.Message) bool {
-			if !slices.Contains(leaders, message.From) || !slices.Contains(leaders, message.To) {
-				return true
+			s.World.SetMessageFilter(func(message simulation.Message) bool {
+				if !slices.Contains(leaders, message.From) || !slices.Contains(leaders, message.To) {
+					return true
+				}
+				connectionAge := (s.World.Now() - startTime) % period
+				if arrivalAge := max(connectionAge, 2*linkDelay) + linkDelay; arrivalAge < period {
+					s.World.After(arrivalAge-connectionAge, func() { s.World.Deliver(message) })
+				}
+				return false
+			})
+			defer s.World.SetMessageFilter(nil)
+			s.World.RunFor(period - linkDelay)
+			var results []*read
+			for range 20 {
+				results = append(results, s.readOnce(coordinator, accounts[0]), s.readOnce(coordinator, accounts...))
+				s.World.RunFor(period / 20)
 			}
-			connectionAge := (s.World.Now() - startTime) % period
-			if arrivalAge := max(connectionAge, 2*linkDelay) + linkDelay; arrivalAge < period || !hasResets {
-				s.World.After(arrivalAge-connectionAge, func() { s.World.Deliver(message) })
+			for index, result := range results {
+				s.require(s.waitForRead(result).err == nil, "read %d has failed: %v", index, result.err)
 			}
-			return false
+			s.requireTransferWithin(10*period, accounts[0])
 		})
-		defer s.World.SetMessageFilter(nil)
-		s.World.RunFor(period - linkDelay)
-		result := s.waitForRead(s.readOnce(coordinator, account))
-		s.requireTransferWithin(10*period, account)
-		if result.err != nil {
-			return fmt.Errorf("the read of %s failed although transactions commit across the groups: %v", account, result.err)
-		}
-		return nil
-	})
+	}
 }
 
 // The session in group 0 expires before the coordinator's timeout for group 1.
