@@ -1,56 +1,30 @@
 package engine
 
 import (
-	"slices"
+	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
+	"github.com/gendry-freight/reprise/internal/replica/engine/children"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
-// Result tells a replica what an entry did. Everything in it, except EncodedBlock, is valid only until
-// the next Apply. A listed transaction may have moved on later in the same entry. If it has suspended, the list has
-// its state as of that suspension.
+// Result tells a replica what an entry did. Everything in it, except EncodedBlock, is valid only until the next Apply.
 type Result struct {
-	// Cancellations has one status per cancellation of the entry, and then one per termination.
-	Cancellations []CancelStatus
-	// Resolutions has one status per resolution of the entry.
-	Resolutions []ResolutionStatus
-	// Runnable lists transactions whose record grew, or whose step was void, and that have taken no step since.
-	Runnable []*Transaction
-	// Resumed lists those of Runnable whose wait for a message, a publication or a timer has ended.
-	Resumed []*Transaction
-	// Fetches lists new fetch operations, and Claimed the successful claims.
-	Fetches, Claimed []Fetch
-	// EndedFetches lists the fetches that are no longer pending.
-	EndedFetches []Fetch
-	// Replays lists the transactions that each replica replays and attests, in the same order everywhere.
-	Replays []*Transaction
-	// Ended lists the numbers of the transactions whose outcomes are in Block.
-	Ended []uint64
-	// ScheduledStarts lists the sequences of new starts that committed transactions requested.
-	ScheduledStarts []uint64
-	// StartChecks lists the sequences of the starts that wait for a StartCheck before their parents can commit.
-	StartChecks []uint64
+	home.TransactionReport
+	children.StartReport
 	// Changes lists the committed writes to counters and maps.
-	Changes []Change
+	Changes []accounts.Change
 	// Block is the entry's addition to the history. It is empty if EncodedBlock is nil.
 	Block        historypb.Block
 	EncodedBlock []byte
-	// FullyAttestedCommitCount is the number of commits in Block that every replica attested.
-	FullyAttestedCommitCount int
-	// LastHeld is the last transaction that the entry put on hold, or nil.
-	LastHeld *Transaction
 	// DeploymentsChanged is set if a deployment was registered, changed or removed.
 	DeploymentsChanged bool
 	// OwnershipError describes the first command that contradicts the shard map, or is nil.
 	// Such commands are void.
 	OwnershipError error
-}
-
-// Fetch is a pending fetch operation.
-type Fetch struct {
-	Transaction *Transaction
-	Operation   *enginepb.PendingOperation
 }
 
 // Apply executes one log entry, which it may modify. The result shares memory with entry.
@@ -66,66 +40,67 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// An entry under another shard map must change nothing else.
 	s.beginEntry()
 	s.prefetchDirectories(entry)
-	s.resetScans()
 	isApplicable := s.applyShardMap(entry)
 	if !isApplicable {
 		return &s.result
 	}
 
 	s.applyBackupCut(entry)
-	s.randomSeed = entry.RandomSeed
-	s.advanceTime(entry)
-	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
+	s.home.SetRandomSeed(entry.RandomSeed)
+	s.expireDrain(entry)
+	s.shared.AdvanceTime(entry)
 	s.applyConfiguration(entry)
 	applyEach(s, entry.RestoreUpdates, s.applyRestoreUpdate)
 
 	// Deployment changes precede starts and steps, so that a pause applies to those of its own entry.
-	applyEach(s, entry.DeploymentChanges, s.changeDeployment)
+	revision := s.catalog.GetDeploymentRevision()
+	applyEach(s, entry.DeploymentChanges, s.catalog.ChangeDeployment)
+	s.result.DeploymentsChanged = s.catalog.GetDeploymentRevision() != revision
 	if entry.Exclusion != nil {
-		s.setExclusion(entry.Exclusion)
+		s.catalog.SetExclusion(entry.Exclusion)
 	}
-	applyEach(s, entry.Acknowledgments, s.trimOutbox)
+	applyEach(s, entry.Acknowledgments, s.exchange.TrimOutbox)
 
 	// A scheduled start releases its reserved ID and deployment only after its transaction is open. Starts precede
 	// messages and cancellations, so that those find a transaction that starts in the same entry.
-	s.applyStarts(entry.Starts)
-	applyEach(s, entry.ResolvedScheduledStarts, s.removeScheduledStart)
-	applyEach(s, entry.StartChecks, s.applyStartCheck)
+	s.home.ApplyStarts(entry.Starts)
+	applyEach(s, entry.ResolvedScheduledStarts, s.children.RemoveScheduledStart)
+	applyEach(s, entry.StartChecks, s.participant.ApplyStartCheck)
 
 	// Messages, chunks, wake-ups and fetch replies extend choice records. They precede the steps, because the leader
 	// executes a step on the predicted record, and a step is void unless that is the present record.
-	applyPrefetched(s, entry.Messages, s.PrefetchMatches, s.acceptClientMessage)
-	s.applyCancellations(entry.Cancellations)
-	applyEach(s, entry.Terminations, s.terminateTransaction)
+	applyPrefetched(s, entry.Messages, s.channel.PrefetchMatches, s.channel.AcceptClientMessage)
+	s.home.ApplyCancellations(entry.Cancellations)
+	applyEach(s, entry.Terminations, s.home.TerminateTransaction)
 	applyEach(s, entry.Chunks, s.receiveChunk)
-	s.continueWakeUps(int(entry.WakeBudget))
-	s.continueScans()
+	s.channel.ContinueWakeUps(int(entry.WakeBudget))
+	s.channel.ContinueScans()
 	if !entry.PausesAnswers {
-		s.deliverAnswers()
+		s.holds.DeliverAnswers()
 	}
-	applyEach(s, entry.FetchResolutions, s.applyResolution)
-	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
-	s.applySteps(entry.Steps)
+	applyEach(s, entry.FetchResolutions, s.home.ApplyResolution)
+	applyPrefetched(s, entry.FetchReplies, s.home.PrefetchFetchReplies, s.home.RecordFetchReply)
+	s.home.ApplySteps(entry.Steps)
 	// A migration before the steps would void a step that ran on the source deployment.
-	applyEach(s, entry.Migrations, s.applyMigration)
+	applyEach(s, entry.Migrations, s.home.ApplyMigration)
 	// An update can release a claim, and a claim is void while the previous one exists.
-	applyEach(s, entry.FetchUpdates, s.applyFetchUpdate)
-	applyEach(s, entry.FetchClaims, s.claimFetch)
+	applyEach(s, entry.FetchUpdates, s.home.ApplyFetchUpdate)
+	applyEach(s, entry.FetchClaims, s.home.ClaimFetch)
 	// Decisions follow terminations, so a termination wins against a decision in the same entry. Replay requests
 	// follow decisions, so a decided transaction is not replayed again.
-	applyPrefetched(s, entry.Decisions, s.prefetchDecisions, s.applyDecision)
-	applyEach(s, entry.ReplayRequests, s.requestReplay)
-	applyEach(s, entry.BarrierGroups, s.requestBarrier)
-	applyEach(s, entry.MessageDeletions, s.deleteBufferedMessage)
+	applyPrefetched(s, entry.Decisions, s.home.PrefetchDecisions, s.home.ApplyDecision)
+	applyEach(s, entry.ReplayRequests, s.home.RequestReplay)
+	applyEach(s, entry.BarrierGroups, s.exchange.RequestBarrier)
+	applyEach(s, entry.MessageDeletions, s.channel.DeleteBufferedMessage)
 	if entry.QuarantineRelease != nil {
 		s.applyRelease(entry.QuarantineRelease)
-		s.finishCommand()
+		s.shared.FinishCommand()
 	}
 
 	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have budgets and
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
 	// and timeout.go orders messages and timeouts.
-	s.fireTimers(int(entry.TimerBudget))
+	s.timers.FireTimers(int(entry.TimerBudget))
 	s.advanceUpgrade(entry)
 
 	// The output hash is last, because a full audit hashes the sealed chunks and the new history position.
@@ -141,60 +116,92 @@ func applyEach[T any](s *State, commands []T, apply func(T)) {
 	}
 }
 
+// FinishCommand follows each command and each timer.
 func (s *State) finishCommand() {
-	s.drainLocalQueue()
+	s.drainLocalQueues()
 	s.releaseRecords()
-	s.scratch.resetMessages()
+	s.exchange.ResetMessages()
 }
 
-// releaseRecords invalidates the records of a command, and prefetches those of a later one. The memory of a transaction
-// is not reused before the next entry, because the Result may point to it.
+// ReleaseRecords invalidates the records of a command, and prefetches those of a later one.
 func (s *State) releaseRecords() {
-	s.prefetchStream.Advance()
-	s.transactions.endCommand()
-	if len(s.participations.touched) > 0 {
-		s.participations.endCommand()
-		s.participations.reuseRecords()
-	}
-	if len(s.messages.touched) > 0 {
-		s.messages.endCommand()
-		s.messages.reuseRecords()
-	}
+	s.shared.PrefetchStream.Advance()
+	s.home.EndCommand()
+	s.holds.EndCommand()
+	s.channel.EndCommand()
 }
 
 func (s *State) beginEntry() {
-	s.transactions.reuseRecords()
-	s.participations.reuseRecords()
-	s.messages.reuseRecords()
-	for _, table := range s.listTables() {
-		table.ReclaimRecords()
-	}
-	s.scratch.releaseElements()
-	s.answers.usedBytes, s.answers.valueKeys = 0, nil
-	s.usedWork, s.acceptedStepCount, s.requestsHash = 0, 0, 0
+	s.registry.ReclaimRecords()
+	s.shared.BeginEntry()
+	s.exchange.ResetMessages()
+	s.home.BeginEntry()
+	s.holds.BeginEntry()
+	s.channel.BeginEntry()
 	r := &s.result
-	r.Cancellations, r.ScheduledStarts, r.StartChecks = r.Cancellations[:0], r.ScheduledStarts[:0], r.StartChecks[:0]
-	r.Runnable, r.Resumed, r.Replays = truncateSlice(r.Runnable), truncateSlice(r.Resumed), truncateSlice(r.Replays)
-	r.Fetches, r.Claimed, r.Changes = truncateSlice(r.Fetches), truncateSlice(r.Claimed), truncateSlice(r.Changes)
-	r.Block.Outcomes, r.Block.Messages = truncateSlice(r.Block.Outcomes), truncateSlice(r.Block.Messages)
-	r.Block.Audits, r.EndedFetches = truncateSlice(r.Block.Audits), truncateSlice(r.EndedFetches)
-	r.EncodedBlock, r.LastHeld, r.DeploymentsChanged = nil, nil, false
-	r.Ended, r.Resolutions, r.FullyAttestedCommitCount = r.Ended[:0], r.Resolutions[:0], 0
+	r.ScheduledStarts, r.StartChecks, r.Changes = r.ScheduledStarts[:0], r.StartChecks[:0], tables.TruncateSlice(r.Changes)
+	r.EncodedBlock, r.DeploymentsChanged = nil, false
 }
 
 func (s *State) endEntry() {
-	s.result.Runnable = slices.DeleteFunc(s.result.Runnable, func(t *Transaction) bool { return t == nil })
-	s.forgetEndedIDs()
-	s.transactions.endEntry(s.root.Time)
-	s.participations.endEntry(s.root.Time)
-	s.messages.endEntry(s.root.Time)
-	s.accounts.endEntry()
-	for group := range s.outgoing {
-		s.sealChunk(group)
+	s.home.EndEntry()
+	s.holds.EndEntry()
+	s.channel.EndEntry()
+	s.accounts.EndEntry()
+	s.exchange.SealChunks()
+	s.result.EncodedBlock = s.shared.History.FinishBlock(s.shared.Root)
+}
+
+// drainLocalQueues reviews a transaction only while no answer and no message is queued.
+func (s *State) drainLocalQueues() {
+	s.exchange.DeliverLocalMessages(s.home.HandleLocalAnswer, s.handleGroupMessage)
+	for s.home.ReviewNextTransaction() {
+		s.exchange.DeliverLocalMessages(s.home.HandleLocalAnswer, s.handleGroupMessage)
 	}
-	if block := &s.result.Block; len(block.Outcomes)+len(block.Messages) > 0 {
-		s.root.HistorySequence++
-		block.Sequence, block.Time, block.PreviousHash = s.root.HistorySequence, s.root.Time, s.root.HistoryHash
-		s.result.EncodedBlock, s.root.HistoryHash = s.blockBuilder.finishBlock(block)
+}
+
+func (s *State) applyConfiguration(entry *enginepb.Entry) {
+	if entry.Configuration == nil {
+		return
 	}
+	previous := s.catalog.ReplaceConfiguration(entry.Configuration)
+	if s.shared.Root.Restoration != nil && s.restoration.UpdateHolds(previous) {
+		s.home.ResendReadOnlyRequests()
+		s.finishCommand()
+	}
+}
+
+// extendOutputHash makes GetAttestedHash cover everything that a leader derives from this entry and the earlier
+// ones. The outbox already covers the chunks, and the history hash the outcomes.
+func (s *State) extendOutputHash(entry *enginepb.Entry) {
+	r, stateHash := &s.result, s.shared.Data.GetHash()
+	if entry.FullAudit {
+		stateHash = s.GetHash()
+	}
+	buffer := tables.AppendWord(s.shared.EncodeBuffer[:0], stateHash)
+	stepCount, requestsHash := s.home.SummarizeEntry()
+	// These counts differ on a replica that voids a step that the others accept.
+	buffer = tables.AppendNumber(tables.AppendNumber(tables.AppendNumber(buffer, stepCount), len(r.Runnable)), len(r.Replays))
+	// A step has just verified the other replays. A damaged copy must not count as a mismatch, which would abort.
+	for i := 0; i < len(r.Replays) && len(entry.ReplayRequests) > 0; i++ {
+		hash := home.HashTransaction(s.home.HashExecution(r.Replays[i]), r.Replays[i].Ending.Completion)
+		buffer = append(buffer, hash[:]...)
+	}
+	for _, id := range entry.AuditedIds {
+		if number, isOpen := s.home.FindTransactionNumber(id); isOpen {
+			t := s.home.FindTransaction(number)
+			buffer = tables.AppendWord(buffer, xxh3.HashSeed(t.Input, xxh3.HashString(t.Program)))
+		}
+	}
+	for _, status := range r.Cancellations {
+		buffer = append(buffer, byte(status))
+	}
+	for _, status := range r.Resolutions {
+		buffer = append(buffer, byte(status))
+	}
+	for i := range r.Changes {
+		buffer = tables.AppendWord(buffer, uint64(r.Changes[i].Timestamp))
+	}
+	buffer = tables.AppendWord(buffer, requestsHash)
+	s.shared.EncodeBuffer, s.shared.Root.OutputHash = buffer, xxh3.HashSeed(buffer, s.shared.Root.OutputHash)
 }

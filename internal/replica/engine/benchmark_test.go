@@ -102,7 +102,7 @@ func (w *standardWorkload) runRounds(eventCount int, addEvent func(index int)) {
 		clear(w.cluster.outcomes)
 		clear(w.cluster.logs)
 		for _, state := range w.cluster.states {
-			state.data.(*tableData).ReclaimRecords()
+			state.shared.Data.(*tableData).ReclaimRecords()
 		}
 	}
 }
@@ -188,7 +188,9 @@ func (m *applyMeter) measureEntry(state *State, encoded []byte) *Result {
 }
 
 func (m *applyMeter) applyEntry(state *State, encoded []byte) *Result {
-	requireDecoded(DecodeEntry(&m.entry, encoded))
+	if err := DecodeEntry(&m.entry, encoded); err != nil {
+		panic(err)
+	}
 	m.entry.FullAudit = m.hasFullAudits
 	result := state.Apply(&m.entry)
 	state.GetAttestedHash()
@@ -227,7 +229,7 @@ func BenchmarkSnapshot(b *testing.B) {
 		var snapshot *Snapshot
 		var dump bytes.Buffer
 		loaded := New(0, 1)
-		loaded.AttachData(state.data)
+		loaded.AttachData(state.shared.Data)
 		dump.Grow(state.GetUsage().RecordBytes)
 		runtime.GC() // The buffer would otherwise start a collection during the first phase.
 		measurePhase("freeze-ms", func() { snapshot = state.Freeze() })

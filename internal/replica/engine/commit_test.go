@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 )
 
 // A remote prepare is a promise, so the home group's own credit yields to it, even if its program ended first.
@@ -56,8 +57,27 @@ func TestHomeGroupCommitsAboveCompletedReads(t *testing.T) {
 func TestSecondStartInOneEntryIsVoidAfterAnImmediateAbort(t *testing.T) {
 	c := newCluster(t, 1)
 	c.startWithOperations("id", &programpb.Operation{})
-	c.startWithOperations("id", &programpb.Operation{Kind: operationSelect})
+	c.startWithOperations("id", &programpb.Operation{Kind: progress.OperationSelect})
 	c.runUntilIdle()
 	c.requireOutcome("id", abortcode.InvalidArgument)
 	c.requireNoLeak()
+}
+
+func TestResultCountsFullyAttestedCommits(t *testing.T) {
+	for attesters, expectedCount := range map[uint32]int{0b00111: 0, 0b11011: 0, 0b11111: 1} {
+		c := newCluster(t, 1)
+		c.startTransaction("deposit", settlement.DepositProgram, settlement.Deposit{Account: "shipper", Amount: 1}, 0)
+		count := 0
+		for range 10 {
+			for _, decision := range c.next[0].Decisions {
+				decision.Attesters = attesters
+			}
+			c.runRound()
+			count += c.states[0].result.FullyAttestedCommitCount
+		}
+		c.requireOutcome("deposit", "committed")
+		if count != expectedCount {
+			t.Errorf("the attesters %05b give the count %d, expected %d", attesters, count, expectedCount)
+		}
+	}
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 )
 
 // requireBoundedEntries fails the test if a later entry changes measure by more than limit.
@@ -17,7 +20,7 @@ func (c *cluster) requireBoundedEntries(limit int, measure func(*State) int) {
 		previous := measure(state)
 		result := applyEncoded(state, encoded)
 		if change := measure(state) - previous; max(change, -change) > limit {
-			c.Fatalf("one entry of group %d makes a change of %d, expected at most %d", state.group, change, limit)
+			c.Fatalf("one entry of group %d makes a change of %d, expected at most %d", state.shared.Group, change, limit)
 		}
 		return result
 	}
@@ -25,7 +28,7 @@ func (c *cluster) requireBoundedEntries(limit int, measure func(*State) int) {
 
 func (c *cluster) setWorkBudget(budget int) {
 	for _, state := range c.states {
-		state.workBudget = budget
+		state.shared.WorkBudget = budget
 	}
 }
 
@@ -43,7 +46,7 @@ func TestManyBlockedReservationsResumeInSeveralEntries(t *testing.T) {
 		c.sendProof(fmt.Sprint(index), "carrier")
 	}
 	c.runUntilIdle()
-	c.requireBoundedEntries(2*budget, func(s *State) int { return s.blockedWaiters.GetCount() })
+	c.requireBoundedEntries(2*budget, func(s *State) int { return countRows(s, "counter.blockedWaiters") })
 	c.certifyTransaction(depositID)
 	c.requireCommitCount(waiterCount + 1)
 	c.requireNoLeak()
@@ -54,29 +57,29 @@ func TestLastOfManyRetainedPublicationsWinsAgainstATimeout(t *testing.T) {
 	for owner := range 2 {
 		c := newOrderingCluster(t, 2)
 		c.setWorkBudget(budget)
-		c.executeStep = func(*Transaction) []byte { return nil }
+		c.executeStep = func(*home.Transaction) []byte { return nil }
 		address := keyspace.NewAddress(keyspace.Topic, "name", c.findKey("key", owner))
 		for index := range publicationCount {
 			c.sendMessage(address, fmt.Sprint("sender-", index), 0)
 		}
 		c.runUntilIdle()
-		c.requireBoundedEntries(2*budget, func(s *State) int { return s.indexes.messages.copies.GetCount() })
+		c.requireBoundedEntries(2*budget, func(s *State) int { return countRows(s, "channel.copies") })
 
 		// The second receiver subscribes while the copies of the first subscription are being deleted.
 		for receiver := range 2 {
 			id, sender := c.findKey(receiver, 0), fmt.Sprint("sender-", publicationCount-1)
 			cases := []*programpb.SelectCase{{Address: address, Sender: sender}}
-			c.startWithOperations(id, &programpb.Operation{Kind: operationSelect, Cases: cases, Timeout: 1})
+			c.startWithOperations(id, &programpb.Operation{Kind: progress.OperationSelect, Cases: cases, Timeout: 1})
 			c.runRound()
 			c.time += second
 			c.runUntilIdle()
-			number, _ := c.states[0].FindTransactionNumber(id)
-			record, copyCount := c.states[0].FindTransaction(number).Record,
-				c.states[0].indexes.messages.copies.GetCount()
+			number, _ := c.states[0].home.FindTransactionNumber(id)
+			record, copyCount := c.states[0].home.FindTransaction(number).Record,
+				countRows(c.states[0], "channel.copies")
 			if !bytes.Contains(record, []byte(sender)) || copyCount != publicationCount {
 				t.Fatalf("owner %d: the record is %q, with %d copies", owner, record, copyCount)
 			}
-			c.time += subscriptionIdleTimeout.Microseconds()
+			c.time += channel.SubscriptionIdleTimeout.Microseconds()
 			c.runRound()
 		}
 		c.applyEntry = applyEncoded
@@ -94,7 +97,7 @@ func TestLargeTransactionsEndInSeparateEntries(t *testing.T) {
 			var operations []*programpb.Operation
 			for lock := range lockCount {
 				address := keyspace.NewAddress(keyspace.Map, "name", fmt.Sprint(lock))
-				operations = append(operations, &programpb.Operation{Kind: operationLock, Address: address})
+				operations = append(operations, &programpb.Operation{Kind: progress.OperationLock, Address: address})
 			}
 			c.startWithOperations(fmt.Sprint(index), operations...)
 			if expected == abortcode.Terminated {

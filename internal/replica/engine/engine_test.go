@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 )
 
 const second = 1_000_000
@@ -110,7 +111,7 @@ func TestStepOnAnotherRecordIsVoid(t *testing.T) {
 	step := c.next[0].Steps[0]
 	step.RecordHash++
 	c.runRound()
-	if transaction := c.states[0].FindTransaction(step.Transaction); !transaction.IsRunnable() ||
+	if transaction := c.states[0].home.FindTransaction(step.Transaction); !transaction.IsRunnable() ||
 		len(transaction.Pending) > 0 {
 		t.Fatalf("the step with a wrong record hash was applied: %v", transaction)
 	}
@@ -120,16 +121,16 @@ func TestAbortIsReportedWhenParticipantIsUnreachable(t *testing.T) {
 	c := newCluster(t, 5)
 	c.depositFunds("shipper", 100)
 	owner := keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, "accounts", "shipper"), 5)
-	home := keyspace.GetHome("c-1", 5)
-	if home == owner {
+	homeGroup := keyspace.GetHome("c-1", 5)
+	if homeGroup == owner {
 		t.Fatal("the test needs a contract whose home is not the shipper's group")
 	}
 	c.isCutOff[owner] = true
 	c.startContract("c-1", "shipper", "", 0)
-	c.next[home].Terminations = []string{"c-1"}
+	c.next[homeGroup].Terminations = []string{"c-1"}
 	c.runUntilIdle()
 	c.requireOutcome("c-1", "")
-	c.time += releaseTimeout.Microseconds()
+	c.time += home.ReleaseTimeout.Microseconds()
 	c.runUntilIdle()
 	c.requireOutcome("c-1", "terminated")
 	c.isCutOff[owner] = false

@@ -3,9 +3,11 @@ package engine
 import (
 	"io"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -37,22 +39,22 @@ func DecodeEntry(entry *enginepb.Entry, encoded []byte) (err error) {
 		switch reader.Tag {
 		case entryStartsTag:
 			start := appendCommand(&entry.Starts)
-			*start = enginepb.Start{Step: clearValue(start.Step)}
+			*start = enginepb.Start{Step: tables.ClearValue(start.Step)}
 			err = start.UnmarshalVTUnsafe(reader.Bytes)
 		case entryMessagesTag:
-			message := clearValue(appendCommand(&entry.Messages))
+			message := tables.ClearValue(appendCommand(&entry.Messages))
 			if len(reader.Bytes) > 0 && reader.Bytes[0] == clientMessageContentTag {
 				message.Content = contents.New()
 			}
 			err = message.UnmarshalVTUnsafe(reader.Bytes)
 		case entryFetchRepliesTag:
 			reply := appendCommand(&entry.FetchReplies)
-			*reply = enginepb.FetchReply{Choice: clearValue(reply.Choice)}
+			*reply = enginepb.FetchReply{Choice: tables.ClearValue(reply.Choice)}
 			err = reply.UnmarshalVTUnsafe(reader.Bytes)
 		case entryStepsTag:
-			err = clearValue(appendCommand(&entry.Steps)).UnmarshalVTUnsafe(reader.Bytes)
+			err = tables.ClearValue(appendCommand(&entry.Steps)).UnmarshalVTUnsafe(reader.Bytes)
 		case entryDecisionsTag:
-			err = clearValue(appendCommand(&entry.Decisions)).UnmarshalVTUnsafe(reader.Bytes)
+			err = tables.ClearValue(appendCommand(&entry.Decisions)).UnmarshalVTUnsafe(reader.Bytes)
 		default:
 			err = entry.UnmarshalVTUnsafe(encoded[reader.Start:reader.End])
 		}
@@ -77,11 +79,52 @@ func appendCommand[T any](commands *[]*T) *T {
 	return (*commands)[len(*commands)-1]
 }
 
-// clearValue zeroes and returns value, which may be nil.
-func clearValue[T any](value *T) *T {
-	if value != nil {
-		var zero T
-		*value = zero
+// addressPath leads from a field of an encoded message to the addresses in it. Without children, the field is one.
+type addressPath struct {
+	fieldNumber uint64
+	children    []addressPath
+}
+
+// The paths to the addresses of each message. TestAppendAddressesMatchesTheSchema ties them to the schema.
+var (
+	operationAddresses = []addressPath{{fieldNumber: 4}}
+	effectAddresses    = []addressPath{{fieldNumber: 2}}
+	// programpb.Step has operations, and a completion with effects.
+	progressAddresses = []addressPath{{1, operationAddresses}, {4, []addressPath{{4, effectAddresses}}}}
+	// enginepb.ChunkContent has messages, each with an operation or effects.
+	chunkContentAddresses = []addressPath{{2, []addressPath{{3, operationAddresses}, {5, effectAddresses}}}}
+	// enginepb.Step has a programpb.Step as its progress.
+	stepAddresses = []addressPath{{4, progressAddresses}}
+	// enginepb.Entry has starts with their first steps, chunks with a content, and steps.
+	entryAddresses = []addressPath{
+		{7, []addressPath{{6, stepAddresses}}},
+		{11, []addressPath{{3, chunkContentAddresses}}},
+		{13, stepAddresses},
 	}
-	return value
+)
+
+// AppendAddresses appends the counters and map entries that an encoded log entry names in an operation or an effect,
+// and that belong to this group. Apply needs no other value from the disk; see Table. The result shares memory
+// with encodedEntry and may have duplicates. It depends on no state except the shard map.
+func (s *State) AppendAddresses(addresses [][]byte, encodedEntry []byte) [][]byte {
+	return s.appendAddressesAt(addresses, encodedEntry, entryAddresses)
+}
+
+func (s *State) appendAddressesAt(addresses [][]byte, encoded []byte, paths []addressPath) [][]byte {
+	if paths == nil {
+		kind := keyspace.GetKind(encoded)
+		if (kind == keyspace.Counter || kind == keyspace.Map) && s.shared.GetOwner(encoded) == s.shared.Group {
+			return append(addresses, encoded)
+		}
+		return addresses
+	}
+	reader := wire.NewReader(encoded)
+	for reader.Next() {
+		for _, path := range paths {
+			if reader.Tag == path.fieldNumber*wire.TagStride+wire.BytesTag {
+				addresses = s.appendAddressesAt(addresses, reader.Bytes, path.children)
+			}
+		}
+	}
+	return addresses
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -27,7 +30,7 @@ func (c *cluster) requireBoundedOutput() {
 			byteCount += len(t.Record)
 		}
 		if byteCount > maxEntryOutputBytes {
-			c.Fatalf("an entry of group %d has %d bytes of output, expected at most %d", state.group, byteCount,
+			c.Fatalf("an entry of group %d has %d bytes of output, expected at most %d", state.shared.Group, byteCount,
 				maxEntryOutputBytes)
 		}
 		return result
@@ -36,7 +39,7 @@ func (c *cluster) requireBoundedOutput() {
 
 func (c *cluster) storeLargeValue(key any, owner int) (address []byte) {
 	address = keyspace.NewAddress(keyspace.Map, "name", c.findKey(key, owner))
-	c.states[owner].data.Put(address, largeValue)
+	c.states[owner].shared.Data.Put(address, largeValue)
 	return address
 }
 
@@ -49,8 +52,8 @@ func repeatOperation(count int, kind programpb.OperationKind, address []byte) (o
 
 func (c *cluster) getRecord(id string) []byte {
 	state := c.states[keyspace.GetHome(id, len(c.states))]
-	number, _ := state.FindTransactionNumber(id)
-	return state.FindTransaction(number).Record
+	number, _ := state.home.FindTransactionNumber(id)
+	return state.home.FindTransaction(number).Record
 }
 
 func TestRepeatedReadsOfALargeValueAbortWithBoundedOutput(t *testing.T) {
@@ -59,7 +62,7 @@ func TestRepeatedReadsOfALargeValueAbortWithBoundedOutput(t *testing.T) {
 		c.completeWith()
 		c.requireBoundedOutput()
 		id := c.findKey("id", 0)
-		c.startWithOperations(id, repeatOperation(2000, operationRead, c.storeLargeValue("key", owner))...)
+		c.startWithOperations(id, repeatOperation(2000, progress.OperationRead, c.storeLargeValue("key", owner))...)
 		c.runUntilIdle()
 		c.requireOutcome(id, abortcode.LimitExceeded)
 		c.requireNoLeak()
@@ -72,7 +75,7 @@ func TestAnswersForAnUnreachableGroupShareTheirValue(t *testing.T) {
 	c.completeWith()
 	c.requireBoundedOutput()
 	for number := range readerCount {
-		c.startWithOperations(c.findKey(number, 0), repeatOperation(1, operationRead, c.storeLargeValue("key", 1))...)
+		c.startWithOperations(c.findKey(number, 0), repeatOperation(1, progress.OperationRead, c.storeLargeValue("key", 1))...)
 	}
 	c.runRound()
 	c.isCutOff[0] = true
@@ -92,14 +95,14 @@ func TestManyWaitersGetALargeValueThatPrecedesTheirTimeout(t *testing.T) {
 	for _, kind := range []keyspace.Kind{keyspace.Map, keyspace.Channel, keyspace.Topic} {
 		for owner := range 2 {
 			c := newOrderingCluster(t, 2)
-			c.executeStep = func(*Transaction) []byte { return nil }
+			c.executeStep = func(*home.Transaction) []byte { return nil }
 			c.requireBoundedOutput()
-			wait := &programpb.Operation{Kind: operationLock, Address: c.storeLargeValue("key", owner), Timeout: second}
+			wait := &programpb.Operation{Kind: progress.OperationLock, Address: c.storeLargeValue("key", owner), Timeout: second}
 			holderID, address := c.findKey("holder", owner), keyspace.NewAddress(kind, "name", c.findKey("key", owner))
 			c.startWithOperations(holderID,
-				&programpb.Operation{Kind: operationLock, Address: wait.Address, Exclusive: true})
+				&programpb.Operation{Kind: progress.OperationLock, Address: wait.Address, Exclusive: true})
 			if kind != keyspace.Map {
-				wait.Kind, wait.Address, wait.Cases = operationSelect, nil, []*programpb.SelectCase{{Address: address}}
+				wait.Kind, wait.Address, wait.Cases = progress.OperationSelect, nil, []*programpb.SelectCase{{Address: address}}
 			}
 			for number := range waiterCount {
 				c.startWithOperations(c.findKey(number, 0), wait)
@@ -137,7 +140,7 @@ func TestManySharedWaitersGetALockThatWasFreeBeforeTheirTimeout(t *testing.T) {
 		}
 		c.startTransaction(lastID, "lock", waitInput{Keys: []string{key}, Timeout: time.Second}, 0)
 		c.runUntilIdle()
-		c.requireBoundedEntries(2*budget+2, func(s *State) int { return s.lockWaiters.GetCount() })
+		c.requireBoundedEntries(2*budget+2, func(s *State) int { return countRows(s, "lock.waiters") })
 		c.next[owner].Terminations = []string{holderID}
 		c.runRound()
 		c.time += 2 * second
@@ -154,11 +157,11 @@ func TestTerminationsOfLargeRecordsHaveBoundedBlocks(t *testing.T) {
 	const transactionCount = 150
 	for owner := range 2 {
 		c := newOrderingCluster(t, 2)
-		c.executeStep = func(*Transaction) []byte { return nil }
+		c.executeStep = func(*home.Transaction) []byte { return nil }
 		var ids []string
 		for number := range transactionCount {
 			ids = append(ids, c.findKey(number, 0))
-			c.startWithOperations(ids[number], repeatOperation(4, operationRead, c.storeLargeValue("key", owner))...)
+			c.startWithOperations(ids[number], repeatOperation(4, progress.OperationRead, c.storeLargeValue("key", owner))...)
 		}
 		c.runUntilIdle()
 		c.requireBoundedOutput()
@@ -175,20 +178,20 @@ func TestLargeParticipationsEndInSeparateEntries(t *testing.T) {
 	const transactionCount, lockCount = 10, 50
 	for _, expected := range []string{"committed", abortcode.Terminated} {
 		c := newOrderingCluster(t, 2)
-		c.states[1].workBudget, c.withholdDecisions = lockCount/2, true
+		c.states[1].shared.WorkBudget, c.withholdDecisions = lockCount/2, true
 		c.completeWith()
 		for number := range transactionCount {
 			address := keyspace.NewAddress(keyspace.Map, "name", c.findKey(number, 1))
-			c.startWithOperations(c.findKey(number, 0), repeatOperation(lockCount, operationLock, address)...)
+			c.startWithOperations(c.findKey(number, 0), repeatOperation(lockCount, progress.OperationLock, address)...)
 		}
 		c.runUntilIdle()
-		c.requireBoundedEntries(2*lockCount, func(s *State) int { return s.lockHolders.GetCount() })
+		c.requireBoundedEntries(2*lockCount, func(s *State) int { return countRows(s, "lock.holders") })
 		for number := range transactionCount {
 			id, entry := c.findKey(number, 0), c.next[0]
 			if expected == abortcode.Terminated {
 				entry.Terminations = append(entry.Terminations, id)
 			}
-			number, _ := c.states[0].FindTransactionNumber(id)
+			number, _ := c.states[0].home.FindTransactionNumber(id)
 			entry.Decisions = append(entry.Decisions, &enginepb.Decision{Transaction: number, Attesters: 0b111})
 		}
 		c.runUntilIdle()
@@ -215,7 +218,7 @@ func (c *cluster) sendClassifiedMessage(address []byte, id, sender, class string
 }
 
 func newTwoTermSelect(address []byte, timeout int64) *programpb.Operation {
-	return &programpb.Operation{Kind: operationSelect, Timeout: timeout, Cases: []*programpb.SelectCase{
+	return &programpb.Operation{Kind: progress.OperationSelect, Timeout: timeout, Cases: []*programpb.SelectCase{
 		{Address: address, Sender: "0", Attributes: []*programpb.Attribute{{Name: "class", Value: "1"}}},
 	}}
 }
@@ -235,7 +238,7 @@ func runSharedMessages(c *cluster, count int) {
 	for range count {
 		c.sendMessage(address, "", 0)
 		operations = append(operations,
-			&programpb.Operation{Kind: operationSelect, Cases: []*programpb.SelectCase{{Address: address}}})
+			&programpb.Operation{Kind: progress.OperationSelect, Cases: []*programpb.SelectCase{{Address: address}}})
 	}
 	c.setConsumers(2)
 	c.runUntilIdle()
@@ -251,11 +254,11 @@ func TestLongSearchesKeepTheOrderOfReceiversAndMessages(t *testing.T) {
 	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
 		for owner := range 2 {
 			c := newOrderingCluster(t, 2)
-			c.executeStep = func(*Transaction) []byte { return nil }
-			c.states[0].scanBudget, c.states[1].scanBudget = scanBudget, scanBudget
+			c.executeStep = func(*home.Transaction) []byte { return nil }
+			c.states[0].shared.ScanBudget, c.states[1].shared.ScanBudget = scanBudget, scanBudget
 			address := keyspace.NewAddress(kind, "name", c.findKey("key", owner))
 			c.startWithOperations(c.findKey("subscriber", 0), &programpb.Operation{
-				Kind: operationSelect, Cases: []*programpb.SelectCase{{Address: address, Sender: "absent"}},
+				Kind: progress.OperationSelect, Cases: []*programpb.SelectCase{{Address: address, Sender: "absent"}},
 			})
 			c.sendInterleavedMessages(address, messageCount)
 			c.sendClassifiedMessage(address, "first", "0", "1", second)
@@ -279,7 +282,7 @@ func TestLongSearchesKeepTheOrderOfReceiversAndMessages(t *testing.T) {
 			}
 			for number, expected := range expectedIDs {
 				var record programpb.Record
-				decodeMessage(c.getRecord(c.findKey(number, 0)), &record)
+				tables.DecodeMessage(c.getRecord(c.findKey(number, 0)), &record)
 				if len(record.Choices) != 1 || record.Choices[0].MessageId != expected {
 					t.Errorf("kind %c, owner %d: receiver %d has %v, expected %q", kind, owner, number, &record, expected)
 				}
@@ -294,7 +297,7 @@ func TestKnownIssueEntryLoadsEveryDistinctValue(t *testing.T) {
 	c.completeWith()
 	var operations []*programpb.Operation
 	for key := range 600 {
-		operations = append(operations, repeatOperation(1, operationRead, c.storeLargeValue(key, 0))...)
+		operations = append(operations, repeatOperation(1, progress.OperationRead, c.storeLargeValue(key, 0))...)
 	}
 	c.startWithOperations("reader", operations...)
 	c.runRound()

@@ -19,14 +19,20 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // exportRows returns the union of the batches of state, without shared memory.
 func exportRows(t testing.TB, state *State) *exportpb.Batch {
 	t.Helper()
-	rows, data := &exportpb.Batch{}, state.data.(mapData)
+	rows, data := &exportpb.Batch{}, state.shared.Data.(mapData)
 	scanValues := func(visit func(address, stored []byte)) error {
 		for _, address := range slices.Sorted(maps.Keys(data)) {
 			visit([]byte(address), data[address])
@@ -57,11 +63,11 @@ func (c *cluster) convertStates(edit func(*exportpb.Batch)) (sealed []*State) {
 		c.states[group], c.next[group] = imported, next
 		numbers, _ := imported.ListLeaderWork()
 		for _, number := range numbers {
-			if t := imported.FindTransaction(number); t.IsRunnable() {
+			if t := imported.home.FindTransaction(number); t.IsRunnable() {
 				next.Steps = append(next.Steps, c.newStep(t))
 			}
 		}
-		imported.flushRecords()
+		imported.registry.FlushRecords()
 	}
 	return sealed
 }
@@ -69,59 +75,59 @@ func (c *cluster) convertStates(edit func(*exportpb.Batch)) (sealed []*State) {
 // describeDurableState returns one line for each record, without what an import derives or begins anew.
 func describeDurableState(s *State) (lines []string) {
 	addLine := func(values ...any) { lines = append(lines, fmt.Sprintln(values...)) }
-	root := proto.CloneOf(s.root)
+	root := proto.CloneOf(s.shared.Root)
 	root.Upgrade, root.Streams, root.OutputHash, root.FirstAwaitedMark = nil, nil, 0, 0
 	root.CancellationCount, root.NextTimerQueue, root.DeferredWalkCount, root.MonotonicTimerCount = 0, 0, 0, 0
 	addLine(root)
-	describeMessage := func(m *storedMessage) {
+	describeMessage := func(m *channel.StoredMessage) {
 		stored := proto.CloneOf(&m.StoredMessage)
 		stored.Retention, stored.AwaitsOwner = nil, false
-		addLine("message", m.Number, stored, s.findDueTime(newTimer(0, timerMessage, 0, m.Number)))
+		addLine("message", m.Number, stored, s.timers.FindDueTime(timers.New(0, timers.Message, 0, m.Number)))
 	}
-	describeHolds := func(p *participation) {
-		for _, h := range p.holds {
-			addLine("hold", p.getReference(), h.id, h.kind, h.address, h.cases, h.position, h.message, h.isRejected, h.isWithdrawable())
+	describeHolds := func(p *holds.Participation) {
+		for _, h := range p.Holds {
+			addLine("hold", p.GetReference(), h.ID, h.Kind, h.Address, h.Cases, h.Position, h.Message, h.IsRejected, h.IsWithdrawable())
 			switch {
-			case h.position != 0:
-				addLine("waiter", h.exclusive, h.startTime, s.findDueTime(newTimer(h.timeoutTime, timerWait, h.id, p.getReference())))
-				for _, w := range h.topicWaits {
-					addLine("topic wait", w.owner, w.startTime, w.timeout)
+			case h.Position != 0:
+				addLine("waiter", h.Exclusive, h.StartTime, s.timers.FindDueTime(timers.New(h.TimeoutTime, timers.Wait, h.ID, p.GetReference())))
+				for _, w := range h.TopicWaits {
+					addLine("topic wait", w.Owner, w.StartTime, w.Timeout)
 				}
-			case h.kind != operationSelect:
-				addLine("grant", h.exclusive, h.amount)
-			case h.owned.content != nil:
-				addLine("granted", h.owned.content, h.owned.expiryTime, h.owned.acceptTime, h.owned.hasDefaultTTL)
-			case !h.isRejected:
-				m := s.messages.peekRecord(h.message, &storedMessage{})
+			case h.Kind != progress.OperationSelect:
+				addLine("grant", h.Exclusive, h.Amount)
+			case h.Owned.Content != nil:
+				addLine("granted", h.Owned.Content, h.Owned.ExpiryTime, h.Owned.AcceptTime, h.Owned.HasDefaultTTL)
+			case !h.IsRejected:
+				m := getMessages(s).PeekRecord(h.Message, &channel.StoredMessage{})
 				addLine("granted", m.Content, m.ExpiryTime, m.AcceptTime, m.HasDefaultTtl)
 			}
 		}
 	}
-	scanSorted(&s.transactions, func(t *Transaction) {
+	tables.ScanSorted(getTransactions(s), func(t *home.Transaction) {
 		stored := proto.CloneOf(&t.Transaction)
 		stored.Cancellation, stored.DeadlockCheck, stored.DeadlineExtensions = nil, nil, nil
-		isCancelling := t.Cancellation.GetIsRequested() || containsItem(&s.timers, newTimer(0, timerImportedCancellation, 1, t.Number))
-		addLine(t.Number, stored, isCancelling, t.DeadlockCheck != nil, s.findDueTime(newTimer(0, timerDeadline, 0, t.Number)))
-		describeHolds(&t.local)
+		isCancelling := t.Cancellation.GetIsRequested() || s.timers.Contains(timers.New(0, timers.ImportedCancellation, 1, t.Number))
+		addLine(t.Number, stored, isCancelling, t.DeadlockCheck != nil, s.timers.FindDueTime(timers.New(0, timers.Deadline, 0, t.Number)))
+		describeHolds(s.home.PeekParticipation(t.Number))
 	})
-	scanSorted(&s.participations, func(p *remoteParticipation) { describeHolds(&p.participation) })
-	scanSorted(&s.messages, func(m *storedMessage) {
+	tables.ScanSorted(s.registry.Find("holds.participations").(*tables.RecordTable[holds.RemoteParticipation, *holds.RemoteParticipation]), func(p *holds.RemoteParticipation) { describeHolds(&p.Participation) })
+	tables.ScanSorted(getMessages(s), func(m *channel.StoredMessage) {
 		if m.Listed {
 			describeMessage(m)
 		}
 	})
-	for index, container := range []hashedContainer{
-		&s.subscriptions, &s.idleSubscriptions, &s.scheduledStarts, &s.startReservations, &s.lockWaiters, &s.lockHolders,
-		&s.sourceRequests, &s.orphans, &s.heldIDs,
+	for _, name := range []string{
+		"channel.subscriptions", "channel.idleSubscriptions", "children.scheduledStarts", "children.parents", "children.preparedStarts",
+		"children.reservedIDs", "lock.waiters", "lock.holders", "restoration.sourceRequests", "restoration.orphans", "restoration.heldIDs",
 	} {
-		addLine("container", index, container.GetHash())
+		addLine(name, s.registry.Find(name).GetHash())
 	}
-	for _, address := range slices.Sorted(maps.Keys(s.data.(mapData))) {
-		if value := s.data.Get([]byte(address)); len(value) > 0 {
+	for _, address := range slices.Sorted(maps.Keys(s.shared.Data.(mapData))) {
+		if value := s.shared.Data.Get([]byte(address)); len(value) > 0 {
 			addLine("value", address, value)
 		}
 	}
-	return append(lines, fmt.Sprint(s.subscribers.GetCount()))
+	return append(lines, fmt.Sprint(countRows(s, "channel.subscribers")))
 }
 
 func TestRandomStatesSurviveExportAndImport(t *testing.T) {
@@ -129,7 +135,7 @@ func TestRandomStatesSurviveExportAndImport(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 3))}
-			runRandomSteps(t, generator, []int{1, defaultWorkBudget}[seed%2], func(c *cluster) {
+			runRandomSteps(t, generator, []int{1, core.DefaultWorkBudget}[seed%2], func(c *cluster) {
 				if generator.IntN(10) == 0 {
 					c.requireLosslessConversion()
 				}
@@ -151,22 +157,23 @@ func (c *cluster) requireLosslessConversion() {
 
 func TestRestoreInProgressSurvivesExportAndImport(t *testing.T) {
 	c := newCluster(t, 1)
-	c.startWithOperations("payment", &programpb.Operation{Kind: operationFetch, Endpoint: "bank"})
+	c.startWithOperations("payment", &programpb.Operation{Kind: progress.OperationFetch, Endpoint: "bank"})
 	c.applyNext(0)
 	c.next[0].Reset() // The request stays unsent.
 	state, random := c.states[0], rand.New(rand.NewPCG(1, 1))
 	state.MarkRestored(RestoreOptions{BackupID: "backup", BackupTime: c.time, OriginClusterID: "origin"})
-	state.root.Restoration.HeldEndpoints = []*enginepb.HeldEndpoint{{Name: "bank", BackupTime: 1}}
-	for _, set := range state.listRestoreSets() {
-		set.Insert(memory.Item{Key: random.Uint64(), Rank: random.Uint64(), Value: random.Uint64()})
+	state.shared.Root.Restoration.HeldEndpoints = []*enginepb.HeldEndpoint{{Name: "bank", BackupTime: 1}}
+	for kind := range uint32(3) {
+		state.restoration.ImportRestoreItem(&exportpb.RestoreItem{Kind: kind, HighHash: random.Uint64(), LowHash: random.Uint64(), BodyHash: random.Uint64()})
 	}
 	for range 50 {
 		state = c.states[0]
-		state.root.Configuration = newRandomMessage(random, &enginepb.Configuration{})
-		state.root.PastActivations = []*enginepb.Activation{newRandomMessage(random, &enginepb.Activation{})}
-		number, _ := state.FindTransactionNumber("payment")
-		state.modifyOutsideLog([]uint64{number}, func(t *Transaction) {
-			t.Pending[0].Fetch = newRandomMessage(random, &enginepb.FetchState{})
+		state.shared.Root.Configuration = testkit.NewRandomMessage(random, &enginepb.Configuration{})
+		state.shared.Root.PastActivations = []*enginepb.Activation{testkit.NewRandomMessage(random, &enginepb.Activation{})}
+		number, _ := state.home.FindTransactionNumber("payment")
+		state.modifyOutsideLog([]uint64{number}, func(uint64) {
+			t := getTransactions(state).ModifyRecord(number)
+			t.Pending[0].Fetch = testkit.NewRandomMessage(random, &enginepb.FetchState{})
 			t.Pending[0].Fetch.ClaimCount, t.Pending[0].Fetch.Claimant = 0, 0
 		})
 		c.requireLosslessConversion()
@@ -222,7 +229,7 @@ func TestRowsCoverEveryField(t *testing.T) {
 func TestDrainStopsStepsAndTimersUntilItsTimeout(t *testing.T) {
 	c := newPlacementCluster(t, 1)
 	id, state := c.runBody(0, newReceiverBody(keyspace.Channel, "key", time.Second, "timeout")), c.states[0]
-	c.next[0].PhaseChange = &enginepb.PhaseChange{Phase: PhaseDraining, Attempt: 1, Timeout: 10 * second}
+	c.next[0].PhaseChange = &enginepb.PhaseChange{Phase: core.PhaseDraining, Attempt: 1, Timeout: 10 * second}
 	c.advanceTime(9 * time.Second)
 	c.requireOutcome(id, "")
 	c.requireOutcome(c.runBody(0, newCreditBody(1, "key")), "")
@@ -233,8 +240,8 @@ func TestDrainStopsStepsAndTimersUntilItsTimeout(t *testing.T) {
 		attempt   uint64
 		isApplied bool
 	}{
-		{PhaseSealed, 1, false}, {PhaseDraining, 1, false}, {PhaseSealed, 2, false}, {PhaseDraining, 2, true}, {PhaseCommitted, 2, false},
-		{PhaseSealed, 2, true}, {PhaseServing, 1, false}, {PhaseCommitted, 2, true}, {PhaseServing, 2, false}, {PhaseDraining, 3, false},
+		{core.PhaseSealed, 1, false}, {core.PhaseDraining, 1, false}, {core.PhaseSealed, 2, false}, {core.PhaseDraining, 2, true}, {core.PhaseCommitted, 2, false},
+		{core.PhaseSealed, 2, true}, {core.PhaseServing, 1, false}, {core.PhaseCommitted, 2, true}, {core.PhaseServing, 2, false}, {core.PhaseDraining, 3, false},
 	} {
 		change := &enginepb.PhaseChange{Phase: step.phase, Attempt: step.attempt}
 		if isApplied := state.ApplyPhaseChange(&enginepb.Entry{PhaseChange: change}); isApplied != step.isApplied {

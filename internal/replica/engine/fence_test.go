@@ -8,6 +8,8 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -23,18 +25,22 @@ func newFilteredReceiverBody(kind keyspace.Kind, key, sender string, expectedInd
 
 // The first turn of the wake-up passes over scanning waiters, whose searches end before its last turn.
 func TestScanningWaiterReceivesAMessageWhoseWakeUpHasPassedIt(t *testing.T) {
-	const receiverCount = 10 * wakeUpQuantum
+	const receiverCount = 10 * channel.WakeUpQuantum
 	c := newPlacementCluster(t, 1)
 	state := c.states[0]
 	for range receiverCount {
 		c.queueBody(0, newReceiverBody(keyspace.Channel, "key", time.Hour, "sender"))
 	}
 	c.runUntilIdle()
-	addressHash := state.hashAddress(keyspace.NewAddress(keyspace.Channel, "orders", "key"))
-	waiters := &state.indexes.waiters.byAddress
-	for item, exists := waiters.SeekKey(addressHash, 0); exists; item, exists = waiters.SeekKey(addressHash, item.Rank+1) {
-		p, h := state.findWaiter(item)
-		state.startScan(p, h, h.appendCases(nil))
+	for number := range state.shared.Root.Sequence {
+		p, h := state.holds.ModifyWait(core.NewReference(0, number), 0)
+		if h == nil {
+			continue
+		}
+		state.channel.StartScan(p, h, h.AppendCases(nil))
+	}
+	if count := countRows(state, "channel.scanningWaiters"); count != receiverCount {
+		t.Fatalf("%d waiters are scanning, expected %d", count, receiverCount)
 	}
 	c.sendOrder(keyspace.Channel, "key", "sender")
 	c.setConsumers(receiverCount)
@@ -113,9 +119,9 @@ func TestUnreachableParticipantOfASenderDelaysNoReceiver(t *testing.T) {
 }
 
 func TestRenewedMessagesPrecedeLaterTimeouts(t *testing.T) {
-	const senderCount, messageCount = 3, 2 * freeOutcomeWork
+	const senderCount, messageCount = 3, 2 * core.FreeOutcomeWork
 	c := newPlacementCluster(t, 3)
-	c.states[1].workBudget = 1
+	c.states[1].shared.WorkBudget = 1
 	key, account := c.findKey("key", 1), c.findKey("account", 2)
 	c.isCutOff[2] = true
 	for range senderCount {
@@ -270,4 +276,51 @@ func TestCompetingSelectsAcrossGroupsReceiveInOrder(t *testing.T) {
 		c.runRound()
 	}
 	c.requireCommitCount(selectorCount)
+}
+
+func TestBranchOfAnUnreachableGroupDelaysNoOtherReceiver(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.runBody(0, func(tx *reprise.Tx) error {
+		tx.Go(func() error { tx.Sleep(time.Millisecond); return nil })
+		return newReceiverBody(keyspace.Channel, key, time.Hour, "first")(tx)
+	})
+	c.advanceTime(time.Second)
+	c.isCutOff[0] = true
+	c.sendOrder(keyspace.Channel, key, "first")
+	c.sendOrder(keyspace.Channel, key, "second")
+	receiver := c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Second, "second"))
+	c.requireOutcome(receiver, "committed")
+}
+
+// A pause of its deployment can delay the step indefinitely.
+func TestDelayedStepOfABranchDelaysNoOtherReceiver(t *testing.T) {
+	c := newPlacementCluster(t, 1)
+	c.runBody(0, func(tx *reprise.Tx) error {
+		tx.Go(func() error { return newReceiverBody(keyspace.Channel, "key", time.Hour, "first")(tx) })
+		orderChannel.Key("end").Receive(tx)
+		return nil
+	})
+	c.sendOrder(keyspace.Channel, "end", "sender")
+	c.sendOrder(keyspace.Channel, "key", "first")
+	c.sendOrder(keyspace.Channel, "key", "second")
+	c.applyNext(0)
+	c.next[0].Steps = nil
+	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, "key", time.Second, "second"))
+	c.requireOutcome(receiver, "committed")
+}
+
+// Only the sender's home group knows whether the commit has been reported.
+func TestUnreachableHomeOfASenderDelaysMatchingReceivers(t *testing.T) {
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		c := newPlacementCluster(t, 3)
+		key := c.findKey("key", 1)
+		c.commitUnnoticed(newSenderBody(kind, key, "program"))
+		c.sendOrder(kind, key, "program")
+		receiver := c.runBody(1, newReceiverBody(kind, key, time.Second, "program"))
+		c.advanceTime(10 * time.Second)
+		c.requireOutcome(receiver, "")
+		c.endOutageAfter(0)
+		c.requireOutcome(receiver, "committed")
+	}
 }

@@ -8,13 +8,14 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
 func TestTransactionWithFetchIDsDoesNotMigrateToAnEarlierSDK(t *testing.T) {
 	c := startProgram(t, func(tx *reprise.Tx) { tx.Sleep(time.Hour) })
 	transaction := c.findTransaction()
 	var step programpb.Step
-	decodeMessage(c.runtime.Execute(transaction.NewReplayTask()).Step, &step)
+	tables.DecodeMessage(c.runtime.Execute(transaction.NewReplayTask()).Step, &step)
 	for _, hasFetchIDs := range []bool{step.HasFetchIds, false} {
 		step.HasFetchIds = hasFetchIDs
 		_, reason := transaction.CheckReplay(2, &programpb.TaskResult{Step: wire.Encode(&step)})

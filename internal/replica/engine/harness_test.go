@@ -15,6 +15,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/program/execution"
+	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
+	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -23,7 +27,9 @@ const initialTime = 1_800_000_000_000_000
 type mapData map[string][]byte
 
 func (d mapData) Get(address []byte) []byte { return d[string(address)] }
+
 func (d mapData) Put(address, value []byte) { d[string(address)] = slices.Clone(value) }
+
 func (d mapData) GetHash() (hash uint64) {
 	for address, value := range d {
 		hash += xxh3.HashString(address + string(value))
@@ -47,7 +53,7 @@ type cluster struct {
 	// checksInvariants calls CheckInvariants after each entry.
 	checksInvariants bool
 	// executeStep returns the next encoded step of a transaction.
-	executeStep func(*Transaction) []byte
+	executeStep func(*home.Transaction) []byte
 	applyEntry  func(state *State, encoded []byte) *Result
 }
 
@@ -57,7 +63,7 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 
 		logs: make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
 	}
-	c.executeStep = func(t *Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
+	c.executeStep = func(t *home.Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
 	c.applyEntry = applyEncoded
 	for group := range groupCount {
 		c.states = append(c.states, New(group, groupCount))
@@ -120,7 +126,7 @@ func (c *cluster) publishArrival(voyage string, ttl int64) {
 // runUntilIdle applies entries until no group has work left.
 func (c *cluster) runUntilIdle() {
 	for c.runRound(); slices.ContainsFunc(c.states, func(s *State) bool {
-		return c.next[s.group].SizeVT() > 0 || s.HasWakeUps() || s.HasDueTimer(c.time)
+		return c.next[s.shared.Group].SizeVT() > 0 || s.HasWakeUps() || s.timers.HasDueTimer(c.time)
 	}); {
 		c.runRound()
 	}
@@ -135,10 +141,10 @@ func (c *cluster) runRound() {
 			if c.isCutOff[source] || c.isCutOff[destination] {
 				continue
 			}
-			stream := state.GetStream(destination)
+			stream := state.exchange.GetStream(destination)
 			for sequence := stream.LastAcknowledged + 1; sequence <= stream.LastSent; sequence++ {
 				chunk := &enginepb.Chunk{Group: uint32(source), Sequence: sequence,
-					Content: slices.Clone(state.GetChunk(destination, sequence))}
+					Content: slices.Clone(state.exchange.GetChunk(destination, sequence))}
 				c.next[destination].Chunks = append(c.next[destination].Chunks, chunk)
 				c.next[source].Acknowledgments = append(c.next[source].Acknowledgments,
 					&enginepb.Acknowledgment{Group: uint32(destination), Sequence: sequence})
@@ -150,11 +156,11 @@ func (c *cluster) runRound() {
 func applyEncoded(state *State, encoded []byte) *Result {
 	entry := enginepb.EntryFromVTPool()
 	defer entry.ReturnToVTPool()
-	decodeMessage(encoded, entry)
+	tables.DecodeMessage(encoded, entry)
 	return state.Apply(entry)
 }
 
-func (c *cluster) newStep(t *Transaction) *enginepb.Step {
+func (c *cluster) newStep(t *home.Transaction) *enginepb.Step {
 	return &enginepb.Step{
 		Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record),
 		Progress: c.executeStep(t),
@@ -182,7 +188,7 @@ func (c *cluster) applyNext(group int) {
 		}
 	}
 	var block historypb.Block
-	decodeMessage(result.EncodedBlock, &block)
+	tables.DecodeMessage(result.EncodedBlock, &block)
 	for _, outcome := range block.Outcomes {
 		if _, exists := c.outcomes[outcome.Id]; exists {
 			c.Fatalf("transaction %s has a second outcome", outcome.Id)
@@ -194,7 +200,7 @@ func (c *cluster) applyNext(group int) {
 	}
 	if c.checksInvariants {
 		testkit.RequireNoError(c, c.states[group].CheckInvariants())
-		c.checkBlock(result, c.states[group].root.HistoryHash)
+		c.checkBlock(result, c.states[group].shared.Root.HistoryHash)
 	}
 }
 
@@ -218,7 +224,7 @@ func (c *cluster) requireOutcome(id, expected string) {
 func (c *cluster) requireBalance(account string, expected int64) {
 	c.Helper()
 	address := keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account)
-	if balance := DecodeCounter(c.states[keyspace.GetOwner(address,
+	if balance := accounts.DecodeCounter(c.states[keyspace.GetOwner(address,
 		len(c.states))].GetValue(address)); balance != expected {
 		c.Fatalf("account %s has %d, expected %d", account, balance, expected)
 	}
@@ -234,14 +240,14 @@ func (c *cluster) requireNoLeak() {
 		c.runUntilIdle()
 		// The cancellation that a deadline begins may have to repeat its checks.
 		for count := 0; count < 100 && slices.ContainsFunc(c.states, (*State).HasDelayedAborts); count++ {
-			c.time += maxCheckInterval.Microseconds()
+			c.time += home.MaxCheckInterval.Microseconds()
 			c.runUntilIdle()
 		}
 	}
 	for group, state := range c.states {
-		state.flushRecords()
-		state.transactions.scanRecords(func(t *Transaction) { c.Errorf("group %d has the open transaction %v", group, t) })
-		for index, container := range state.listContainers() {
+		state.registry.FlushRecords()
+		getTransactions(state).ScanRecords(func(t *home.Transaction) { c.Errorf("group %d has the open transaction %v", group, t) })
+		for index, container := range state.registry.ListStored() {
 			if container.GetHash() != 0 {
 				c.Errorf("group %d: container %d is not empty", group, index)
 			}
@@ -252,7 +258,18 @@ func (c *cluster) requireNoLeak() {
 
 func (c *cluster) certifyTransaction(id string) {
 	home := keyspace.GetHome(id, len(c.states))
-	number, _ := c.states[home].FindTransactionNumber(id)
+	number, _ := c.states[home].home.FindTransactionNumber(id)
 	c.next[home].Decisions = []*enginepb.Decision{{Transaction: number, Attesters: 0b111}}
 	c.runUntilIdle()
+}
+
+// countRows takes a name from the NewState function of a role.
+func countRows(s *State, tableName string) int { return s.registry.Find(tableName).GetCount() }
+
+func getTransactions(s *State) *tables.RecordTable[home.Transaction, *home.Transaction] {
+	return s.registry.Find("home.transactions").(*tables.RecordTable[home.Transaction, *home.Transaction])
+}
+
+func getMessages(s *State) *tables.RecordTable[channel.StoredMessage, *channel.StoredMessage] {
+	return s.registry.Find("channel.messages").(*tables.RecordTable[channel.StoredMessage, *channel.StoredMessage])
 }

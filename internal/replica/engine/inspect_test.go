@@ -8,6 +8,8 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
 func newSleepingCluster(t testing.TB, transactionCount int) *cluster {
@@ -30,17 +32,17 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 	c.withholdDecisions = true
 	c.depositFunds("account", 1)
 	s := c.states[0]
-	cachedCount := s.transactions.cached.GetCount()
+	cachedCount := getTransactions(s).Cached.GetCount()
 	for _, limits := range [][2]int{{1, 1 << 20}, {7, 1 << 20}, {100, 300}, {5000, 1 << 20}} {
 		var ids []string
-		for cursor, isComplete := s.BeginScan(), false; !isComplete; {
-			var scanned []ScannedTransaction
-			scanned, isComplete = s.CopyScannedTransactions(&cursor, limits[0], limits[1])
+		for cursor, isComplete := s.home.BeginScan(), false; !isComplete; {
+			var scanned []home.ScannedTransaction
+			scanned, isComplete = s.home.CopyScannedTransactions(&cursor, limits[0], limits[1])
 			for _, next := range scanned {
 				var decoded enginepb.Transaction
-				decodeMessage(next.Encoded, &decoded)
+				tables.DecodeMessage(next.Encoded, &decoded)
 				ids = append(ids, decoded.Id)
-				if s.CopyTransaction(next.Timer.Value).Id != decoded.Id {
+				if s.home.CopyTransaction(next.Timer.Value).Id != decoded.Id {
 					t.Fatalf("the copy of %q has another ID", decoded.Id)
 				}
 			}
@@ -51,7 +53,7 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 				transactionCount)
 		}
 	}
-	if count := s.transactions.cached.GetCount(); count != cachedCount {
+	if count := getTransactions(s).Cached.GetCount(); count != cachedCount {
 		t.Errorf("the cache has %d records, expected %d", count, cachedCount)
 	}
 }
@@ -60,10 +62,10 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 func BenchmarkScanSlice(b *testing.B) {
 	s := newSleepingCluster(b, 3_000_000).states[0]
 	// The timers of the sleeps precede the deadlines.
-	first := s.BeginScan()
+	first := s.home.BeginScan()
 	first.Next.Key = uint64(s.GetTime() + 2*time.Hour.Microseconds())
 	for cursor := first; b.Loop(); {
-		if _, isComplete := s.CopyScannedTransactions(&cursor, 4096, 1<<20); isComplete {
+		if _, isComplete := s.home.CopyScannedTransactions(&cursor, 4096, 1<<20); isComplete {
 			cursor = first
 		}
 	}

@@ -3,13 +3,13 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/counter"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -51,7 +51,7 @@ func TestCoveredReservationPassesALargerOne(t *testing.T) {
 func TestManyUndecidedCreditsDelayNoExcessiveReservation(t *testing.T) {
 	c := newPlacementCluster(t, 3)
 	key := c.findKey("account", 1)
-	for range maxSummedMarks {
+	for range counter.MaxSummedMarks {
 		c.startUndecidedCredit(1, key, 1)
 	}
 	excessive := c.runBody(1, newReservationBody(key, 1_000_000, reprise.ErrInsufficientFunds))
@@ -86,36 +86,15 @@ func TestDisjointFiltersWithTwoTermsDelayNoOtherReceiver(t *testing.T) {
 	}
 }
 
-func TestMarkSumIsExactAfterSaturation(t *testing.T) {
-	var table markTable
-	address := []byte("counter")
-	table.addAmount(address, 9, 0)
-	for _, step := range []struct{ sequence, amount, sign, expectedSum int64 }{
-		{1, math.MaxUint32, 1, math.MaxUint32}, {2, math.MaxUint32, 1, 2 * math.MaxUint32},
-		{3, math.MaxInt64, 1, math.MaxInt64}, {4, math.MaxInt64, 1, math.MaxInt64},
-		{3, math.MaxInt64, -1, math.MaxInt64}, {4, math.MaxInt64, -1, 2 * math.MaxUint32},
-		{1, math.MaxUint32, -1, math.MaxUint32}, {2, math.MaxUint32, -1, 0},
-	} {
-		if step.sign > 0 {
-			table.addAmount(address, uint64(step.sequence), step.amount)
-		} else {
-			table.deleteMark(address, uint64(step.sequence))
-		}
-		if sum := table.findCounter(address).getSum(); sum != step.expectedSum {
-			t.Fatalf("getSum returned %d after %+v", sum, step)
-		}
-	}
-}
-
 func TestCoveredReservationNeedsNoScanBudget(t *testing.T) {
 	c := newPlacementCluster(t, 3)
-	c.states[1].scanBudget = 1
+	c.states[1].shared.ScanBudget = 1
 	testkit.RequireNoError(t, c.checkCoveredReservation())
 }
 
 func TestDisjointFiltersNeedNoScanBudget(t *testing.T) {
 	c := newPlacementCluster(t, 3)
-	c.states[1].scanBudget = 1
+	c.states[1].shared.ScanBudget = 1
 	testkit.RequireNoError(t, c.checkDisjointFilters())
 }
 

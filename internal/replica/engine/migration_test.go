@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 )
 
 type body = func(*reprise.Tx)
@@ -34,9 +35,9 @@ func startProgram(t *testing.T, run body) *cluster {
 	return c
 }
 
-func (c *cluster) findTransaction() *Transaction {
-	number, _ := c.states[0].FindTransactionNumber("t")
-	return c.states[0].FindTransaction(number)
+func (c *cluster) findTransaction() *home.Transaction {
+	number, _ := c.states[0].home.FindTransactionNumber("t")
+	return c.states[0].home.FindTransaction(number)
 }
 
 func (c *cluster) checkReplay(run body) (*enginepb.Migration, string) {
@@ -46,7 +47,7 @@ func (c *cluster) checkReplay(run body) (*enginepb.Migration, string) {
 
 func (c *cluster) requireCounts(deployment uint32, openCount, heldCount uint64) {
 	c.Helper()
-	if d := c.states[0].GetDeployment(deployment); d.OpenTransactionCount != openCount ||
+	if d := c.states[0].catalog.GetDeployment(deployment); d.OpenTransactionCount != openCount ||
 		d.HeldTransactionCount != heldCount {
 		c.Fatalf("deployment %d has %d open and %d held transactions, expected %d and %d", deployment,
 			d.OpenTransactionCount, d.HeldTransactionCount, openCount, heldCount)
@@ -150,7 +151,7 @@ func TestHeldTransaction(t *testing.T) {
 		"cancellation": func(c *cluster) string { c.next[0].Cancellations = []string{"t"}; return abortcode.Cancelled },
 		"deadline": func(c *cluster) string {
 			c.time =
-				c.findTransaction().getDeadline()
+				c.findTransaction().GetDeadline()
 			return abortcode.Deadline
 		},
 		"migration": func(c *cluster) string {
@@ -192,10 +193,10 @@ func TestRemovalIsVoidUnlessUnusedAndUnchanged(t *testing.T) {
 	remove := func(revisionOffset uint64) (isRemoved bool) {
 		c.next[0].DeploymentChanges = append(c.next[0].DeploymentChanges, &enginepb.DeploymentChange{
 			Digest: []byte("digest"), Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE,
-			Revision: state.GetDeployment(1).Revision - revisionOffset,
+			Revision: state.catalog.GetDeployment(1).Revision - revisionOffset,
 		})
 		c.runUntilIdle()
-		return state.GetDeployment(1) == nil
+		return state.catalog.GetDeployment(1) == nil
 	}
 	c.next[0].DeploymentChanges = []*enginepb.DeploymentChange{{Digest: []byte("target")}}
 	if remove(0) {

@@ -10,6 +10,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 func TestMonotonicTimerEndsTTLWithMargin(t *testing.T) {
@@ -25,37 +28,37 @@ func TestMonotonicTimerEndsTTLWithMargin(t *testing.T) {
 		t.Errorf("the expiry time is %d, expected %d", expiry, entryTime+ttl+margin)
 	}
 	state.Apply(&enginepb.Entry{Time: entryTime + ttl, ElapsedTime: ttl, TimerBudget: 1})
-	if count := state.timers.GetCount(); count != 0 || state.root.MonotonicTimerCount != 0 {
+	if count := countRows(state, "timers.items"); count != 0 || state.shared.Root.MonotonicTimerCount != 0 {
 		t.Errorf("%d timer items and %d monotonic timers remain after the TTL, expected none",
-			count, state.root.MonotonicTimerCount)
+			count, state.shared.Root.MonotonicTimerCount)
 	}
 }
 
 // The SDK produces neither step, but an executable is free to.
 func TestInvalidTimeoutsWithMarginDoNotStopReplica(t *testing.T) {
 	newSleep := func(id uint32, timeout int64) *programpb.Operation {
-		return &programpb.Operation{Id: id, Kind: operationSelect, Timeout: timeout}
+		return &programpb.Operation{Id: id, Kind: progress.OperationSelect, Timeout: timeout}
 	}
 	const margin = 1000
 	for name, operations := range map[string][]*programpb.Operation{
 		"repeated operation ID":              {newSleep(0, 5), newSleep(0, 5)},
-		"timeout among the monotonic timers": {newSleep(0, monotonicKeyBase-initialTime-margin)},
+		"timeout among the monotonic timers": {newSleep(0, timers.MonotonicKeyBase-initialTime-margin)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1)
-			c.executeStep = func(*Transaction) []byte { return nil }
+			c.executeStep = func(*home.Transaction) []byte { return nil }
 			entry := c.next[0]
 			entry.LatestTime = c.time + margin
 			entry.Starts = []*enginepb.Start{{Id: "sleeping", Deployment: 1, Duration: 10,
 				Step: &enginepb.Step{Progress: wire.Encode(&programpb.Step{Operations: operations})}}}
 			c.runUntilIdle()
-			if number, _ := c.states[0].FindTransactionNumber("sleeping"); len(c.states[0].FindTransaction(number).Record) > 0 {
+			if number, _ := c.states[0].home.FindTransactionNumber("sleeping"); len(c.states[0].home.FindTransaction(number).Record) > 0 {
 				t.Error("the operation has timed out although no time has elapsed")
 			}
 			c.next[0].ElapsedTime = 10
 			c.runUntilIdle()
 			c.requireOutcome("sleeping", abortcode.Deadline)
-			if count := c.states[0].root.MonotonicTimerCount; count != 0 {
+			if count := c.states[0].shared.Root.MonotonicTimerCount; count != 0 {
 				t.Errorf("MonotonicTimerCount is %d, expected 0", count)
 			}
 			c.requireNoLeak()

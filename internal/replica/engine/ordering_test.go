@@ -141,7 +141,7 @@ func TestMessageAfterTimeoutLosesDespiteTimerBacklog(t *testing.T) {
 func TestBufferedMessageWinsAgainstZeroTimeout(t *testing.T) {
 	runForEachKey(t, func(c *cluster, id string, input waitInput) {
 		c.runUntilIdle()
-		c.states[1].root.Time += (100 * time.Millisecond).Microseconds() // The clocks of group 1 are ahead.
+		c.states[1].shared.Root.Time += (100 * time.Millisecond).Microseconds() // The clocks of group 1 are ahead.
 		c.sendOrder(input.Kind, input.Keys[0], "early")
 		c.runUntilIdle()
 		input.Timeout = 0
@@ -263,7 +263,7 @@ func TestOwnerOfTopicKnowsRemoteWaiter(t *testing.T) {
 	c.startTransaction(c.findKey("id", 0), "receive",
 		waitInput{Keys: []string{key}, Kind: keyspace.Topic, Timeout: time.Second}, 0)
 	c.runUntilIdle()
-	if len(c.states[1].ListSubscribedGroups(keyspace.NewAddress(keyspace.Topic, "orders", key))) == 0 {
+	if len(c.states[1].channel.ListSubscribedGroups(keyspace.NewAddress(keyspace.Topic, "orders", key))) == 0 {
 		t.Error("HasWaiter is false on the owner")
 	}
 }
@@ -357,8 +357,8 @@ func TestRejectedMessageIsReceivedOnceAfterMigration(t *testing.T) {
 		c.runUntilIdle()
 
 		acceptsInvalidOrders = true
-		number, _ := c.states[0].FindTransactionNumber(id)
-		transaction := c.states[0].FindTransaction(number)
+		number, _ := c.states[0].home.FindTransactionNumber(id)
+		transaction := c.states[0].home.FindTransaction(number)
 		c.next[0].Migrations = []*enginepb.Migration{{Transaction: number, Source: 1, Target: 2,
 			RecordHash: transaction.HashRecord(transaction.Record)}}
 		c.advanceTime(2 * time.Minute)
@@ -398,7 +398,7 @@ func TestInvariantCheckerAndAssertionNameDamagedCounter(t *testing.T) {
 	c.startContract("first", "shipper", "", 0)
 	c.runUntilIdle()
 	testkit.RequireNoError(t, c.states[0].CheckInvariants())
-	c.states[0].data.Put(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, "shipper"), []byte{7, 100})
+	c.states[0].shared.Data.Put(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, "shipper"), []byte{7, 100})
 	if err := c.states[0].CheckInvariants(); !strings.Contains(fmt.Sprint(err), "amount=7, reserved=100") {
 		t.Errorf("CheckInvariants returns %v, expected the value and the reservation", err)
 	}

@@ -31,7 +31,7 @@ func runWithRandomDelays(t *testing.T, test func(*delayedCluster)) {
 			}
 			for _, state := range c.states {
 				if seed%3 == 0 {
-					state.workBudget, state.scanBudget = 1, 1
+					state.shared.WorkBudget, state.shared.ScanBudget = 1, 1
 				}
 				if seed%5 == 0 {
 					state.SetAddressHashBits(1)
@@ -57,7 +57,7 @@ func (c *delayedCluster) runDelayedRound() {
 	c.runRound()
 	// A reduced work budget needs several entries per round.
 	for group, state := range c.states {
-		for state.HasDueTimer(c.time) {
+		for state.timers.HasDueTimer(c.time) {
 			c.applyNext(group)
 		}
 	}

@@ -339,7 +339,7 @@ func TestFastClockOfAnOwnerHidesNoEarlierMessageOrRelease(t *testing.T) {
 	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic, keyspace.Map} {
 		c := newPlacementCluster(t, 2)
 		key := c.findKey("key", 1)
-		c.states[1].root.Time = c.time + second
+		c.states[1].shared.Root.Time = c.time + second
 		body := newReceiverBody(kind, key, 0, "sender")
 		if kind == keyspace.Map {
 			body = func(tx *reprise.Tx) error { return lockKey(tx, key, time.Millisecond) }
@@ -358,11 +358,11 @@ func TestCopyOfAPublicationExpiresWhileLogTimeLags(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
 	c.runBody(0, newReceiverBody(keyspace.Topic, key, time.Minute, "sender"))
-	c.states[1].root.Time += lag
+	c.states[1].shared.Root.Time += lag
 	c.sendMessage(keyspace.NewAddress(keyspace.Topic, "orders", key), "sender", second)
 	for range 5 {
 		c.time += second
-		c.states[1].root.Time += second
+		c.states[1].shared.Root.Time += second
 		c.next[0].ElapsedTime, c.next[0].LatestTime = second, c.time+lag
 		c.runRound()
 	}
@@ -390,7 +390,7 @@ func TestDelayedWaitReceivesAMessageOnlyIfItArrivesWithinTheTTL(t *testing.T) {
 func TestFastClockAndDelayHideNoEarlierMessage(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	key := c.findKey("key", 1)
-	c.states[1].root.Time = c.time + second
+	c.states[1].shared.Root.Time = c.time + second
 	c.runBody(1, newSenderBody(keyspace.Channel, key, "sender"))
 	c.isCutOff[0] = true
 	id := c.runBody(0, newReceiverBody(keyspace.Channel, key, 0, "sender"))

@@ -17,7 +17,7 @@ func TestPredictionsEqualTheAppliedRecords(t *testing.T) {
 	c.startContract("c-1", "shipper", "", 0)
 	c.runRound()
 	c.runRound()
-	number, _ := state.FindTransactionNumber("c-1")
+	number, _ := state.home.FindTransactionNumber("c-1")
 
 	var predicted []byte
 	for _, chunk := range c.next[home].Chunks {
@@ -25,17 +25,17 @@ func TestPredictionsEqualTheAppliedRecords(t *testing.T) {
 			&Prediction{Visit: func(_ *Transaction, record []byte) { predicted = slices.Clone(record) }})
 	}
 	c.runRound()
-	transaction := state.FindTransaction(number)
+	transaction := state.home.FindTransaction(number)
 	if predicted == nil || !bytes.Equal(predicted, transaction.Record) {
 		t.Fatalf("the record after the reservation is %x, but %x was predicted", transaction.Record, predicted)
 	}
 
-	state.PredictSelects([][]byte{transaction.Record}, [][]byte{c.next[home].Steps[0].Progress},
+	state.channel.PredictSelects([][]byte{transaction.Record}, [][]byte{c.next[home].Steps[0].Progress},
 		func(_ int, record []byte) { predicted = slices.Clone(record) })
 	task := transaction.NewTask(predicted)
 	task.KnownOperationCount++
 	c.runRound()
-	transaction = state.FindTransaction(number)
+	transaction = state.home.FindTransaction(number)
 	if !transaction.IsRunnable() || HashTask(task) != transaction.HashRecord(transaction.Record) {
 		t.Fatalf("the record after the select is %x, but %x was predicted", transaction.Record, task.Record)
 	}

@@ -13,6 +13,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -31,7 +34,7 @@ func (c *cluster) endQuarantine(group int, release *enginepb.QuarantineRelease) 
 	c.Helper()
 	testkit.RequireNoError(c, c.states[group].CheckRelease(release))
 	c.next[group].QuarantineRelease = release
-	c.advanceTime(2 * quarantineRetryInterval)
+	c.advanceTime(2 * home.QuarantineRetryInterval)
 	if err := c.states[group].CheckRelease(release); !errors.Is(err, ErrNotQuarantined) {
 		c.Fatalf("a repeated release yields %v, expected %v", err, ErrNotQuarantined)
 	}
@@ -57,7 +60,7 @@ func TestQuarantinedCounterDelaysDebitsAndKeepsCredits(t *testing.T) {
 		c.endQuarantine(1, &enginepb.QuarantineRelease{Address: address, Amount: 200})
 		c.requireOutcome(covered, "committed")
 		c.requireOutcome(uncovered, "committed")
-		if amount := DecodeCounter(c.states[1].GetValue(address)); amount != 200+5-101 {
+		if amount := accounts.DecodeCounter(c.states[1].GetValue(address)); amount != 200+5-101 {
 			c.Fatalf("the counter has %d, expected 104", amount)
 		}
 	})
@@ -99,21 +102,21 @@ func TestQuarantinedMapEntryReachesNoWaiter(t *testing.T) {
 
 func TestQuarantinedTransactionSendsNothingAndOutlastsItsDeadline(t *testing.T) {
 	c := newCluster(t, 1)
-	c.startWithOperations("payment", &programpb.Operation{Kind: operationFetch, Endpoint: "bank"})
+	c.startWithOperations("payment", &programpb.Operation{Kind: progress.OperationFetch, Endpoint: "bank"})
 	c.completeWith()
 	c.applyNext(0)
 	c.next[0].Reset() // The request stays unsent.
 	c.importWithQuarantine(keyspace.NewAddress(keyspace.Map, "documents", "key"), "payment")
-	number, _ := c.states[0].FindTransactionNumber("payment")
+	number, _ := c.states[0].home.FindTransactionNumber("payment")
 	tryClaim := func() bool {
 		c.next[0].FetchClaims = []*enginepb.FetchClaim{{Transaction: number}}
 		c.runUntilIdle()
-		return c.states[0].FindTransaction(number).Pending[0].Claimed
+		return c.states[0].home.FindTransaction(number).Pending[0].Claimed
 	}
 	if tryClaim() {
 		t.Fatal("the request of a quarantined transaction is claimed")
 	}
-	c.next[0].FetchReplies = []*enginepb.FetchReply{{Transaction: number, Choice: &programpb.Choice{Status: fetchFailed, Number: 400}}}
+	c.next[0].FetchReplies = []*enginepb.FetchReply{{Transaction: number, Choice: &programpb.Choice{Status: programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED, Number: 400}}}
 	c.advanceTime(1000 * time.Hour)
 	c.requireOutcome("payment", "")
 	if items, _ := c.states[0].ListQuarantine(0, 10); len(items) != 2 || items[0].TransactionID != "payment" {

@@ -1,14 +1,27 @@
 package engine
 
+import (
+	"math"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
+	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/lock"
+	"github.com/gendry-freight/reprise/internal/replica/engine/participant"
+)
+
 // GetTime returns the time of the last entry, in microseconds since the Unix epoch.
-func (s *State) GetTime() int64 { return s.root.Time }
+func (s *State) GetTime() int64 { return s.shared.Root.Time }
 
 // GetClock returns the hybrid logical clock. Every later prepare or decision to commit has a higher timestamp.
-func (s *State) GetClock() int64 { return s.root.Clock }
+func (s *State) GetClock() int64 { return s.shared.Root.Clock }
 
 // GetHistoryPosition returns the sequence and the hash of the last history block.
 func (s *State) GetHistoryPosition() (sequence, hash uint64) {
-	return s.root.HistorySequence, s.root.HistoryHash
+	return s.shared.Root.HistorySequence, s.shared.Root.HistoryHash
 }
 
 // Usage is the size of the state. Except for OpenTransactionCount and OutboxBytes, it omits the changes
@@ -24,19 +37,286 @@ type Usage struct {
 
 // GetUsage returns the size of the state.
 func (s *State) GetUsage() Usage {
-	usage := Usage{
-		OpenTransactionCount: s.indexes.transactionNumbers.GetCount(),
-		ParticipationCount:   s.participations.cells.GetCount() + s.localParticipationCount,
-		LeaderWorkCount:      s.leaderWork.GetCount(),
-		MessageBytes:         s.messages.cells.GetLiveByteCount(),
-		RecordBytes:          s.accounts.getLiveByteCount(),
-		OutboxBytes:          s.outbox.GetLiveByteCount(),
+	return Usage{
+		OpenTransactionCount: s.home.GetOpenTransactionCount(),
+		ParticipationCount:   s.holds.GetParticipationCount() + s.home.GetParticipationCount(),
+		LeaderWorkCount:      s.home.GetLeaderWorkCount() + s.children.GetLeaderWorkCount(),
+		MessageBytes:         s.channel.GetMessageBytes(),
+		RecordBytes:          s.registry.GetLiveByteCount(),
+		OutboxBytes:          s.exchange.GetOutboxBytes(),
 	}
-	for _, table := range s.listTables() {
-		usage.RecordBytes += table.GetLiveByteCount()
-	}
-	for _, table := range s.listCellTables() {
-		usage.RecordBytes += table.GetLiveByteCount()
-	}
-	return usage
 }
+
+// GetLastVersion2HistorySequence returns the last block of the history that precedes format version 3.
+func (s *State) GetLastVersion2HistorySequence() uint64 {
+	return s.shared.Root.LastVersion2HistorySequence
+}
+
+// HasWakeUps reports whether a wake-up, a scanning waiter or a deferred answer waits for an entry.
+func (s *State) HasWakeUps() bool { return s.channel.HasWakeUps() || s.holds.HasDeliverableAnswers() }
+
+// ListLeaderWork returns the numbers of the transactions that wait for a step, a fetch or a decision, and
+// the sequences of the scheduled starts.
+func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
+	return s.home.ListTransactionWork(0, math.MaxInt), s.children.ListScheduledStarts()
+}
+
+// GetValue returns the committed value of a counter or map entry, or nil.
+func (s *State) GetValue(address []byte) []byte { return s.accounts.GetValue(address) }
+
+// FindPrepared reports whether a transaction is prepared on address at or below timestamp, and its home. It omits those
+// that a later barrier has found undecided.
+func (s *State) FindPrepared(address []byte, timestamp int64) (home int, exists bool) {
+	transaction, exists := s.accounts.FindPrepared(address, timestamp, s.exchange.MayCommitBy)
+	home, _ = core.SplitReference(transaction)
+	return home, exists
+}
+
+// FindAnyPrepared is FindPrepared for all addresses.
+func (s *State) FindAnyPrepared(timestamp int64) (home int, exists bool) {
+	transaction, exists := s.accounts.FindAnyPrepared(timestamp, s.exchange.MayCommitBy)
+	home, _ = core.SplitReference(transaction)
+	return home, exists
+}
+
+// GetTentativeAmounts returns the amounts of one address.
+func (s *State) GetTentativeAmounts(address []byte) accounts.TentativeAmounts {
+	return s.accounts.GetTentativeAmounts(address)
+}
+
+// ScanTentativeAddresses returns the addresses with the given prefix whose amounts are not zero, from part on; see
+// memory.Table.ScanPart. It stops after the part in which it has visited visitLimit addresses.
+func (s *State) ScanTentativeAddresses(prefix []byte, part, visitLimit int) (addresses [][]byte, nextPart int) {
+	return s.accounts.ScanTentativeAddresses(prefix, part, visitLimit)
+}
+
+// IsQuiesced is [core.Shared.IsQuiesced].
+func (s *State) IsQuiesced() bool { return s.shared.IsQuiesced() }
+
+// GetTimerLag is [core.Shared.GetTimerLag].
+func (s *State) GetTimerLag() int64 { return s.shared.GetTimerLag() }
+
+// GetDeduplicationTimeLimit is [core.Shared.GetDeduplicationTimeLimit].
+func (s *State) GetDeduplicationTimeLimit() int64 { return s.shared.GetDeduplicationTimeLimit() }
+
+// HasDueTimer is [timers.State.HasDueTimer].
+func (s *State) HasDueTimer(entryTime int64) bool { return s.timers.HasDueTimer(entryTime) }
+
+// GetNextTimerTime is [timers.State.GetNextTimerTime].
+func (s *State) GetNextTimerTime() int64 { return s.timers.GetNextTimerTime() }
+
+// GetMonotonicTimerDelay is [timers.State.GetMonotonicTimerDelay].
+func (s *State) GetMonotonicTimerDelay() int64 { return s.timers.GetMonotonicTimerDelay() }
+
+// GetStream is [exchange.State.GetStream].
+func (s *State) GetStream(group int) *enginepb.Stream { return s.exchange.GetStream(group) }
+
+// GetChunk is [exchange.State.GetChunk].
+func (s *State) GetChunk(group int, sequence uint64) []byte {
+	return s.exchange.GetChunk(group, sequence)
+}
+
+// FindRoute is [catalog.State.FindRoute].
+func (s *State) FindRoute(kind programpb.TaskKind, name string) uint32 {
+	return s.catalog.FindRoute(kind, name)
+}
+
+// GetDeployments is [catalog.State.GetDeployments].
+func (s *State) GetDeployments() []*enginepb.Deployment { return s.catalog.GetDeployments() }
+
+// GetMapFields is [catalog.State.GetMapFields].
+func (s *State) GetMapFields() []*programpb.MapSchema { return s.catalog.GetMapFields() }
+
+// GetDeployment is [catalog.State.GetDeployment].
+func (s *State) GetDeployment(number uint32) *enginepb.Deployment {
+	return s.catalog.GetDeployment(number)
+}
+
+// FindDeployment is [catalog.State.FindDeployment].
+func (s *State) FindDeployment(digest []byte) uint32 { return s.catalog.FindDeployment(digest) }
+
+// GetExclusion is [catalog.State.GetExclusion].
+func (s *State) GetExclusion() *enginepb.Exclusion { return s.catalog.GetExclusion() }
+
+// IsPaused is [catalog.State.IsPaused].
+func (s *State) IsPaused(deployment uint32) bool { return s.catalog.IsPaused(deployment) }
+
+// GetDeploymentRevision is [catalog.State.GetDeploymentRevision].
+func (s *State) GetDeploymentRevision() uint64 { return s.catalog.GetDeploymentRevision() }
+
+// ListRoutes is [catalog.State.ListRoutes].
+func (s *State) ListRoutes(deployment *enginepb.Deployment) (programs, channels []string) {
+	return s.catalog.ListRoutes(deployment)
+}
+
+// ListExpiredDeployments is [catalog.State.ListExpiredDeployments].
+func (s *State) ListExpiredDeployments() (expired []*enginepb.Deployment) {
+	return s.catalog.ListExpiredDeployments()
+}
+
+// GetConfiguration is [catalog.State.GetConfiguration].
+func (s *State) GetConfiguration() *enginepb.Configuration { return s.catalog.GetConfiguration() }
+
+// ListRestorations is [restoration.State.ListRestorations].
+func (s *State) ListRestorations() []*enginepb.Restoration { return s.restoration.ListRestorations() }
+
+// GetRestoration is [restoration.State.GetRestoration].
+func (s *State) GetRestoration() *enginepb.Restoration { return s.restoration.GetRestoration() }
+
+// IsEndpointHeld is [restoration.State.IsEndpointHeld].
+func (s *State) IsEndpointHeld(name string) bool { return s.restoration.IsEndpointHeld(name) }
+
+// FindSourceRequests is [restoration.State.FindSourceRequests].
+func (s *State) FindSourceRequests(keys []string) (requests []*enginepb.SourceRequest) {
+	return s.restoration.FindSourceRequests(keys)
+}
+
+// ScanLockHolders is [lock.State.ScanLockHolders].
+func (s *State) ScanLockHolders(addresses [][]byte, part, visitLimit int) (holders []lock.LockHolder, nextPart int) {
+	return s.lock.ScanLockHolders(addresses, part, visitLimit)
+}
+
+// GetLargestBufferShare is [channel.State.GetLargestBufferShare].
+func (s *State) GetLargestBufferShare() channel.BufferShare { return s.channel.GetLargestBufferShare() }
+
+// ScanMessages is [channel.State.ScanMessages].
+func (s *State) ScanMessages(firstSequence uint64, maxCount, maxBytes int) (slice channel.MessageSlice) {
+	return s.channel.ScanMessages(firstSequence, maxCount, maxBytes)
+}
+
+// GetBufferedBytes is [channel.State.GetBufferedBytes].
+func (s *State) GetBufferedBytes(sender string) int { return s.channel.GetBufferedBytes(sender) }
+
+// HasMatchingWaiter is [channel.State.HasMatchingWaiter].
+func (s *State) HasMatchingWaiter(content *enginepb.MessageContent) bool {
+	return s.channel.HasMatchingWaiter(content)
+}
+
+// ListSubscribedGroups is [channel.State.ListSubscribedGroups].
+func (s *State) ListSubscribedGroups(address []byte) (groups []int) {
+	return s.channel.ListSubscribedGroups(address)
+}
+
+// PredictSelects is [channel.State.PredictSelects].
+func (s *State) PredictSelects(records, encodedSteps [][]byte, visit func(index int, predicted []byte)) {
+	s.channel.PredictSelects(records, encodedSteps, visit)
+}
+
+// PrefetchMatches is [channel.State.PrefetchMatches].
+func (s *State) PrefetchMatches(messages []*enginepb.Message) { s.channel.PrefetchMatches(messages) }
+
+// GetUncheckedStart is [children.State.GetUncheckedStart].
+func (s *State) GetUncheckedStart(sequence uint64) *enginepb.Start {
+	return s.children.GetUncheckedStart(sequence)
+}
+
+// FindIDReservation is [children.State.FindIDReservation].
+func (s *State) FindIDReservation(id string) *enginepb.IDReservation {
+	return s.children.FindIDReservation(id)
+}
+
+// ListFallbacks is [children.State.ListFallbacks].
+func (s *State) ListFallbacks(sequence uint64) (digests [][]byte, home int) {
+	return s.children.ListFallbacks(sequence)
+}
+
+// ListStartChecks is [children.State.ListStartChecks].
+func (s *State) ListStartChecks() []uint64 { return s.children.ListStartChecks() }
+
+// ListScheduledStarts is [children.State.ListScheduledStarts].
+func (s *State) ListScheduledStarts() []uint64 { return s.children.ListScheduledStarts() }
+
+// GetScheduledStart is [children.State.GetScheduledStart].
+func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
+	return s.children.GetScheduledStart(sequence)
+}
+
+// IsKeyQuarantined is [participant.State.IsKeyQuarantined].
+func (s *State) IsKeyQuarantined(address []byte) bool { return s.participant.IsKeyQuarantined(address) }
+
+// FindQuarantinedKey is [participant.State.FindQuarantinedKey].
+func (s *State) FindQuarantinedKey(prefix []byte) (least []byte) {
+	return s.participant.FindQuarantinedKey(prefix)
+}
+
+// CopyParticipation is [participant.State.CopyParticipation].
+func (s *State) CopyParticipation(transaction core.TransactionReference) participant.ParticipationCopy {
+	return s.participant.CopyParticipation(transaction)
+}
+
+// FindTransaction is [home.State.FindTransaction].
+func (s *State) FindTransaction(number uint64) *home.Transaction {
+	return s.home.FindTransaction(number)
+}
+
+// FindTransactionNumber is [home.State.FindTransactionNumber].
+func (s *State) FindTransactionNumber(id string) (number uint64, isOpen bool) {
+	return s.home.FindTransactionNumber(id)
+}
+
+// HasDelayedAborts is [home.State.HasDelayedAborts].
+func (s *State) HasDelayedAborts() bool { return s.home.HasDelayedAborts() }
+
+// GetOverdueTransactionCount is [home.State.GetOverdueTransactionCount].
+func (s *State) GetOverdueTransactionCount() uint64 { return s.home.GetOverdueTransactionCount() }
+
+// ListSentRequests is [home.State.ListSentRequests].
+func (s *State) ListSentRequests(t *home.Transaction) (requests []*programpb.SentRequest) {
+	return s.home.ListSentRequests(t)
+}
+
+// GetCancelStatus is [home.State.GetCancelStatus].
+func (s *State) GetCancelStatus(id string) (status home.CancelStatus, isOpen bool) {
+	return s.home.GetCancelStatus(id)
+}
+
+// GetIdempotencyKey is [home.State.GetIdempotencyKey].
+func (s *State) GetIdempotencyKey(t *home.Transaction, pending *enginepb.PendingOperation) string {
+	return s.home.GetIdempotencyKey(t, pending)
+}
+
+// NewReplyCheck is [home.State.NewReplyCheck].
+func (s *State) NewReplyCheck(number uint64, operation uint32, httpStatus int, body []byte) home.ReplyCheck {
+	return s.home.NewReplyCheck(number, operation, httpStatus, body)
+}
+
+// NewResolutionCheck is [home.State.NewResolutionCheck].
+func (s *State) NewResolutionCheck(resolution *enginepb.FetchResolution) home.ReplyCheck {
+	return s.home.NewResolutionCheck(resolution)
+}
+
+// ListUnresolvedRequests is [home.State.ListUnresolvedRequests].
+func (s *State) ListUnresolvedRequests(first uint64) (page home.UnresolvedPage) {
+	return s.home.ListUnresolvedRequests(first)
+}
+
+// BeginScan is [home.State.BeginScan].
+func (s *State) BeginScan() home.ScanCursor { return s.home.BeginScan() }
+
+// ContinueScan is [home.State.ContinueScan].
+func (s *State) ContinueScan(cursor *home.ScanCursor, timerLimit int, visit func(*home.Transaction) bool) (isComplete bool) {
+	return s.home.ContinueScan(cursor, timerLimit, visit)
+}
+
+// CopyTransaction is [home.State.CopyTransaction].
+func (s *State) CopyTransaction(number uint64) *enginepb.Transaction {
+	return s.home.CopyTransaction(number)
+}
+
+// CopyScannedTransactions is [home.State.CopyScannedTransactions].
+func (s *State) CopyScannedTransactions(
+	cursor *home.ScanCursor, timerLimit, byteLimit int,
+) (scanned []home.ScannedTransaction, isComplete bool) {
+	return s.home.CopyScannedTransactions(cursor, timerLimit, byteLimit)
+}
+
+// ListTransactionWork is [home.State.ListTransactionWork].
+func (s *State) ListTransactionWork(first uint64, limit int) (numbers []uint64) {
+	return s.home.ListTransactionWork(first, limit)
+}
+
+// ListRecentWork is [home.State.ListRecentWork].
+func (s *State) ListRecentWork(limit int) []uint64 { return s.home.ListRecentWork(limit) }
+
+// PrefetchIDs is [home.State.PrefetchIDs].
+func (s *State) PrefetchIDs(ids []string) { s.home.PrefetchIDs(ids) }

@@ -15,6 +15,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 // stepGenerator produces steps that are larger and more varied than those of the simulator's programs.
@@ -32,7 +36,7 @@ func (g stepGenerator) drawCount() int { return g.IntN([]int{2, 3, 3, 6, 6, 45}[
 
 func (g stepGenerator) drawNumber(limit int64) int64 {
 	if g.drawViolation() {
-		return []int64{-1, math.MinInt64, math.MaxInt64, monotonicKeyBase - initialTime - 1000,
+		return []int64{-1, math.MinInt64, math.MaxInt64, timers.MonotonicKeyBase - initialTime - 1000,
 			int64(g.Uint64())}[g.IntN(5)]
 	}
 	return g.Int64N(limit)
@@ -67,20 +71,20 @@ func (g stepGenerator) drawOperation(id uint32) *programpb.Operation {
 		operation.Id = g.Uint32N(id + 1)
 	}
 	switch operation.Kind {
-	case operationReserve:
+	case progress.OperationReserve:
 		operation.Address, operation.Amount = g.drawAddress(keyspace.Counter), g.drawNumber(50)
-	case operationLock:
+	case progress.OperationLock:
 		operation.Address, operation.Exclusive, operation.Timeout = g.drawAddress(keyspace.Map), g.IntN(2) == 0,
 			g.drawDuration()
-	case operationRandom:
+	case progress.OperationRandom:
 		if g.IntN(8) == 0 {
-			operation.Kind, operation.Amount = operationStartOnAbort, g.drawDuration()
+			operation.Kind, operation.Amount = progress.OperationStartOnAbort, g.drawDuration()
 		}
-	case operationRead:
+	case progress.OperationRead:
 		operation.Address = g.drawAddress(keyspace.Counter, keyspace.Map)
-	case operationFetch:
+	case progress.OperationFetch:
 		operation.Endpoint, operation.Body = fmt.Sprint(g.IntN(2)), []byte(g.drawText())
-	case operationSelect:
+	case progress.OperationSelect:
 		operation.Timeout = g.drawDuration()
 		for index := range g.drawCount() {
 			operation.Cases = append(operation.Cases, &programpb.SelectCase{
@@ -96,15 +100,15 @@ func (g stepGenerator) drawOperation(id uint32) *programpb.Operation {
 func (g stepGenerator) drawEffect() *programpb.Effect {
 	switch kind := g.IntN(20); {
 	case kind == 0:
-		return &programpb.Effect{Kind: effectWrite, Address: g.drawAddress(keyspace.Map), Value: []byte(g.drawText())}
+		return &programpb.Effect{Kind: progress.EffectWrite, Address: g.drawAddress(keyspace.Map), Value: []byte(g.drawText())}
 	case kind == 1:
-		return &programpb.Effect{Kind: effectStart, Id: fmt.Sprint(g.Uint32()), Program: "child",
+		return &programpb.Effect{Kind: progress.EffectStart, Id: fmt.Sprint(g.Uint32()), Program: "child",
 			Value: []byte(g.drawText()), Duration: g.drawDuration()}
 	case kind < 12:
-		return &programpb.Effect{Kind: effectAdd, Address: g.drawAddress(keyspace.Counter), Delta: g.drawNumber(40) - 2}
+		return &programpb.Effect{Kind: progress.EffectAdd, Address: g.drawAddress(keyspace.Counter), Delta: g.drawNumber(40) - 2}
 	default:
 		return &programpb.Effect{
-			Kind: effectMessage, Address: g.drawAddress(keyspace.Channel, keyspace.Topic), Id: fmt.Sprint(g.Uint32()),
+			Kind: progress.EffectMessage, Address: g.drawAddress(keyspace.Channel, keyspace.Topic), Id: fmt.Sprint(g.Uint32()),
 			Sender: g.drawText(),
 			Value:  []byte(g.drawText()), Attributes: g.drawAttributes(), Duration: g.drawDuration(),
 			Consumers: g.Uint32N(4),
@@ -131,7 +135,7 @@ func (g stepGenerator) drawStep(operationCount uint32) []byte {
 			isChanged := map[string]bool{}
 			completion.Effects = slices.DeleteFunc(completion.Effects, func(e *programpb.Effect) bool {
 				isRepeated := isChanged[string(e.Address)]
-				isChanged[string(e.Address)] = e.Kind == effectAdd
+				isChanged[string(e.Address)] = e.Kind == progress.EffectAdd
 				return isRepeated
 			})
 		}
@@ -161,13 +165,13 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 	hashBitCount := []int{2, 64}[generator.IntN(2)]
 	for _, state := range c.states {
 		state.SetAddressHashBits(hashBitCount)
-		state.workBudget = workBudget
+		state.shared.WorkBudget = workBudget
 		if workBudget == 1 {
-			state.scanBudget = 1
+			state.shared.ScanBudget = 1
 		}
 		marginRounds = append(marginRounds, generator.IntN(2*roundCount)-roundCount/2)
 	}
-	c.executeStep = func(t *Transaction) []byte { return generator.drawStep(t.OperationCount) }
+	c.executeStep = func(t *home.Transaction) []byte { return generator.drawStep(t.OperationCount) }
 	for round := range roundCount {
 		c.time++
 		for group, entry := range c.next {
@@ -183,7 +187,7 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 			entry.Cancellations = append(entry.Cancellations, fmt.Sprint(group, "-", generator.IntN(round+1), "-0"))
 			c.isCutOff[group] = generator.IntN(8) == 0
 			_, entry.ResolvedScheduledStarts = c.states[group].ListLeaderWork()
-			for _, sequence := range c.states[group].ListStartChecks() {
+			for _, sequence := range c.states[group].children.ListStartChecks() {
 				entry.StartChecks = append(entry.StartChecks, generator.drawStartCheck(sequence))
 			}
 		}
@@ -195,16 +199,16 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 	clear(c.isCutOff)
 	// After a request with effects, no deadline ends the wait for a start check.
 	c.applyEntry = func(state *State, encoded []byte) *Result {
-		result, next := applyEncoded(state, encoded), c.next[state.group]
-		for _, sequence := range state.ListStartChecks() {
+		result, next := applyEncoded(state, encoded), c.next[state.shared.Group]
+		for _, sequence := range state.children.ListStartChecks() {
 			next.StartChecks = append(next.StartChecks, &enginepb.StartCheck{Sequence: sequence, FailureCode: "refused"})
 		}
 		return result
 	}
 	c.runUntilIdle()
 	for group, state := range c.states {
-		state.flushRecords()
-		state.transactions.scanRecords(func(t *Transaction) {
+		state.registry.FlushRecords()
+		getTransactions(state).ScanRecords(func(t *home.Transaction) {
 			// Its default deadline may not end it.
 			if t.HasDefaultDeadline {
 				c.next[group].Terminations = append(c.next[group].Terminations, strings.Clone(t.Id))
@@ -212,7 +216,7 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 		})
 		slices.Sort(c.next[group].Terminations)
 	}
-	c.executeStep = func(t *Transaction) []byte {
+	c.executeStep = func(t *home.Transaction) []byte {
 		if len(t.ParentAbort) > 0 { // Otherwise a chain of follow-ups could outlast the test.
 			return wire.Encode(&programpb.Step{Completion: wire.Encode(&programpb.Completion{Result: []byte("r")})})
 		}
@@ -226,10 +230,10 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 
 func reloadState(t *testing.T, state *State) *State {
 	var dump bytes.Buffer
-	frozen, loaded := state.Freeze(), New(state.group, state.groupCount)
+	frozen, loaded := state.Freeze(), New(state.shared.Group, state.shared.GroupCount)
 	defer frozen.Release()
 	copyParameters(loaded, state)
-	loaded.AttachData(maps.Clone(state.data.(mapData)))
+	loaded.AttachData(maps.Clone(state.shared.Data.(mapData)))
 	if err := cmp.Or(frozen.Dump(&dump), loaded.Load(&dump)); err != nil {
 		t.Fatal(err)
 	}
@@ -266,7 +270,7 @@ func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
 		generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), breaksRules: seed%2 == 1}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			c := runRandomSteps(t, generator, []int{defaultWorkBudget, 1}[seed/60], func(*cluster) {})
+			c := runRandomSteps(t, generator, []int{core.DefaultWorkBudget, 1}[seed/60], func(*cluster) {})
 			c.requireCacheIndependence(t, generator.Rand)
 			if !generator.breaksRules {
 				c.requireNoLeak()
@@ -276,6 +280,6 @@ func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
 }
 
 func copyParameters(destination, source *State) {
-	destination.SetAddressHashBits(64 - int(source.addressHasher.shift))
-	destination.workBudget, destination.scanBudget = source.workBudget, source.scanBudget
+	destination.SetAddressHashBits(64 - int(source.shared.AddressHasher.Shift))
+	destination.shared.WorkBudget, destination.shared.ScanBudget = source.shared.WorkBudget, source.shared.ScanBudget
 }

@@ -8,11 +8,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
 // newSuspendingStart starts a transaction that cannot be cancelled, and that waits for a message on address.
 func newSuspendingStart(id string, address, input []byte) *enginepb.Start {
-	operation := &programpb.Operation{Kind: operationSelect, Cases: []*programpb.SelectCase{{Address: address}}}
+	operation := &programpb.Operation{Kind: progress.OperationSelect, Cases: []*programpb.SelectCase{{Address: address}}}
 	step := &programpb.Step{Operations: []*programpb.Operation{operation}, CancellationDisabled: true}
 	return &enginepb.Start{Id: id, Deployment: 1, Input: input, Step: &enginepb.Step{Progress: wire.Encode(step)}}
 }
@@ -30,12 +32,12 @@ func TestResultHasTransactionThatResumesInTheEntryOfItsEviction(t *testing.T) {
 
 func TestLargeRecordIsDecodedOncePerEntry(t *testing.T) {
 	c, address := newCluster(t, 1), keyspace.NewAddress(keyspace.Channel, "name", "key")
-	c.next[0].Starts = []*enginepb.Start{newSuspendingStart("id", address, make([]byte, maxColdCellBytes))}
+	c.next[0].Starts = []*enginepb.Start{newSuspendingStart("id", address, make([]byte, tables.MaxColdCellBytes))}
 	c.runUntilIdle()
 	state := c.states[0]
 	state.beginEntry()
-	applyEach(state, slices.Repeat([]string{"id"}, 100), state.terminateTransaction)
-	if decodedCount := state.transactions.createdCount; decodedCount != 1 {
+	applyEach(state, slices.Repeat([]string{"id"}, 100), state.home.TerminateTransaction)
+	if decodedCount := getTransactions(state).CreatedCount; decodedCount != 1 {
 		t.Errorf("100 cancellations have decoded the record %d times, expected once", decodedCount)
 	}
 }

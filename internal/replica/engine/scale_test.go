@@ -14,6 +14,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -130,7 +132,7 @@ func (c *cluster) completeWith(effects ...*programpb.Effect) {
 	step := wire.Encode(&programpb.Step{
 		Completion: wire.Encode(&programpb.Completion{Result: []byte("result"), Effects: effects}),
 	})
-	c.executeStep = func(t *Transaction) []byte {
+	c.executeStep = func(t *home.Transaction) []byte {
 		if len(t.Pending) > 0 {
 			return nil
 		}
@@ -157,7 +159,7 @@ func runFilteredReceivers(c *cluster, kind keyspace.Kind, messagesComeFirst bool
 	startReceivers := func() {
 		for index := range receiverCount {
 			cases := []*programpb.SelectCase{{Address: address, Sender: "sender", Attributes: newAttributes(index / 2)}}
-			c.startWithOperations(fmt.Sprint(index), &programpb.Operation{Kind: operationSelect, Cases: cases})
+			c.startWithOperations(fmt.Sprint(index), &programpb.Operation{Kind: progress.OperationSelect, Cases: cases})
 		}
 		c.runUntilIdle()
 	}
@@ -182,8 +184,8 @@ func runManyLocks(c *cluster, count int) {
 	for index := range count {
 		address := keyspace.NewAddress(keyspace.Map, "name", fmt.Sprint(index))
 		operations = append(operations,
-			&programpb.Operation{Kind: operationLock, Address: address, Exclusive: true, Timeout: second})
-		effects = append(effects, &programpb.Effect{Kind: effectWrite, Address: address, Value: []byte("value")})
+			&programpb.Operation{Kind: progress.OperationLock, Address: address, Exclusive: true, Timeout: second})
+		effects = append(effects, &programpb.Effect{Kind: progress.EffectWrite, Address: address, Value: []byte("value")})
 	}
 	c.completeWith(effects...)
 	// The second transaction waits for every lock.
@@ -198,7 +200,7 @@ func runManyWaiters(c *cluster, count int) {
 	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(count) {
 		address := keyspace.NewAddress(keyspace.Channel, "name", fmt.Sprint(len(operations)))
 		cases := []*programpb.SelectCase{{Address: address}}
-		operations = append(operations, &programpb.Operation{Kind: operationSelect, Cases: cases, Timeout: second})
+		operations = append(operations, &programpb.Operation{Kind: progress.OperationSelect, Cases: cases, Timeout: second})
 		c.sendMessage(keyspace.NewAddress(keyspace.Channel, "name", fmt.Sprint(index)), "", 0)
 	}
 	c.completeWith()

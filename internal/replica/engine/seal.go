@@ -8,20 +8,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 // An upgrade to the next format drains every group and then seals it. While a group drains, its log time stands still and
 // its steps are void, so the work in progress is finite. Draining changes no outcome, and a group can serve again until
 // group 0 has committed the upgrade.
-
-// The phases of an upgrade.
-const (
-	PhaseServing   = enginepb.UpgradePhase_UPGRADE_PHASE_SERVING
-	PhaseDraining  = enginepb.UpgradePhase_UPGRADE_PHASE_DRAINING
-	PhaseSealed    = enginepb.UpgradePhase_UPGRADE_PHASE_SEALED
-	PhaseCommitted = enginepb.UpgradePhase_UPGRADE_PHASE_COMMITTED
-)
 
 const (
 	// settlingBudget is the timer budget and the wake budget of an entry of SealCut.
@@ -31,15 +25,10 @@ const (
 )
 
 // GetUpgrade returns nil unless the log has a PhaseChange. The caller must not modify it.
-func (s *State) GetUpgrade() *enginepb.UpgradeState { return s.root.Upgrade }
-
-func (s *State) getUpgradePhase() enginepb.UpgradePhase { return s.root.Upgrade.GetChange().GetPhase() }
-
-// IsQuiesced reports whether an upgrade has stopped the steps and the log time.
-func (s *State) IsQuiesced() bool { return s.getUpgradePhase() != PhaseServing }
+func (s *State) GetUpgrade() *enginepb.UpgradeState { return s.shared.Root.Upgrade }
 
 // IsSealed reports whether entries must be passed to ApplyPhaseChange instead of Apply.
-func (s *State) IsSealed() bool { return s.getUpgradePhase() >= PhaseSealed }
+func (s *State) IsSealed() bool { return s.shared.GetUpgradePhase() >= core.PhaseSealed }
 
 // ApplyPhaseChange ignores the other commands of entry. It reports false if the change is absent or void.
 func (s *State) ApplyPhaseChange(entry *enginepb.Entry) (isApplied bool) {
@@ -47,75 +36,52 @@ func (s *State) ApplyPhaseChange(entry *enginepb.Entry) (isApplied bool) {
 	if change == nil || !s.canEnterPhase(change) {
 		return false
 	}
-	s.root.Upgrade = &enginepb.UpgradeState{Change: proto.CloneOf(change), ExpiryTime: entry.Time + change.Timeout}
+	s.shared.Root.Upgrade = &enginepb.UpgradeState{Change: proto.CloneOf(change), ExpiryTime: entry.Time + change.Timeout}
 	return true
 }
 
 func (s *State) canEnterPhase(change *enginepb.PhaseChange) bool {
-	phase, attempt := s.getUpgradePhase(), s.root.Upgrade.GetChange().GetAttempt()
+	phase, attempt := s.shared.GetUpgradePhase(), s.shared.Root.Upgrade.GetChange().GetAttempt()
 	switch {
-	case phase == PhaseCommitted || change.Attempt < attempt:
+	case phase == core.PhaseCommitted || change.Attempt < attempt:
 		return false
 	case change.Attempt > attempt:
-		return change.Phase == PhaseDraining
-	case change.Phase == PhaseSealed:
-		return phase == PhaseDraining && s.DescribeUnsettledWork() == ""
-	case change.Phase == PhaseCommitted:
-		return phase == PhaseSealed && s.group == 0
+		return change.Phase == core.PhaseDraining
+	case change.Phase == core.PhaseSealed:
+		return phase == core.PhaseDraining && s.DescribeUnsettledWork() == ""
+	case change.Phase == core.PhaseCommitted:
+		return phase == core.PhaseSealed && s.shared.Group == 0
 	default:
-		return change.Phase == PhaseServing || change.Phase == PhaseDraining && phase == PhaseDraining
+		return change.Phase == core.PhaseServing || change.Phase == core.PhaseDraining && phase == core.PhaseDraining
 	}
-}
-
-// advanceTime first ends a drain whose timeout has passed.
-func (s *State) advanceTime(entry *enginepb.Entry) {
-	if s.getUpgradePhase() == PhaseDraining && entry.Time >= s.root.Upgrade.ExpiryTime {
-		s.root.Upgrade = &enginepb.UpgradeState{Change: &enginepb.PhaseChange{Attempt: s.root.Upgrade.Change.Attempt}}
-	}
-	if s.IsQuiesced() {
-		s.timerMargin = 0
-		return
-	}
-	s.root.Time = max(s.root.Time, entry.Time)
-	s.advanceMonotonicTime(entry)
 }
 
 // advanceUpgrade follows the other commands and the timers of entry.
 func (s *State) advanceUpgrade(entry *enginepb.Entry) {
-	if s.ApplyPhaseChange(entry) && s.getUpgradePhase() == PhaseDraining {
+	if s.ApplyPhaseChange(entry) && s.shared.GetUpgradePhase() == core.PhaseDraining {
 		for _, timer := range s.listSweepTimers() {
-			s.fireTimer(timer)
+			s.timers.Fire(timer)
 		}
 	}
 }
 
 // listSweepTimers returns the only timers that continue unfinished work, and that the stopped log time does not reach.
-func (s *State) listSweepTimers() (timers []memory.Item) {
-	last := newTimer(s.root.Time+sweepInterval.Microseconds(), timerSweep, 0, 0)
-	timer, exists := s.timers.Seek(newTimer(0, timerSweep, 0, 0))
-	for ; exists && timer.Key <= last.Key; timer, exists = s.timers.Seek(getSuccessor(timer)) {
-		if getKind(timer) == timerSweep {
-			timers = append(timers, timer)
-		}
-	}
-	return timers
+func (s *State) listSweepTimers() []timers.Timer {
+	return s.timers.ListTimers(timers.Sweep, s.shared.Root.Time+channel.SweepInterval.Microseconds())
 }
 
 // DescribeUnsettledWork returns "" if the state can be exported once no chunk is in flight.
 func (s *State) DescribeUnsettledWork() string {
 	switch {
-	case s.HasDueTimer(s.root.Time) || s.GetMonotonicTimerDelay() <= 0 || len(s.listSweepTimers()) > 0:
+	case s.timers.HasDueTimer(s.shared.Root.Time) || s.timers.GetMonotonicTimerDelay() <= 0 || len(s.listSweepTimers()) > 0:
 		return "due timers"
-	case s.HasWakeUps() || s.answers.messages.GetCount() > 0:
+	case s.HasWakeUps() || s.holds.GetDeferredAnswerCount() > 0:
 		return "undelivered messages"
-	case len(s.ListStartChecks()) > 0:
+	case len(s.children.ListStartChecks()) > 0:
 		return "unchecked starts of child transactions"
-	case s.fences.GetCount()+s.prepares.GetCount()+s.blockedWaiters.GetCount()+s.undecidedWaiters.GetCount() > 0:
+	case s.channel.HasFences() || s.participant.HasPrepares() || s.counter.HasWaiters():
 		return "prepared transactions"
-	}
-	numbers, _ := s.ListLeaderWork()
-	var storage Transaction
-	if slices.ContainsFunc(numbers, func(number uint64) bool { return s.transactions.peekRecord(number, &storage).NeedsDecision() }) {
+	case s.home.AwaitsDecisions():
 		return "transactions without a verdict"
 	}
 	return ""
@@ -124,17 +90,11 @@ func (s *State) DescribeUnsettledWork() string {
 // SealCut drains and seals the states of a backup, which are indexed by group. No worker can decide a finished transaction,
 // so each becomes runnable again. handleResult follows each entry. The sealed states depend only on the backup.
 func SealCut(states []*State, handleResult func(group int, result *Result) error) error {
-	change := &enginepb.PhaseChange{Phase: PhaseDraining, Attempt: math.MaxUint64, Timeout: 1}
+	change := &enginepb.PhaseChange{Phase: core.PhaseDraining, Attempt: math.MaxUint64, Timeout: 1}
 	revertedNumbers := make([][]uint64, len(states))
 	for group, s := range states {
-		s.flushRecords()
-		scanSorted(&s.transactions, func(t *Transaction) {
-			if t.Phase == phaseFinished {
-				revertedNumbers[group] = append(revertedNumbers[group], t.Number)
-			}
-		})
-		holdFinished := func(t *Transaction) { s.holdTransaction(t, nil, "") }
-		if err := handleResult(group, s.modifyOutsideLog(revertedNumbers[group], holdFinished)); err != nil {
+		revertedNumbers[group] = s.home.ListFinishedTransactions()
+		if err := handleResult(group, s.modifyOutsideLog(revertedNumbers[group], s.home.RevertFinishedTransaction)); err != nil {
 			return err
 		}
 	}
@@ -149,23 +109,18 @@ func SealCut(states []*State, handleResult func(group int, result *Result) error
 		}
 	}
 	for group, s := range states {
-		if err := handleResult(group, s.modifyOutsideLog(revertedNumbers[group], s.resumeHeldTransaction)); err != nil {
+		if err := handleResult(group, s.modifyOutsideLog(revertedNumbers[group], s.home.ResumeRevertedTransaction)); err != nil {
 			return err
 		}
-		s.ApplyPhaseChange(&enginepb.Entry{PhaseChange: &enginepb.PhaseChange{Phase: PhaseSealed, Attempt: change.Attempt}})
+		s.ApplyPhaseChange(&enginepb.Entry{PhaseChange: &enginepb.PhaseChange{Phase: core.PhaseSealed, Attempt: change.Attempt}})
 	}
 	return nil
 }
 
-// modifyOutsideLog calls modify, as in one entry, for those of the transactions that are open and not aborted.
-func (s *State) modifyOutsideLog(numbers []uint64, modify func(*Transaction)) *Result {
+// modifyOutsideLog calls modify for each transaction number, as in one entry.
+func (s *State) modifyOutsideLog(numbers []uint64, modify func(number uint64)) *Result {
 	s.beginEntry()
-	s.resetScans()
-	applyEach(s, numbers, func(number uint64) {
-		if t := s.transactions.modifyRecord(number); t != nil && t.Phase != phaseAborting {
-			modify(t)
-		}
-	})
+	applyEach(s, numbers, modify)
 	s.endEntry()
 	return &s.result
 }
@@ -174,10 +129,10 @@ func (s *State) modifyOutsideLog(numbers []uint64, modify func(*Transaction)) *R
 func (s *State) newSettlingEntry(states []*State, change *enginepb.PhaseChange) *enginepb.Entry {
 	entry := &enginepb.Entry{PhaseChange: change, TimerBudget: settlingBudget, WakeBudget: settlingBudget}
 	for source, sender := range states {
-		stream := sender.GetStream(s.group)
+		stream := sender.exchange.GetStream(s.shared.Group)
 		entry.Acknowledgments = append(entry.Acknowledgments, &enginepb.Acknowledgment{Group: uint32(source), Sequence: stream.LastReceived})
-		for sequence := s.GetStream(source).LastReceived + 1; sequence <= stream.LastSent; sequence++ {
-			content := slices.Clone(sender.GetChunk(s.group, sequence))
+		for sequence := s.exchange.GetStream(source).LastReceived + 1; sequence <= stream.LastSent; sequence++ {
+			content := slices.Clone(sender.exchange.GetChunk(s.shared.Group, sequence))
 			entry.Chunks = append(entry.Chunks, &enginepb.Chunk{Group: uint32(source), Sequence: sequence, Content: content})
 		}
 	}
@@ -187,7 +142,7 @@ func (s *State) newSettlingEntry(states []*State, change *enginepb.PhaseChange) 
 func areSettled(states []*State) bool {
 	for group, s := range states {
 		for source, sender := range states {
-			if sender.GetStream(group).LastSent != s.GetStream(source).LastReceived {
+			if sender.exchange.GetStream(group).LastSent != s.exchange.GetStream(source).LastReceived {
 				return false
 			}
 		}
@@ -196,4 +151,11 @@ func areSettled(states []*State) bool {
 		}
 	}
 	return true
+}
+
+// expireDrain ends a drain whose timeout has passed at the time of entry.
+func (s *State) expireDrain(entry *enginepb.Entry) {
+	if root := s.shared.Root; s.shared.GetUpgradePhase() == PhaseDraining && entry.Time >= root.Upgrade.ExpiryTime {
+		root.Upgrade = &enginepb.UpgradeState{Change: &enginepb.PhaseChange{Attempt: root.Upgrade.Change.Attempt}}
+	}
 }

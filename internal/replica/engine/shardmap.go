@@ -10,24 +10,22 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 )
 
 // GetShardMap returns the map by which the state assigns IDs and keys to groups.
-func (s *State) GetShardMap() *keyspace.ShardMap { return s.shardMap }
+func (s *State) GetShardMap() *keyspace.ShardMap { return s.shared.ShardMap }
 
 // IsShardMapReplicated reports whether an entry has made the map part of the state. Until then it comes from the
 // replica's topology alone.
-func (s *State) IsShardMapReplicated() bool { return s.root.ShardMap != nil }
+func (s *State) IsShardMapReplicated() bool { return s.shared.Root.ShardMap != nil }
 
 // EncodeShardMap returns the map in the form that entries and snapshots have.
 func (s *State) EncodeShardMap() *enginepb.ShardMap {
-	m := s.shardMap
+	m := s.shared.ShardMap
 	return &enginepb.ShardMap{Epoch: m.GetEpoch(), GroupCount: uint32(m.GetGroupCount()), Groups: m.EncodeGroups()}
 }
-
-func (s *State) getOwner(address []byte) int { return s.shardMap.GetOwner(address) }
-
-func (s *State) getHome(id string) int { return s.shardMap.GetHome(id) }
 
 // checkShardMap returns an error unless stored is nil or the state's map.
 func (s *State) checkShardMap(stored *enginepb.ShardMap) error {
@@ -35,7 +33,7 @@ func (s *State) checkShardMap(stored *enginepb.ShardMap) error {
 		return nil
 	}
 	return fmt.Errorf("the data has a shard map of %d groups (epoch %d), but the topology has one of %v",
-		stored.GroupCount, stored.Epoch, s.shardMap)
+		stored.GroupCount, stored.Epoch, s.shared.ShardMap)
 }
 
 // applyShardMap stores the entry's map, and voids the commands that belong to another group. It returns false if
@@ -46,7 +44,7 @@ func (s *State) applyShardMap(entry *enginepb.Entry) bool {
 		return false
 	}
 	if entry.ShardMap != nil {
-		s.root.ShardMap = s.EncodeShardMap()
+		s.shared.Root.ShardMap = s.EncodeShardMap()
 	}
 	s.removeForeignCommands(entry)
 	return true
@@ -62,10 +60,10 @@ func (s *State) recordViolation(err error) bool {
 
 func (s *State) removeForeignCommands(entry *enginepb.Entry) {
 	entry.Starts = slices.DeleteFunc(entry.Starts, func(start *enginepb.Start) bool {
-		return s.recordViolation(s.shardMap.CheckHome(start.Id, s.group))
+		return s.recordViolation(s.shared.ShardMap.CheckHome(start.Id, s.shared.Group))
 	})
 	entry.Messages = slices.DeleteFunc(entry.Messages, func(message *enginepb.Message) bool {
-		return s.recordViolation(s.shardMap.CheckOwner(message.Content.GetAddress(), s.group))
+		return s.recordViolation(s.shared.ShardMap.CheckOwner(message.Content.GetAddress(), s.shared.Group))
 	})
 	entry.Chunks = slices.DeleteFunc(entry.Chunks, func(chunk *enginepb.Chunk) bool {
 		return s.recordViolation(s.checkGroupExists(chunk.Group))
@@ -75,39 +73,39 @@ func (s *State) removeForeignCommands(entry *enginepb.Entry) {
 	})
 	// A cancellation stays, because each one has a status in the result. It finds no open transaction.
 	for _, id := range slices.Concat(entry.Cancellations, entry.Terminations) {
-		s.recordViolation(s.shardMap.CheckHome(id, s.group))
+		s.recordViolation(s.shared.ShardMap.CheckHome(id, s.shared.Group))
 	}
 }
 
 func (s *State) checkGroupExists(group uint32) error {
-	if int(group) >= s.groupCount {
-		return fmt.Errorf("group %d is not in the shard map of %v", group, s.shardMap)
+	if int(group) >= s.shared.GroupCount {
+		return fmt.Errorf("group %d is not in the shard map of %v", group, s.shared.ShardMap)
 	}
 	return nil
 }
 
 // checkGroupMessage returns an error if a message from source names a key or an ID of the wrong group. The other kinds
 // of messages refer only to state that these have created.
-func (s *State) checkGroupMessage(source int, message *groupMessage) (err error) {
-	switch message.kind {
-	case kindRequest:
-		if message.request.kind != operationSelect {
-			return s.shardMap.CheckOwner(message.request.address, s.group)
+func (s *State) checkGroupMessage(source int, message *exchange.Message) (err error) {
+	switch message.Kind {
+	case exchange.KindRequest:
+		if message.Request.Kind != progress.OperationSelect {
+			return s.shared.ShardMap.CheckOwner(message.Request.Address, s.shared.Group)
 		}
-		for c := range message.request.visitCases {
-			err = cmp.Or(err, s.shardMap.CheckOwner(c.address, s.group))
+		for c := range message.Request.VisitCases {
+			err = cmp.Or(err, s.shared.ShardMap.CheckOwner(c.Address, s.shared.Group))
 		}
-	case kindPrepare:
-		for i := range message.effects {
-			if owner := message.effects[i].getOwner(s.shardMap); owner != s.group {
+	case exchange.KindPrepare:
+		for i := range message.Effects {
+			if owner := message.Effects[i].GetOwner(s.shared.ShardMap); owner != s.shared.Group {
 				return fmt.Errorf("an effect from group %d belongs to group %d, not %d, under the shard map of %v",
-					source, owner, s.group, s.shardMap)
+					source, owner, s.shared.Group, s.shared.ShardMap)
 			}
 		}
-	case kindSubscribe, kindUnsubscribe:
-		return s.shardMap.CheckOwner(message.topic.Content.Address, s.group)
-	case kindPublication:
-		return s.shardMap.CheckOwner(message.topic.Content.Address, source)
+	case exchange.KindSubscribe, exchange.KindUnsubscribe:
+		return s.shared.ShardMap.CheckOwner(message.Topic.Content.Address, s.shared.Group)
+	case exchange.KindPublication:
+		return s.shared.ShardMap.CheckOwner(message.Topic.Content.Address, source)
 	}
 	return err
 }
@@ -119,11 +117,11 @@ func (s *State) CheckOwnership(entry *enginepb.Entry) error {
 	s.removeForeignCommands(entry)
 	for _, chunk := range entry.Chunks {
 		for reader := wire.NewReader(chunk.Content); reader.Next(); {
-			if reader.Tag == chunkMessagesTag {
-				var message groupMessage
-				message.decodeFields(reader.Bytes, &s.scratch)
+			if reader.Tag == exchange.ChunkMessagesTag {
+				var message exchange.Message
+				message.DecodeFields(reader.Bytes, s.exchange)
 				s.recordViolation(s.checkGroupMessage(int(chunk.Group), &message))
-				s.scratch.resetMessages()
+				s.exchange.ResetMessages()
 			}
 		}
 	}

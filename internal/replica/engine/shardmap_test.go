@@ -13,6 +13,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -34,12 +36,12 @@ func TestCommandsOfAnotherGroupAreVoid(t *testing.T) {
 	topic := &enginepb.TopicMessage{
 		Content: &enginepb.MessageContent{Address: keyspace.NewAddress(keyspace.Topic, "t", key)},
 	}
-	selection := decodeRequest(wire.Encode(&programpb.Operation{
-		Kind: operationSelect, Cases: []*programpb.SelectCase{{Address: channel}},
+	selection := progress.DecodeRequest(wire.Encode(&programpb.Operation{
+		Kind: progress.OperationSelect, Cases: []*programpb.SelectCase{{Address: channel}},
 	}))
 	credit := wire.Encode(&programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_ADD, Address: counter, Delta: 1})
-	newChunk := func(message groupMessage) *enginepb.Entry {
-		chunk := &enginepb.Chunk{Group: 1, Sequence: 1, Content: message.appendField(nil, chunkMessagesTag)}
+	newChunk := func(message exchange.Message) *enginepb.Entry {
+		chunk := &enginepb.Chunk{Group: 1, Sequence: 1, Content: message.EncodeStored()}
 		return &enginepb.Entry{Chunks: []*enginepb.Chunk{chunk}}
 	}
 	laterMap := New(0, 3).EncodeShardMap()
@@ -50,12 +52,12 @@ func TestCommandsOfAnotherGroupAreVoid(t *testing.T) {
 		"cancellation":   {Cancellations: []string{key}},
 		"chunk":          {Chunks: []*enginepb.Chunk{{Group: 3, Sequence: 1}}},
 		"acknowledgment": {Acknowledgments: []*enginepb.Acknowledgment{{Group: 3}}},
-		"read": newChunk(groupMessage{kind: kindRequest,
-			request: &request{kind: operationRead, address: counter}}),
-		"select":       newChunk(groupMessage{kind: kindRequest, request: &selection}),
-		"prepare":      newChunk(groupMessage{kind: kindPrepare, effects: appendEffect(nil, credit)}),
-		"subscription": newChunk(groupMessage{kind: kindSubscribe, topic: topic}),
-		"publication":  newChunk(groupMessage{kind: kindPublication, topic: topic}),
+		"read": newChunk(exchange.Message{Kind: exchange.KindRequest,
+			Request: &progress.Request{Kind: progress.OperationRead, Address: counter}}),
+		"select":       newChunk(exchange.Message{Kind: exchange.KindRequest, Request: &selection}),
+		"prepare":      newChunk(exchange.Message{Kind: exchange.KindPrepare, Effects: progress.AppendEffect(nil, credit)}),
+		"subscription": newChunk(exchange.Message{Kind: exchange.KindSubscribe, Topic: topic}),
+		"publication":  newChunk(exchange.Message{Kind: exchange.KindPublication, Topic: topic}),
 		"other groups": {ShardMap: New(0, 2).EncodeShardMap()},
 		"other epoch":  {ShardMap: laterMap},
 	} {
@@ -66,8 +68,8 @@ func TestCommandsOfAnotherGroupAreVoid(t *testing.T) {
 			if err == nil || fmt.Sprint(err) != fmt.Sprint(expectedErr) {
 				t.Fatalf("Apply reports %v and CheckOwnership %v, expected the same error", err, expectedErr)
 			}
-			state.flushRecords()
-			for index, container := range state.listContainers() {
+			state.registry.FlushRecords()
+			for index, container := range state.registry.ListStored() {
 				if container.GetHash() != 0 {
 					t.Errorf("container %d has the hash %x, expected that of an empty one", index, container.GetHash())
 				}
@@ -79,7 +81,7 @@ func TestCommandsOfAnotherGroupAreVoid(t *testing.T) {
 
 func TestSnapshotWithAnotherShardMapIsRefused(t *testing.T) {
 	state, loaded := newShardedState(), New(0, 3)
-	state.root.ShardMap.Epoch++
+	state.shared.Root.ShardMap.Epoch++
 	var dump bytes.Buffer
 	testkit.RequireNoError(t, state.Freeze().Dump(&dump))
 	loaded.AttachData(mapData{})

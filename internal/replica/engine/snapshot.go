@@ -29,20 +29,6 @@ type dumpHeader struct {
 	StateHash uint64
 }
 
-func (s *State) listContainers() (containers []memory.Container) {
-	for _, table := range s.listCellTables() {
-		containers = append(containers, table)
-	}
-	for _, table := range s.listTables() {
-		containers = append(containers, table)
-	}
-	for _, set := range s.listSets() {
-		containers = append(containers, set)
-	}
-	containers = append(containers, &s.marks)
-	return append(containers, &s.leaderWork, &s.accounts)
-}
-
 // Snapshot is the frozen memory of a State.
 type Snapshot struct {
 	stateHash uint64
@@ -53,8 +39,8 @@ type Snapshot struct {
 // Freeze returns the present state without the data store, which the caller checkpoints at the same
 // entry. Apply may continue while the snapshot is written.
 func (s *State) Freeze() *Snapshot {
-	snapshot := &Snapshot{stateHash: s.GetHash(), root: wire.Encode(s.root)}
-	for _, container := range s.listContainers() {
+	snapshot := &Snapshot{stateHash: s.GetHash(), root: wire.Encode(s.shared.Root)}
+	for _, container := range s.registry.ListStored() {
 		snapshot.views = append(snapshot.views, container.FreezeContent())
 	}
 	return snapshot
@@ -122,27 +108,29 @@ func (s *State) loadDump(source io.Reader) error {
 	if _, err := io.CopyN(&root, reader, int64(header.RootBytes)); err != nil {
 		return err
 	}
-	s.root.Reset()
-	if err := s.root.UnmarshalVT(root.Bytes()); err != nil {
+	s.shared.Root.Reset()
+	if err := s.shared.Root.UnmarshalVT(root.Bytes()); err != nil {
 		return fmt.Errorf("%w: %w", memory.ErrMalformed, err)
 	}
-	for _, container := range s.listContainers() {
+	for _, container := range s.registry.ListStored() {
 		if err := container.Load(reader); err != nil {
 			return err
 		}
 	}
-	s.localParticipationCount = s.buildIndexes(&s.indexes)
+	s.home.BuildIndexes()
+	s.holds.ScanRemoteParticipations(s.participant.AddIndexPrefetch, s.participant.IndexHolds)
+	s.channel.BuildIndexes()
 	if stateHash := s.GetHash(); stateHash != header.StateHash {
 		return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
 			platform.ErrCorrupt, stateHash, header.StateHash)
 	}
-	if len(s.root.Streams) != s.groupCount {
+	if len(s.shared.Root.Streams) != s.shared.GroupCount {
 		return fmt.Errorf("%w: the snapshot is from a cluster of %d groups, but the topology has %d",
-			platform.ErrUnsupportedFormat, len(s.root.Streams), s.groupCount)
+			platform.ErrUnsupportedFormat, len(s.shared.Root.Streams), s.shared.GroupCount)
 	}
-	if err := s.checkShardMap(s.root.ShardMap); err != nil {
+	if err := s.checkShardMap(s.shared.Root.ShardMap); err != nil {
 		return fmt.Errorf("%w: %w", platform.ErrUnsupportedFormat, err)
 	}
-	s.buildRoutes()
+	s.catalog.BuildRoutes()
 	return nil
 }

@@ -27,7 +27,7 @@ func prepareParent(t *testing.T) (c *cluster, parentID string) {
 
 func (c *cluster) logStartCheck(check *enginepb.StartCheck) {
 	c.Helper()
-	sequences := c.states[childGroup].ListStartChecks()
+	sequences := c.states[childGroup].children.ListStartChecks()
 	if len(sequences) != 1 {
 		c.Fatalf("the unchecked starts are %v, expected one", sequences)
 	}
@@ -39,7 +39,7 @@ func (c *cluster) logStartCheck(check *enginepb.StartCheck) {
 func (c *cluster) resolveChild(expectedDeployment uint32) {
 	c.Helper()
 	_, sequences := c.states[childGroup].ListLeaderWork()
-	if len(sequences) != 1 || c.states[childGroup].GetScheduledStart(sequences[0]).Deployment != expectedDeployment {
+	if len(sequences) != 1 || c.states[childGroup].children.GetScheduledStart(sequences[0]).Deployment != expectedDeployment {
 		c.Fatalf("the scheduled starts are %v, expected one on deployment %d", sequences, expectedDeployment)
 	}
 	c.next[childGroup].ResolvedScheduledStarts = sequences
@@ -59,14 +59,14 @@ func TestCheckedStartKeepsItsDeployment(t *testing.T) {
 	c, parentID := prepareParent(t)
 	state := c.states[childGroup]
 	removeFirstDeployment := func() (isRemoved bool) {
-		first := state.GetDeployment(1)
+		first := state.catalog.GetDeployment(1)
 		c.next[childGroup].DeploymentChanges = []*enginepb.DeploymentChange{
 			{Digest: []byte("second"), Manifest: first.Manifest}, {Digest: []byte("second")},
 			{Digest: first.Digest, Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE,
 				Revision: first.Revision},
 		}
 		c.runUntilIdle()
-		return state.GetDeployment(1) == nil
+		return state.catalog.GetDeployment(1) == nil
 	}
 	c.logStartCheck(&enginepb.StartCheck{Deployment: 7}) // It is void, because that deployment is absent.
 	c.logStartCheck(&enginepb.StartCheck{Deployment: 1})

@@ -14,7 +14,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/testing/waitmodel"
 )
@@ -36,7 +40,7 @@ type modelCluster struct {
 	clockOffsets [modelGroupCount]int64
 	// holdsTimers simulates a backlog of timers.
 	holdsTimers [modelGroupCount]bool
-	ids         map[reference]string
+	ids         map[core.Reference]string
 	operations  map[modelOperationKey]*modelOperation
 	lockWaits   [modelGroupCount][]modelLockWait
 	// commitTimes has the clocks of all groups at the commit of a transaction.
@@ -66,7 +70,7 @@ type modelOperation struct {
 
 type modelLockWait struct {
 	*waitmodel.Wait
-	transaction reference
+	transaction core.Reference
 	operationID uint32
 }
 
@@ -99,7 +103,7 @@ func TestRandomWaitsAgreeWithTheReferenceModel(t *testing.T) {
 func newModelCluster(t *testing.T, seed int) *modelCluster {
 	c := &modelCluster{
 		placementCluster: newPlacementCluster(t, modelGroupCount), random: rand.New(rand.NewPCG(uint64(seed), 0)),
-		ids: map[reference]string{}, operations: map[modelOperationKey]*modelOperation{},
+		ids: map[core.Reference]string{}, operations: map[modelOperationKey]*modelOperation{},
 		commitTimes: map[string][modelGroupCount]int64{}, publications: map[modelPublicationKey]*waitmodel.Message{},
 		sends: map[string]*programpb.Effect{}, preparedMessages: map[string]*waitmodel.Message{},
 	}
@@ -108,7 +112,7 @@ func newModelCluster(t *testing.T, seed int) *modelCluster {
 	for group, state := range c.states {
 		c.clockOffsets[group] = c.random.Int64N(3) * 2 * second
 		if seed%3 == 0 {
-			state.scanBudget = 1
+			state.shared.ScanBudget = 1
 		}
 	}
 	return c
@@ -221,13 +225,13 @@ func (c *modelCluster) newRandomReceive(home int) func(*reprise.Tx) {
 // what cluster.applyNext reads.
 func (c *modelCluster) applyCommands(s *State, encoded []byte) *Result {
 	var entry enginepb.Entry
-	decodeMessage(encoded, &entry)
+	tables.DecodeMessage(encoded, &entry)
 	var runnable, replayed []uint64
 	combined := &Result{}
 	apply := func(command *enginepb.Entry) {
 		for ; command.SizeVT() > 0 || s.HasWakeUps(); command = (&enginepb.Entry{}) {
-			command.FormatVersion, command.Time, command.WakeBudget = entry.FormatVersion, entry.Time+c.clockOffsets[s.group], 1000
-			if !c.holdsTimers[s.group] {
+			command.FormatVersion, command.Time, command.WakeBudget = entry.FormatVersion, entry.Time+c.clockOffsets[s.shared.Group], 1000
+			if !c.holdsTimers[s.shared.Group] {
 				command.TimerBudget = 1000
 			}
 			result := s.Apply(command)
@@ -245,204 +249,201 @@ func (c *modelCluster) applyCommands(s *State, encoded []byte) *Result {
 		}
 		c.observeLockTimeouts(s)
 	}
-	now := entry.Time + c.clockOffsets[s.group]
-	c.owners[s.group].AdvanceTime(now)
+	now := entry.Time + c.clockOffsets[s.shared.Group]
+	c.owners[s.shared.Group].AdvanceTime(now)
 	apply(&enginepb.Entry{Time: now, Acknowledgments: entry.Acknowledgments})
 	for _, start := range entry.Starts {
-		c.ids[newReference(s.group, s.root.Sequence+1)] = start.Id
-		c.observeStep(s, s.root.Sequence+1, start.Step)
+		c.ids[core.NewReference(s.shared.Group, s.shared.Root.Sequence+1)] = start.Id
+		c.observeStep(s, s.shared.Root.Sequence+1, start.Step)
 		apply(&enginepb.Entry{Starts: []*enginepb.Start{start}})
 	}
 	for _, message := range entry.Messages {
 		content := message.Content
 		m := newModelMessage(&programpb.Effect{Address: content.Address, Id: content.Id, Sender: content.Sender, Consumers: message.Consumers})
 		m.ExpiryTime = now + cmp.Or(message.Ttl, time.Hour.Microseconds())
-		c.owners[s.group].AcceptMessage(m)
+		c.owners[s.shared.Group].AcceptMessage(m)
 		apply(&enginepb.Entry{Messages: []*enginepb.Message{message}})
 	}
 	for _, chunk := range entry.Chunks {
 		var content enginepb.ChunkContent
-		decodeMessage(chunk.Content, &content)
+		tables.DecodeMessage(chunk.Content, &content)
 		for _, message := range content.Messages {
-			c.observeGroupMessage(s, newReference(int(chunk.Group), message.Transaction), message)
-			s.root.Streams[chunk.Group].LastReceived = chunk.Sequence - 1
+			c.observeGroupMessage(s, core.NewReference(int(chunk.Group), message.Transaction), message)
+			s.shared.Root.Streams[chunk.Group].LastReceived = chunk.Sequence - 1
 			chunk.Content = wire.Encode(&enginepb.ChunkContent{Clock: content.Clock, Messages: []*enginepb.GroupMessage{message}})
 			apply(&enginepb.Entry{Chunks: []*enginepb.Chunk{chunk}})
 		}
 	}
 	for _, step := range entry.Steps {
-		if t := s.FindTransaction(step.Transaction); t != nil && t.IsRunnable() && t.HashRecord(t.Record) == step.RecordHash {
+		if t := s.home.FindTransaction(step.Transaction); t != nil && t.IsRunnable() && t.HashRecord(t.Record) == step.RecordHash {
 			c.observeStep(s, t.Number, step)
 		}
 		apply(&enginepb.Entry{Steps: []*enginepb.Step{step}})
 	}
 	for _, decision := range entry.Decisions {
-		if t := s.FindTransaction(decision.Transaction); t != nil && t.Ending.Failure != nil {
-			c.owners[s.group].EndTransaction(t.Id, false)
+		if t := s.home.FindTransaction(decision.Transaction); t != nil && t.Ending.Failure != nil {
+			c.owners[s.shared.Group].EndTransaction(t.Id, false)
 		}
 		apply(&enginepb.Entry{Decisions: []*enginepb.Decision{decision}})
 	}
 	slices.Sort(runnable)
 	for _, number := range slices.Compact(runnable) {
-		if t := s.FindTransaction(number); t != nil && t.IsRunnable() {
+		if t := s.home.FindTransaction(number); t != nil && t.IsRunnable() {
 			c.compareChoices(t)
 			combined.Runnable = append(combined.Runnable, t)
 		}
 	}
 	for _, number := range replayed {
-		combined.Replays = append(combined.Replays, &Transaction{recordHeader: recordHeader{Number: number}})
+		combined.Replays = append(combined.Replays, &home.Transaction{RecordHeader: tables.RecordHeader{Number: number}})
 	}
 	return combined
 }
 
-// startPendingSweeps skips sweepInterval, during which a later command could change a grant that the model has made.
+// startPendingSweeps skips SweepInterval, during which a later command could change a grant that the model has made.
 func startPendingSweeps(s *State) {
-	timer, exists := s.timers.Seek(memory.Item{Key: queueContinuations.getFirstKey()})
-	for ; exists; timer, exists = s.timers.Seek(getSuccessor(timer)) {
-		if getKind(timer) == timerSweep {
-			s.timers.Delete(timer)
-			s.startSweep(timer.Value)
-		}
+	for _, timer := range s.listSweepTimers() {
+		s.timers.Delete(timer)
+		s.channel.StartSweep(timer.Subject)
 	}
 }
 
 func newModelMessage(send *programpb.Effect) *waitmodel.Message {
 	return &waitmodel.Message{
-		Key: string(send.Address), ID: send.Id, Sender: send.Sender, IsPublication: isTopic(send.Address),
+		Key: string(send.Address), ID: send.Id, Sender: send.Sender, IsPublication: progress.IsTopic(send.Address),
 		ConsumerCount: int(max(1, send.Consumers)), ExpiryTime: waitmodel.Never,
 	}
 }
 
 func (c *modelCluster) observeStep(s *State, number uint64, step *enginepb.Step) {
 	var progress programpb.Step
-	decodeMessage(step.Progress, &progress)
-	transaction := newReference(s.group, number)
+	tables.DecodeMessage(step.Progress, &progress)
+	transaction := core.NewReference(s.shared.Group, number)
 	for _, issued := range progress.Operations {
 		c.operations[modelOperationKey{c.ids[transaction], issued.Id}] = &modelOperation{Operation: issued}
 		c.beginWait(s, transaction, issued.Id, &enginepb.GroupMessage{})
 	}
 	var completion programpb.Completion
-	decodeMessage(progress.Completion, &completion)
+	tables.DecodeMessage(progress.Completion, &completion)
 	for _, send := range completion.Effects {
 		c.sends[c.ids[transaction]] = send
 	}
 }
 
 // beginWait has no effect unless s owns a key of the operation. It takes the timeout from request only if that is repeated.
-func (c *modelCluster) beginWait(s *State, transaction reference, operationID uint32, request *enginepb.GroupMessage) {
+func (c *modelCluster) beginWait(s *State, transaction core.Reference, operationID uint32, request *enginepb.GroupMessage) {
 	issued := c.operations[modelOperationKey{c.ids[transaction], operationID}]
-	selected := issued.findCase(s, s.group)
+	selected := issued.findCase(s, s.shared.Group)
 	if selected == nil {
 		return
 	}
 	timeout := issued.Timeout
-	if issued.waits[s.group] != nil {
+	if issued.waits[s.shared.Group] != nil {
 		timeout = request.Timeout
 	}
 	w := &waitmodel.Wait{
 		Transaction: c.ids[transaction], Key: string(selected.Address), Sender: selected.Sender,
-		IsLock: issued.Kind == operationLock, IsExclusive: issued.Exclusive,
+		IsLock: issued.Kind == progress.OperationLock, IsExclusive: issued.Exclusive,
 		IsTentative: len(issued.Cases) > 1, IsWithdrawable: request.Operation.GetAmount() != 0,
-		TimeoutTime:  cmp.Or(issued.TimeoutTime, s.root.Time+timeout),
-		DeadlineTime: s.root.Time + cmp.Or(request.TimeToDeadline, waitmodel.Never),
+		TimeoutTime:  cmp.Or(issued.TimeoutTime, s.shared.Root.Time+timeout),
+		DeadlineTime: s.shared.Root.Time + cmp.Or(request.TimeToDeadline, waitmodel.Never),
 	}
-	w.PreviousPublication, issued.waits[s.group] = c.publications[modelPublicationKey{s.group, selected.AfterSequence}], w
-	c.owners[s.group].BeginWait(w)
+	w.PreviousPublication, issued.waits[s.shared.Group] = c.publications[modelPublicationKey{s.shared.Group, selected.AfterSequence}], w
+	c.owners[s.shared.Group].BeginWait(w)
 	if w.IsLock {
-		c.lockWaits[s.group] = append(c.lockWaits[s.group], modelLockWait{w, transaction, operationID})
+		c.lockWaits[s.shared.Group] = append(c.lockWaits[s.shared.Group], modelLockWait{w, transaction, operationID})
 	}
 }
 
 // findCase returns the key and the filter of o in the group owner, or nil.
 func (o *modelOperation) findCase(s *State, owner int) *programpb.SelectCase {
 	for _, selected := range append([]*programpb.SelectCase{{Address: o.Address}}, o.Cases...) {
-		if len(selected.Address) > 0 && s.getOwner(selected.Address) == owner {
+		if len(selected.Address) > 0 && s.shared.GetOwner(selected.Address) == owner {
 			return selected
 		}
 	}
 	return nil
 }
 
-func (c *modelCluster) observeGroupMessage(s *State, transaction reference, message *enginepb.GroupMessage) {
-	owner, id := &c.owners[s.group], c.ids[transaction]
+func (c *modelCluster) observeGroupMessage(s *State, transaction core.Reference, message *enginepb.GroupMessage) {
+	owner, id := &c.owners[s.shared.Group], c.ids[transaction]
 	w := &waitmodel.Wait{}
 	if issued := c.operations[modelOperationKey{id, message.OperationId}]; issued != nil {
 		// The owner of a topic does not store its waits.
-		if stored := issued.waits[s.group]; stored != nil && !isTopic([]byte(stored.Key)) {
+		if stored := issued.waits[s.shared.Group]; stored != nil && !progress.IsTopic([]byte(stored.Key)) {
 			w = stored
 		}
 	}
 	switch kind := message.Kind; {
-	case kind == kindRequest && message.TimeToDeadline <= 0:
+	case kind == exchange.KindRequest && message.TimeToDeadline <= 0:
 		c.Fatalf("the request {%v} has no deadline", message)
-	case kind == kindRequest:
+	case kind == exchange.KindRequest:
 		c.beginWait(s, transaction, message.Operation.Id, message)
-	case kind == kindStart:
+	case kind == exchange.KindStart:
 		c.beginWait(s, transaction, message.OperationId, message)
-	case kind == kindConfirmGrant:
+	case kind == exchange.KindConfirmGrant:
 		owner.ConfirmGrant(w)
-	case kind == kindConfirmReceipt:
+	case kind == exchange.KindConfirmReceipt:
 		owner.ConfirmReceipt(w)
-	case kind == kindRelease && message.OperationId == positionsOperation:
+	case kind == exchange.KindRelease && message.OperationId == exchange.PositionsOperation:
 		owner.DiscardMessages(id)
-	case kind == kindExpire && message.OperationId == positionsOperation:
+	case kind == exchange.KindExpire && message.OperationId == exchange.PositionsOperation:
 		c.prepareMessage(s, id)
-	case kind == kindRelease:
+	case kind == exchange.KindRelease:
 		owner.ReleaseWait(w)
-	case kind == kindPrepare:
+	case kind == exchange.KindPrepare:
 		owner.PrepareTransaction(id)
 		c.prepareMessage(s, id)
-	case kind == kindCommit:
+	case kind == exchange.KindCommit:
 		c.commitTransaction(s, id, message.StartTime)
-	case kind == kindAbort:
+	case kind == exchange.KindAbort:
 		owner.EndTransaction(id, false)
 	}
 }
 
 func (c *modelCluster) prepareMessage(s *State, id string) {
-	if send := c.sends[id]; send != nil && s.getOwner(send.Address) == s.group {
+	if send := c.sends[id]; send != nil && s.shared.GetOwner(send.Address) == s.shared.Group {
 		m := newModelMessage(send)
 		m.Preparer, c.preparedMessages[id] = id, m
-		c.owners[s.group].AcceptMessage(m)
+		c.owners[s.shared.Group].AcceptMessage(m)
 	}
 }
 
 func (c *modelCluster) commitTransaction(s *State, id string, commitTime int64) {
-	if send := c.sends[id]; send != nil && s.getOwner(send.Address) == s.group {
-		c.owners[s.group].CommitMessage(c.preparedMessages[id], commitTime, send.Duration)
+	if send := c.sends[id]; send != nil && s.shared.GetOwner(send.Address) == s.shared.Group {
+		c.owners[s.shared.Group].CommitMessage(c.preparedMessages[id], commitTime, send.Duration)
 	}
-	c.owners[s.group].EndTransaction(id, true)
+	c.owners[s.shared.Group].EndTransaction(id, true)
 }
 
 func (c *modelCluster) observeOutcome(s *State, id string, isCommitted bool) {
 	if isCommitted {
 		c.prepareMessage(s, id)
-		c.commitTransaction(s, id, s.root.Time)
-		c.commitTimes[id] = [...]int64{c.states[0].root.Time, c.states[1].root.Time, c.states[2].root.Time}
+		c.commitTransaction(s, id, s.shared.Root.Time)
+		c.commitTimes[id] = [...]int64{c.states[0].shared.Root.Time, c.states[1].shared.Root.Time, c.states[2].shared.Root.Time}
 	}
 }
 
 // observeLockTimeouts requires that a holder had not committed at the timeout of a wait that a barrier has ended.
 func (c *modelCluster) observeLockTimeouts(s *State) {
-	for _, w := range c.lockWaits[s.group] {
-		if w.Status != waitmodel.Waiting || s.findParticipation(w.transaction).findHold(w.operationID) != nil {
+	for _, w := range c.lockWaits[s.shared.Group] {
+		if w.Status != waitmodel.Waiting || s.holds.FindParticipation(w.transaction).FindHold(w.operationID) != nil {
 			continue
 		}
 		wasUndecided := func(holder string) bool {
 			commitTimes, isCommitted := c.commitTimes[holder]
-			return !isCommitted || commitTimes[s.group] >= w.TimeoutTime
+			return !isCommitted || commitTimes[s.shared.Group] >= w.TimeoutTime
 		}
-		if s.root.Time < w.TimeoutTime || !slices.ContainsFunc(c.owners[s.group].ListUndecidedHolders(w.Wait), wasUndecided) {
-			c.Fatalf("group %d has ended the wait %+v at %d, although no holder was undecided at its timeout", s.group, w.Wait, s.root.Time)
+		if s.shared.Root.Time < w.TimeoutTime || !slices.ContainsFunc(c.owners[s.shared.Group].ListUndecidedHolders(w.Wait), wasUndecided) {
+			c.Fatalf("group %d has ended the wait %+v at %d, although no holder was undecided at its timeout", s.shared.Group, w.Wait, s.shared.Root.Time)
 		}
-		c.owners[s.group].ConfirmLockTimeout(w.Wait)
+		c.owners[s.shared.Group].ConfirmLockTimeout(w.Wait)
 	}
 }
 
 // compareChoices requires that each grant in the record of t is the model's, and that all owners agree on each timeout.
-func (c *modelCluster) compareChoices(t *Transaction) {
+func (c *modelCluster) compareChoices(t *home.Transaction) {
 	var record programpb.Record
-	decodeMessage(t.Record, &record)
+	tables.DecodeMessage(t.Record, &record)
 	for _, choice := range record.Choices {
 		issued := c.operations[modelOperationKey{t.Id, choice.Operation}]
 		isTimeout := choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT
@@ -457,7 +458,7 @@ func (c *modelCluster) compareChoices(t *Transaction) {
 				}
 			default:
 				c.Fatalf("transaction %s has the choice {%v} at %d, but the model of group %d has %+v",
-					t.Id, choice, c.states[owner].root.Time, owner, w)
+					t.Id, choice, c.states[owner].shared.Root.Time, owner, w)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/replica/engine/participant"
 )
 
 // newSelectBody commits if the Select returns expectedIndex.
@@ -113,5 +114,152 @@ func TestTimersOfOneTransactionKeepTheirOrderBehindABacklog(t *testing.T) {
 		c.time += 10 * second
 		c.runUntilIdle()
 		c.requireCommitCount(1001)
+	})
+}
+
+func (c placementCluster) runBodyWithDeadline(home int, deadline time.Duration, body func(*reprise.Tx) error) (id string) {
+	id = c.queueBody(home, body)
+	starts := c.next[home].Starts
+	starts[len(starts)-1].Duration = deadline.Microseconds()
+	c.runUntilIdle()
+	return id
+}
+
+// runAbortingHolder sends a message to key. A transaction of group 0 receives it, and aborts after holdTime.
+func (c placementCluster) runAbortingHolder(key string, holdTime time.Duration) {
+	c.sendOrder(keyspace.Channel, key, "client")
+	c.runBody(0, func(tx *reprise.Tx) error {
+		tx.Select(orderChannel.Key(key))
+		tx.Sleep(holdTime)
+		return errBranchFailed
+	})
+}
+
+func TestExpiredWaitGetsNoReturnedMessage(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 0)
+	c.runAbortingHolder(key, 8*time.Second)
+	expired := c.runBody(1, newReceiverBody(keyspace.Channel, key, 2*time.Second, "timeout"))
+	c.isCutOff[1] = true
+	c.advanceTime(10 * time.Second)
+	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Second, "client"))
+	c.advanceTime(3 * time.Second)
+	c.requireOutcome(receiver, "committed")
+	c.endOutageAfter(0)
+	c.requireOutcome(expired, "committed")
+}
+
+func TestOverdueWaiterOfAFailedGroupGetsNoMessageOrLock(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 0)
+	c.runBody(0, newLockerBody(time.Minute, 8*time.Second, key))
+	c.runBodyWithDeadline(1, 2*time.Second, newLockerBody(time.Minute, 0, key))
+	c.runBodyWithDeadline(1, 2*time.Second, newReceiverBody(keyspace.Channel, key, time.Minute, "client"))
+	c.isCutOff[1] = true
+	c.advanceTime(10 * time.Second)
+	c.sendOrder(keyspace.Channel, key, "client")
+	receiver := c.runBody(0, newReceiverBody(keyspace.Channel, key, time.Second, "client"))
+	locker := c.runBody(0, newLockerBody(time.Second, 0, key))
+	c.advanceTime(3 * time.Second)
+	c.requireOutcome(receiver, "committed")
+	c.requireOutcome(locker, "committed")
+}
+
+func TestFastClockOfAnOwnerShortensNoDeadline(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	key := c.findKey("key", 1)
+	c.states[1].shared.Root.Time = c.time + 30*second
+	id := c.runBodyWithDeadline(0, 20*time.Second, func(tx *reprise.Tx) error {
+		tx.Select(orderChannel.Key(key))
+		return nil
+	})
+	c.advanceTime(time.Second)
+	c.sendOrder(keyspace.Channel, key, "client")
+	c.advanceTime(20 * time.Second)
+	c.requireOutcome(id, "committed")
+}
+
+func TestReservationDoesNotWaitForAnUnreachableParticipantOfItsHolder(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("key", 0)
+		c.runBody(0, func(tx *reprise.Tx) error { return orderFunds.Add(tx, key, 100) })
+		reserve := func(tx *reprise.Tx) error {
+			_, err := orderFunds.Reserve(tx, key, 100)
+			return err
+		}
+		c.isCutOff[2] = true
+		holder := c.runBody(home, func(tx *reprise.Tx) error {
+			if err := reserve(tx); err != nil {
+				return err
+			}
+			return orderFunds.Add(tx, c.findKey("other", 2), 1)
+		})
+		// The first reservation shows that the holder stays undecided. The second waits for a barrier at most.
+		for _, maxDelay := range []time.Duration{2 * time.Second, 2 * participant.PrepareBarrierInterval} {
+			id := c.runBody(0, reserve)
+			c.advanceTime(maxDelay)
+			c.requireOutcome(id, "insufficient_funds")
+		}
+		c.endOutageAfter(0)
+		c.requireOutcome(holder, "committed")
+		c.requireOutcome(c.runBody(0, reserve), "committed")
+	})
+}
+
+func TestReservationWaitsForTheUnreachableHomeOfAReportedCredit(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	key := c.findKey("key", 0)
+	c.commitUnnoticed(func(tx *reprise.Tx) error { return orderFunds.Add(tx, key, 100) })
+	id := c.runBody(0, func(tx *reprise.Tx) error {
+		_, err := orderFunds.Reserve(tx, key, 100)
+		return err
+	})
+	c.endOutageAfter(10 * time.Second)
+	c.requireOutcome(id, "committed")
+}
+
+func TestLockOfAReportedCommitCausesNoTimeout(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("key", 1)
+		lock := func(tx *reprise.Tx) error { return lockKey(tx, key, time.Second) }
+		c.commitUnnoticed(lock)
+		id := c.runBody(home, lock)
+		c.advanceTime(time.Minute)
+		c.requireOutcome(id, "")
+		c.states[1] = reloadState(t, c.states[1])
+		c.endOutageAfter(0)
+		c.requireOutcome(id, "committed")
+	})
+}
+
+func TestLockTimeoutDoesNotWaitForTheDecisionOfAPreparedHolder(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("key", 1)
+		lock := func(tx *reprise.Tx) error { return lockKey(tx, key, time.Second) }
+		c.withholdDecisions = true
+		holder := c.runBody(2, lock)
+		c.withholdDecisions = false
+		id := c.runBody(home, lock)
+		c.advanceTime(time.Second)
+		c.requireOutcome(id, "lock_timeout")
+		c.certifyTransaction(holder)
+	})
+}
+
+func TestFurtherUndecidedCreditsDelayNoReservation(t *testing.T) {
+	runForEachGroup(t, func(c placementCluster, home int) {
+		key := c.findKey("fees", 1)
+		for _, maxDelay := range []time.Duration{2 * time.Second, 500 * time.Millisecond} {
+			c.startUndecidedCredit(home, key, 10)
+			id := c.runBody(1, newReservationBody(key, 10, reprise.ErrInsufficientFunds))
+			c.advanceTime(maxDelay)
+			c.requireOutcome(id, "committed")
+		}
+		// Reservations wait again once those credits are decided.
+		c.endOutageAfter(0)
+		c.startUndecidedCredit(home, key, 10)
+		id := c.runBody(1, newReservationBody(key, 30, nil))
+		c.endOutageAfter(500 * time.Millisecond)
+		c.requireOutcome(id, "committed")
 	})
 }

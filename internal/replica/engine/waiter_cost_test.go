@@ -9,15 +9,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // checkPublicationBatch returns an error if one entry answers over half of a topic key's waiters after a commit with
 // publicationCount publications.
 func checkPublicationBatch(t *testing.T, publicationCount int) (violation error) {
-	const waiterCount = 20 * wakeUpQuantum
+	const waiterCount = 20 * channel.WakeUpQuantum
 	c := newPlacementCluster(t, 1)
-	c.setWorkBudget(wakeUpQuantum)
+	c.setWorkBudget(channel.WakeUpQuantum)
 	for range waiterCount {
 		c.queueBody(0, newReceiverBody(keyspace.Topic, "key", time.Hour, "sender"))
 	}
@@ -89,7 +90,7 @@ func checkDeadlineBesideLockWaiters(t *testing.T, holdsLocks bool) error {
 			FormatVersion: formatversion.Latest, Time: c.time + elapsed.Microseconds(), TimerBudget: 16,
 		})
 	}
-	if _, isOpen := c.states[0].FindTransactionNumber("unrelated"); isOpen {
+	if _, isOpen := c.states[0].home.FindTransactionNumber("unrelated"); isOpen {
 		return fmt.Errorf("the transaction is open 500 ms after its deadline of %v", deadline)
 	}
 	return nil

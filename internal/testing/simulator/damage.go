@@ -155,14 +155,14 @@ func (n *Node) damageReservedTotals(damagedAccounts []string) {
 		n.addToStoredCounter(newAccountAddress(account), 0, -1-n.cluster.random.Int64N(100))
 	}
 	for _, account := range getField(reflect.ValueOf(n.state), "accounts", "accounts").Seq2() {
-		reserved := getField(account, "reserved")
+		reserved := getField(account, "Reserved")
 		reserved.SetInt(reserved.Int() - 1 - n.cluster.random.Int64N(100))
 	}
 }
 
 // listCachedRecords returns the decoded records of one of the state's tables.
-func (n *Node) listCachedRecords(tableName string) (records []reflect.Value) {
-	for _, slot := range getField(reflect.ValueOf(n.state), tableName, "cached", "slots").Seq2() {
+func (n *Node) listCachedRecords(roleName, tableName string) (records []reflect.Value) {
+	for _, slot := range getField(reflect.ValueOf(n.state), roleName, tableName, "Cached", "slots").Seq2() {
 		if record := getField(slot, "value"); !record.IsNil() {
 			records = append(records, record)
 		}
@@ -171,8 +171,8 @@ func (n *Node) listCachedRecords(tableName string) (records []reflect.Value) {
 }
 
 func (n *Node) damageCells() {
-	for _, tableName := range []string{"transactions", "participations", "messages"} {
-		for _, chunk := range getField(reflect.ValueOf(n.state), tableName, "cells", "cells", "chunks").Seq2() {
+	for _, names := range [][2]string{{"home", "transactions"}, {"holds", "participations"}, {"channel", "messages"}} {
+		for _, chunk := range getField(reflect.ValueOf(n.state), names[0], names[1], "Cells", "cells", "chunks").Seq2() {
 			slotSize := int(getField(chunk, "slotSize").Int())
 			for slot := range slices.Chunk(getField(chunk, "bytes").Bytes(), max(1, slotSize)) {
 				n.flipBit(slot)
@@ -182,12 +182,12 @@ func (n *Node) damageCells() {
 }
 
 func (n *Node) damageParticipations() {
-	participations := n.listCachedRecords("participations")
-	for _, transaction := range n.listCachedRecords("transactions") {
+	participations := n.listCachedRecords("holds", "participations")
+	for _, transaction := range n.listCachedRecords("home", "transactions") {
 		participations = append(participations, getField(transaction, "local"))
 	}
 	for _, participation := range participations {
-		for _, names := range [][2]string{{"holds", "amount"}, {"effects", "delta"}} {
+		for _, names := range [][2]string{{"Holds", "Amount"}, {"Effects", "Delta"}} {
 			for _, element := range getField(participation, names[0]).Seq2() {
 				amount := getField(element, names[1])
 				amount.SetInt(amount.Int() + 1 + n.cluster.random.Int64N(1000))
@@ -198,12 +198,12 @@ func (n *Node) damageParticipations() {
 
 // damageTransactions changes copies of the fields, which share memory with log entries.
 func (n *Node) damageTransactions(damage Damage) {
-	for _, record := range n.listCachedRecords("transactions") {
+	for _, record := range n.listCachedRecords("home", "transactions") {
 		t := record.Interface().(*engine.Transaction)
 		// These kinds always reach the table and the next snapshot. The others may stay in the cache.
 		if damage == DamagedInputs || damage == DamagedRequests {
 			n.state.FindTransaction(t.Number)
-			getField(record, "modified").SetBool(true)
+			t.Modified = true
 		}
 		switch {
 		case damage == DamagedInputs:

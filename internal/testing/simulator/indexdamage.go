@@ -10,11 +10,11 @@ type IndexPath string
 
 // The indexes that DamageIndex can change.
 const (
-	IndexOfIDs          IndexPath = "indexes.transactionNumbers.entries"
-	IndexOfTransactions IndexPath = "transactions.cells.index.entries"
-	IndexOfWaiters      IndexPath = "indexes.waiters.byAddress.heads"
-	IndexOfMessages     IndexPath = "indexes.messages.originals.heads"
-	IndexOfCachedValues IndexPath = "data.cache.items.table"
+	IndexOfIDs          IndexPath = "home.transactionNumbers.entries"
+	IndexOfTransactions IndexPath = "home.transactions.Cells.index.entries"
+	IndexOfWaiters      IndexPath = "channel.waiters.byAddress.heads"
+	IndexOfMessages     IndexPath = "channel.listed.originals.heads"
+	IndexOfCachedValues IndexPath = "shared.Data.cache.items.table"
 )
 
 // DamageIndex flips the given bit of the first word of each used entry of an index, in the next event of a

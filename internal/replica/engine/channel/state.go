@@ -1,0 +1,129 @@
+// Package channel is the owner's role for channels and topics, and a subscriber's for its copies of publications.
+//
+// Invariants:
+//   - A message is listed, waking or held, and counts exactly the grants that refer to its record.
+//   - A waiter gets a message only if each is the other's earliest match, fences included.
+//   - No waiter can receive a message, unless a fence, a scan, an earlier waiter or a queued turn delays it.
+//   - A subscription counts exactly its waiters, and has a timer if there are none.
+//   - A listed message has a timer for its expiry, unless something undecided retains it.
+package channel
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+// State is this role's part of the state of a group.
+type State struct {
+	*core.Shared
+	timers   *timers.State
+	exchange *exchange.State
+	holds    *holds.State
+
+	// messages is keyed by sequence. waiters and listed are derived.
+	messages tables.RecordTable[StoredMessage, *StoredMessage]
+	waiters  waiterIndex
+	listed   messageIndex
+
+	// subscriptions has this group's, and subscribers those to its keys. Both are keyed by address.
+	subscriptions tables.Map[*enginepb.Subscription]
+	subscribers   tables.Map[*enginepb.Subscribers]
+	// idleSubscriptions maps the generation of a subscription without waiters to its address.
+	idleSubscriptions tables.NumberMap
+
+	// matching.go describes these four.
+	wakeUps          tables.Set[turn]
+	wakingMessages   tables.Set[wakingMessage]
+	blockedReceivers tables.Set[holds.Waiter]
+	keyFlags         tables.Set[keyFlag]
+
+	// scannedAddresses has a row for each case of the scanningWaiters.
+	scanningWaiters  tables.Set[scanningWaiter]
+	scannedAddresses tables.Set[scannedAddress]
+
+	fences             tables.Set[fence]
+	tentativeGrants    tables.Set[tentativeGrant]
+	withdrawableGrants tables.Set[withdrawableGrant]
+	// preparedMessages maps a reference to the sequences of its messages.
+	preparedMessages tables.NumberMap
+
+	// The remaining fields mean nothing between entries. blockedKeys is the second result of the last tryMatch.
+	scans              scanState
+	blockedKeys        []uint64
+	emptyParticipation holds.Participation
+	predictedSteps     [tables.PrefetchBatchSize]progress.Step
+}
+
+// Config has what the role uses.
+type Config struct {
+	Shared   *core.Shared
+	Timers   *timers.State
+	Exchange *exchange.State
+	Holds    *holds.State
+}
+
+// NewState returns the initial state, and adds its tables to registry.
+func NewState(config Config, registry *tables.Registry) *State {
+	s := &State{Shared: config.Shared, timers: config.Timers, exchange: config.Exchange, holds: config.Holds}
+	s.waiters.hasher, s.listed.hasher = &s.AddressHasher, &s.AddressHasher
+	registry.AddCached("channel.messages", &s.messages)
+	registry.AddStored("channel.subscriptions", &s.subscriptions)
+	registry.AddStored("channel.subscribers", &s.subscribers)
+	registry.AddStored("channel.idleSubscriptions", &s.idleSubscriptions)
+	registry.AddStored("channel.wakeUps", &s.wakeUps)
+	registry.AddStored("channel.wakingMessages", &s.wakingMessages)
+	registry.AddStored("channel.blockedReceivers", &s.blockedReceivers)
+	registry.AddStored("channel.keyFlags", &s.keyFlags)
+	registry.AddStored("channel.scanningWaiters", &s.scanningWaiters)
+	registry.AddStored("channel.scannedAddresses", &s.scannedAddresses)
+	registry.AddStored("channel.fences", &s.fences)
+	registry.AddStored("channel.tentativeGrants", &s.tentativeGrants)
+	registry.AddStored("channel.withdrawableGrants", &s.withdrawableGrants)
+	registry.AddStored("channel.preparedMessages", &s.preparedMessages)
+	registry.AddDerived("channel.waitersByAddress", &s.waiters.byAddress)
+	registry.AddDerived("channel.waitersBySelector", &s.waiters.bySelector)
+	registry.AddDerived("channel.originals", &s.listed.originals)
+	registry.AddDerived("channel.copies", &s.listed.copies)
+	registry.AddDerived("channel.messagesByTerm", &s.listed.byTerm)
+	return s
+}
+
+// BeginEntry forgets the ranges that the searches of the previous entry have skipped.
+func (s *State) BeginEntry() {
+	s.messages.ReuseRecords()
+	s.scans = scanState{}
+}
+
+// EndCommand invalidates the records of messages.
+func (s *State) EndCommand() { s.messages.EndCommandAndReuse() }
+
+// EndEntry evicts idle records.
+func (s *State) EndEntry() { s.messages.EndEntry(s.Root.Time) }
+
+// GetMessageBytes returns the size of the stored messages.
+func (s *State) GetMessageBytes() int { return s.messages.GetLiveByteCount() }
+
+// IndexHold adds a hold of any kind to the derived indexes.
+func (s *State) IndexHold(p *holds.Participation, h *holds.Hold) {
+	if h.Kind == progress.OperationSelect && h.Position != 0 {
+		s.waiters.restoreWaiter(p.GetReference(), h)
+	}
+}
+
+// BuildIndexes lists the messages of a snapshot.
+func (s *State) BuildIndexes() {
+	s.messages.ScanRecords(func(m *StoredMessage) {
+		if m.Listed {
+			s.listed.addMessage(m)
+		}
+	})
+}
+
+func (s *State) listIndexes() []tables.HashedContainer {
+	return []tables.HashedContainer{&s.waiters.byAddress, &s.waiters.bySelector, &s.listed.originals, &s.listed.copies, &s.listed.byTerm}
+}

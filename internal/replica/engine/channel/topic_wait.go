@@ -1,0 +1,97 @@
+package channel
+
+import (
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+)
+
+// addTopicWait reports whether the topic key at address is the first of h that belongs to its group, unless that is this one.
+func (s *State) addTopicWait(h *holds.Hold, address []byte) bool {
+	owner := s.GetOwner(address)
+	if owner == s.Group || h.FindTopicWait(owner) != nil {
+		return false
+	}
+	h.TopicWaits = append(h.TopicWaits, holds.TopicWait{Owner: owner})
+	return true
+}
+
+// startTopicWait is called for each topic key of a new waiter.
+func (s *State) startTopicWait(p *holds.Participation, h *holds.Hold, address []byte) {
+	s.addSubscriptionWaiter(address)
+	if s.addTopicWait(h, address) {
+		start := s.exchange.NewMessage(exchange.KindStart, p.Number)
+		start.OperationID = h.ID
+		s.exchange.WriteTimeout(start, p.FindPending(h.ID))
+		s.exchange.SendMessage(s.GetOwner(address), start)
+	}
+}
+
+func (s *State) HandleStart(home int, start *exchange.Message) {
+	reply, timeout := s.exchange.NewMessage(exchange.KindStarted, start.Transaction), s.exchange.ReadTimeout(start)
+	reply.OperationID, reply.Timeout, reply.StartTime = start.OperationID, start.Timeout, s.GetTimerTime()
+	reply.Timestamp, reply.MonotonicTime = timeout.Time, timeout.MonotonicTime
+	s.exchange.SendMessage(home, reply)
+}
+
+func (s *State) HandleStarted(owner int, reply *exchange.Message) {
+	p, h := s.holds.ModifyWait(core.NewReference(s.Group, reply.Transaction), reply.OperationID)
+	w := h.FindTopicWait(owner)
+	if w == nil || reply.StartTime == 0 {
+		return
+	}
+	w.StartTime, w.Timeout = reply.StartTime, core.DueTime{Time: s.ConvertMarkedCutoff(reply.Timestamp), MonotonicTime: reply.MonotonicTime}
+	if h.IsScanning() {
+		clear(h.ScanRanks)
+	} else if s.retryReceiver(p, h) == receiveGranted {
+		return
+	}
+	s.expireTopicWait(p, h, w)
+}
+
+// ExpireTopicWaits is called when the timer of h has fired.
+func (s *State) ExpireTopicWaits(p *holds.Participation, h *holds.Hold) {
+	for i := range h.TopicWaits {
+		h.TopicWaits[i].IsDue = true
+		s.expireTopicWait(p, h, &h.TopicWaits[i])
+	}
+}
+
+// expireTopicWait has no effect until w has started and is due.
+func (s *State) expireTopicWait(p *holds.Participation, h *holds.Hold, w *holds.TopicWait) {
+	if w.IsDue && w.StartTime != 0 {
+		s.sendExpire(w.Owner, p.Number, h.ID, w.Timeout)
+	}
+}
+
+func (s *State) expireCopy(m *StoredMessage) {
+	s.sendExpire(s.GetOwner(m.Content.Address), m.Number, exchange.CopyOperation, core.DueTime{Time: m.OriginExpiryTime, MonotonicTime: m.OriginMonotonicTime})
+}
+
+func (s *State) sendExpire(owner int, number uint64, operationID uint32, due core.DueTime) {
+	expiry := s.exchange.NewMessage(exchange.KindExpire, number)
+	expiry.OperationID, expiry.Timestamp, expiry.MonotonicTime = operationID, due.Time, due.MonotonicTime
+	s.exchange.SendMessage(owner, expiry)
+}
+
+// isCopyInTime reports whether, by the clock of its owner, the publication of the copy m was accepted before the timeout
+// of h and had not expired at its start.
+func (s *State) isCopyInTime(h *holds.Hold, m *StoredMessage) bool {
+	startTime, timeoutTime := h.StartTime, h.TimeoutTime
+	if owner := s.GetOwner(m.Content.Address); owner != s.Group {
+		w := h.FindTopicWait(owner)
+		if w == nil || w.StartTime == 0 {
+			return false
+		}
+		startTime, timeoutTime = w.StartTime, w.Timeout.Time
+	}
+	return (timeoutTime == 0 || m.AcceptTime < timeoutTime) && (m.HasDefaultTtl || m.IsPrepared || startTime < m.OriginExpiryTime)
+}
+
+// ConfirmCopyExpiry is called when the TTL of a copy has ended on the clock of its owner.
+func (s *State) ConfirmCopyExpiry(sequence uint64) {
+	if m := s.messages.ModifyRecord(sequence); m != nil {
+		m.AwaitsOwner = false
+		s.setExpiryTime(m, s.GetTimerTime()+1) // It follows the start of every present waiter.
+	}
+}

@@ -1,0 +1,60 @@
+package children
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+)
+
+// ListScheduledStarts returns the sequences of the scheduled starts.
+func (s *State) ListScheduledStarts() []uint64 { return slices.Collect(s.scheduledSequences.Scan) }
+
+// ScheduleStart keeps a start until the leader has admitted it: only the leader can look up its ID.
+func (s *State) ScheduleStart(start *enginepb.Start) {
+	sequence := s.TakeSequence()
+	s.storeScheduledStart(sequence, start)
+	s.report.ScheduledStarts = append(s.report.ScheduledStarts, sequence)
+}
+
+func (s *State) storeScheduledStart(sequence uint64, start *enginepb.Start) {
+	s.scheduledStarts.Write(tables.EncodeKey(sequence), start)
+	s.scheduledSequences.Insert(sequence)
+}
+
+// GetScheduledStart returns a copy of a scheduled start, or nil if it is resolved.
+func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
+	if start := new(enginepb.Start); s.scheduledStarts.ReadCopy(tables.EncodeKey(sequence), start) {
+		return start
+	}
+	return nil
+}
+
+func (s *State) RemoveScheduledStart(sequence uint64) {
+	start := s.GetScheduledStart(sequence)
+	if start == nil {
+		return
+	}
+	s.releaseID(start)
+	s.scheduledStarts.Delete(tables.EncodeKey(sequence))
+	s.scheduledSequences.Delete(sequence)
+}
+
+// ExportScheduledStarts adds the starts that committed transactions have requested.
+func (s *State) ExportScheduledStarts(e *core.Exporter) {
+	for _, sequence := range s.ListScheduledStarts() {
+		row := core.ExportStart(s.GetScheduledStart(sequence))
+		row.Sequence = sequence
+		core.AddRow(e, &e.Batch.ScheduledStarts, row, len(row.Input))
+	}
+}
+
+func (s *State) ImportScheduledStart(row *exportpb.ScheduledStart) {
+	start := core.ImportStart(row)
+	if HasReservation(start) {
+		s.reserveID(start)
+	}
+	s.storeScheduledStart(row.Sequence, start)
+}

@@ -1,0 +1,164 @@
+package core
+
+import (
+	"math"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+)
+
+// Deadlines, timeouts, sleeps, TTLs, message times and deduplication windows use the timer clock. It equals the log time,
+// except after a restore: it then shows the time of the backup until the resumption, and runs at catchUpRate until it has
+// reached the log time. So restored timers keep their order and at least half of their remaining time, no timer is
+// early, and those that are set after the resumption are exact.
+
+const (
+	catchUpRate = 2
+	// ResumptionDelay lets the decision of group 0 reach the other groups before the clock starts, so that it is equal in all.
+	ResumptionDelay = time.Second
+)
+
+// GetTimerTime returns the present time of the timer clock.
+func (s *Shared) GetTimerTime() int64 { return s.ConvertLogTime(s.Root.Time) }
+
+// GetTimerLag returns how far the timer clock is behind the log time.
+func (s *Shared) GetTimerLag() int64 { return s.Root.Time - s.GetTimerTime() }
+
+// ConvertLogTime returns what the timer clock shows at logTime.
+func (s *Shared) ConvertLogTime(logTime int64) int64 {
+	restoration := s.Root.Restoration
+	if restoration == nil {
+		return logTime
+	}
+	var runningTime int64
+	if restoration.ResumptionTime != 0 {
+		runningTime = max(0, logTime-restoration.ResumptionTime)
+	}
+	return min(logTime, restoration.BackupTime+catchUpRate*runningTime)
+}
+
+// GetDueTime returns the time of the timer clock at which a timer for duration is due.
+func (s *Shared) GetDueTime(duration int64) int64 {
+	return min(s.Root.Time+duration, s.GetTimerTime()+catchUpRate*duration)
+}
+
+// GetRemainingDuration returns the least duration for which GetDueTime is not before DueTime. It is not positive if
+// DueTime has passed.
+func (s *Shared) GetRemainingDuration(dueTime int64) int64 {
+	return max(dueTime-s.Root.Time, getCatchUpDuration(dueTime-s.GetTimerTime()))
+}
+
+// GetLogTime returns the first log time at which the timer clock has reached timerTime. It returns math.MaxInt64 if that
+// requires a resumption.
+func (s *Shared) GetLogTime(timerTime int64) int64 {
+	restoration := s.Root.Restoration
+	switch {
+	case restoration == nil || timerTime <= restoration.BackupTime:
+		return timerTime
+	case restoration.ResumptionTime == 0:
+		return math.MaxInt64
+	}
+	return max(timerTime, restoration.ResumptionTime+getCatchUpDuration(timerTime-restoration.BackupTime))
+}
+
+// getCatchUpDuration returns the log time in which a lagging timer clock advances by timerDuration.
+func getCatchUpDuration(timerDuration int64) int64 {
+	return (timerDuration + catchUpRate - 1) / catchUpRate
+}
+
+// AreTimersStopped reports whether the group was restored from a backup and has not reached its resumption.
+func (s *Shared) AreTimersStopped() bool {
+	restoration := s.Root.Restoration
+	return restoration != nil && (restoration.ResumptionTime == 0 || s.Root.Time < restoration.ResumptionTime)
+}
+
+// GetDeduplicationTimeLimit returns the latest time by which message IDs and results may be expired.
+func (s *Shared) GetDeduplicationTimeLimit() int64 {
+	if timerTime := s.GetTimerTime(); timerTime < s.Root.Time || s.AreTimersStopped() {
+		return timerTime
+	}
+	return math.MaxInt64
+}
+
+// DueTime is when an ordinary timer and its monotonic timer are due. MonotonicTime is zero if time has no margin.
+type DueTime struct{ Time, MonotonicTime int64 }
+
+// NewDueTime returns the end of a duration that begins now. The duration may be negative.
+func (s *Shared) NewDueTime(duration int64) DueTime {
+	if duration <= 0 {
+		return DueTime{Time: max(1, s.GetTimerTime()+duration)}
+	}
+	// The SDK refuses a longer duration. From any other worker, it could overflow the key of a timer.
+	duration = min(duration, limits.MaxDuration.Microseconds())
+	due := DueTime{Time: s.GetDueTime(duration + s.timerMargin)}
+	if s.timerMargin > 0 {
+		due.MonotonicTime = s.Root.MonotonicTime + duration
+	}
+	return due
+}
+
+// GetDelay returns the duration until due, if the log time does not jump. It is not positive if due has passed.
+func (s *Shared) GetDelay(due DueTime) int64 {
+	delay := min(due.Time-s.GetTimerTime(), s.GetRemainingDuration(due.Time))
+	if due.MonotonicTime != 0 {
+		return min(delay, due.MonotonicTime-s.Root.MonotonicTime)
+	}
+	return delay
+}
+
+func GetTimeout(pending *enginepb.PendingOperation) DueTime {
+	return DueTime{pending.TimeoutTime, pending.MonotonicTimeoutTime}
+}
+
+// GetDuration returns microseconds, or fallback in microseconds if it is not positive.
+func GetDuration(microseconds int64, fallback time.Duration) int64 {
+	if microseconds > 0 {
+		return microseconds
+	}
+	return fallback.Microseconds()
+}
+
+// UnconvertedCutoff marks a timeout that is still the log time of an Until, because its time on the timer clock depends on
+// the resumption of a restore. A marked time follows all others, so it is not due and no message is too late for it.
+const UnconvertedCutoff = 1 << 57
+
+// ConvertCutoff returns the time of this group's timer clock for the log time of an Until. A cutoff after the backup of a
+// restore follows the messages that clients have repeated while the clock was stopped.
+func (s *Shared) ConvertCutoff(cutoff int64) int64 {
+	restoration, cutoff := s.Root.Restoration, min(cutoff, UnconvertedCutoff-1)
+	switch {
+	case restoration == nil || cutoff <= restoration.BackupTime:
+		return cutoff
+	case restoration.ResumptionTime == 0:
+		return UnconvertedCutoff | cutoff
+	}
+	return max(restoration.BackupTime+1, s.ConvertLogTime(cutoff))
+}
+
+// RemoveCutoffMark returns the log time of a cutoff that awaits the resumption of a restore, and any other timeoutTime unchanged.
+func RemoveCutoffMark(timeoutTime int64) int64 { return timeoutTime &^ UnconvertedCutoff }
+
+// ConvertMarkedCutoff returns a timeoutTime without the mark UnconvertedCutoff unchanged.
+func (s *Shared) ConvertMarkedCutoff(timeoutTime int64) int64 {
+	if timeoutTime < UnconvertedCutoff {
+		return timeoutTime
+	}
+	return s.ConvertCutoff(timeoutTime &^ UnconvertedCutoff)
+}
+
+// AdvanceTime takes over the times of entry. During an upgrade only the hybrid logical clock advances.
+func (s *Shared) AdvanceTime(entry *enginepb.Entry) {
+	s.timerMargin = 0
+	if !s.IsQuiesced() {
+		s.Root.Time = max(s.Root.Time, entry.Time)
+		s.timerMargin = max(0, entry.LatestTime-s.Root.Time)
+		if !s.AreTimersStopped() {
+			s.Root.MonotonicTime += entry.ElapsedTime
+		}
+	}
+	s.Root.Clock = max(s.Root.Clock, s.Root.Time, entry.MinimumClock)
+}
+
+// GetLatestTimerTime returns what the timer clock would show if the log time lagged by the whole margin of the entry.
+func (s *Shared) GetLatestTimerTime() int64 { return s.GetTimerTime() + s.timerMargin }

@@ -1,0 +1,82 @@
+package core
+
+import (
+	"bytes"
+
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// The numbers of the repeated fields of historypb.Block.
+const (
+	blockOutcomesField = 4
+	blockMessagesField = 5
+	blockAuditsField   = 7
+)
+
+// blockBuilder collects an entry's addition to the history. It encodes and hashes each part while that is in the
+// processor's cache.
+type blockBuilder struct {
+	block *historypb.Block
+	// The buffers hold the occurrences of the repeated fields, with their tags.
+	outcomes, receipts, audits []byte
+	outcomesHash, detailsHash  uint64
+	outcomeStorage             tables.Arena[historypb.Outcome]
+	receiptStorage             tables.Arena[historypb.MessageReceipt]
+}
+
+// beginBlock invalidates the previous block.
+func (b *blockBuilder) beginBlock() {
+	block := b.block
+	block.Outcomes, block.Messages, block.Audits = tables.TruncateSlice(block.Outcomes), tables.TruncateSlice(block.Messages), tables.TruncateSlice(block.Audits)
+	b.outcomes, b.receipts, b.audits, b.outcomesHash, b.detailsHash = b.outcomes[:0], b.receipts[:0], b.audits[:0], 0, 0
+	b.outcomeStorage.ReleaseElements()
+	b.receiptStorage.ReleaseElements()
+}
+
+// NewOutcome returns a zero outcome for AddOutcome.
+func (b *blockBuilder) NewOutcome() *historypb.Outcome { return b.outcomeStorage.AllocateElement() }
+
+// AddOutcome keeps no reference to audit.
+func (b *blockBuilder) AddOutcome(outcome *historypb.Outcome, audit *historypb.Audit) {
+	b.outcomes = wire.AppendField(b.outcomes, blockOutcomesField, outcome)
+	b.outcomesHash = historyhash.HashOutcome(b.outcomesHash, outcome)
+	fieldStart := len(b.audits)
+	b.audits = wire.AppendField(b.audits, blockAuditsField, audit)
+	field := wire.NewReader(b.audits[fieldStart:])
+	tables.RequireWellFormed(field.Next())
+	b.detailsHash = historyhash.HashOutcomeDetails(b.detailsHash, outcome, field.Bytes)
+	// The hash of the next audit would otherwise wait for the memory that its encoding overwrites.
+	memory.PrefetchSlice(b.audits[len(b.audits):cap(b.audits)])
+	b.block.Outcomes, b.block.Audits = append(b.block.Outcomes, outcome), append(b.block.Audits, field.Bytes)
+}
+
+// GetOutcomes returns those of the present entry.
+func (b *blockBuilder) GetOutcomes() []*historypb.Outcome { return b.block.Outcomes }
+
+// AddReceipt deduplicates the message ID with digest until ExpiryTime.
+func (b *blockBuilder) AddReceipt(digest []byte, contentDigest uint64, expiryTime int64) {
+	receipt := b.receiptStorage.AllocateElement()
+	receipt.Digest, receipt.ContentDigest, receipt.ExpiryTime = digest, contentDigest, expiryTime
+	b.block.Messages, b.receipts = append(b.block.Messages, receipt), wire.AppendField(b.receipts, blockMessagesField, receipt)
+}
+
+// FinishBlock appends the block to the hash chain of root, and returns its encoding. It returns nil for an empty block.
+func (b *blockBuilder) FinishBlock(root *enginepb.Root) []byte {
+	block := b.block
+	if len(block.Outcomes)+len(block.Messages) == 0 {
+		return nil
+	}
+	root.HistorySequence++
+	block.Sequence, block.Time, block.PreviousHash, block.DetailsHash = root.HistorySequence, root.Time, root.HistoryHash, b.detailsHash
+	root.HistoryHash = historyhash.HashHeader(b.outcomesHash, block.Sequence, block.Time, block.PreviousHash, block.DetailsHash)
+	// The fields are in the order of their numbers, as from the generated encoder.
+	return bytes.Join([][]byte{
+		wire.Encode(&historypb.Block{Sequence: block.Sequence, Time: block.Time, PreviousHash: block.PreviousHash}),
+		b.outcomes, b.receipts, wire.Encode(&historypb.Block{DetailsHash: block.DetailsHash}), b.audits,
+	}, nil)
+}

@@ -1,0 +1,23 @@
+package core
+
+// Reference identifies a transaction in any group: its number above HomeBits, and its home below.
+type Reference = uint64
+
+const HomeBits = 12
+
+func NewReference(home int, number uint64) Reference { return number<<HomeBits | uint64(home) }
+
+func SplitReference(r Reference) (home int, number uint64) {
+	return int(r & (1<<HomeBits - 1)), r >> HomeBits
+}
+
+// TransactionReference identifies a transaction in any group.
+type TransactionReference struct {
+	Home   int
+	Number uint64
+}
+
+func NewTransactionReference(r Reference) TransactionReference {
+	home, number := SplitReference(r)
+	return TransactionReference{home, number}
+}

@@ -1,0 +1,240 @@
+package engine
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+func (s *State) receiveChunk(chunk *enginepb.Chunk) {
+	if s.exchange.AcceptChunk(chunk) {
+		s.exchange.DecodeMessageBatches(chunk.Content, nil, func(batch []*exchange.Message) { s.handleGroupMessages(int(chunk.Group), batch) })
+	}
+}
+
+func (s *State) handleGroupMessages(source int, messages []*exchange.Message) {
+	s.prefetchGroupMessages(source, messages)
+	for _, message := range messages {
+		if s.recordViolation(s.checkGroupMessage(source, message)) {
+			continue
+		}
+		s.handleGroupMessage(source, message)
+		s.drainLocalQueues()
+		s.releaseRecords()
+	}
+}
+
+// handleGroupMessage passes message to its role. It never blocks the stream: a request that has to wait becomes a hold.
+func (s *State) handleGroupMessage(source int, message *exchange.Message) {
+	// The home gets the number of its own transaction. transaction is for a message that the home has sent.
+	number, transaction := message.Transaction, core.NewReference(source, message.Transaction)
+	switch operationID := message.OperationID; message.Kind {
+	case exchange.KindAnswer:
+		s.home.HandleAnswer(source, number, message.Choice, operationID, message.Sequence)
+	case exchange.KindPrepared:
+		s.home.HandlePrepared(source, message)
+	case exchange.KindAborted:
+		s.home.HandleAborted(source, number)
+	case exchange.KindUnprepared:
+		s.home.HandleUnprepared(source, number)
+	case exchange.KindChecked:
+		s.home.HandleChecked(source, message)
+	case exchange.KindQuarantined:
+		s.home.HandleQuarantined(message)
+	case exchange.KindReturnRequest:
+		s.home.RepeatRequest(source, message)
+	case exchange.KindQueryRecipient:
+		s.home.HandleRecipientQuery(source, message.Recipient)
+	case exchange.KindProbeHolder:
+		s.home.HandleHolderProbe(number, operationID, message.Probe)
+	case exchange.KindCheckCycle:
+		s.home.CheckCycle(message.Probe)
+	case exchange.KindWaitDepth:
+		s.home.HandleWaitDepth(number, operationID, message.Timestamp)
+
+	case exchange.KindRequest:
+		s.participant.HandleRemoteRequest(source, message)
+	case exchange.KindUpdateWait:
+		s.holds.UpdateWait(transaction, message)
+	case exchange.KindRelease:
+		if !s.participant.HandlePositionsMessage(transaction, message) {
+			s.participant.HandleRelease(s.holds.ModifyParticipation(transaction), operationID)
+		}
+	case exchange.KindReject:
+		s.participant.HandleReject(s.holds.ModifyParticipation(transaction), operationID)
+	case exchange.KindPrepare:
+		s.participant.HandlePrepare(transaction, message.Effects)
+	case exchange.KindUnprepare:
+		s.participant.HandleUnprepare(transaction)
+	case exchange.KindCommit, exchange.KindAbort:
+		s.participant.HandleOutcome(source, message)
+	case exchange.KindCheck:
+		s.participant.HandleCheck(source, message)
+
+	case exchange.KindProbeLock:
+		s.lock.HandleLockProbe(transaction, operationID, message.Probe)
+	case exchange.KindQueryWaitDepth:
+		s.lock.HandleWaitDepthQuery(transaction, operationID, message.Timestamp)
+	case exchange.KindHolderDepth:
+		s.lock.HandleHolderDepth(source, message)
+
+	case exchange.KindConfirmReceipt:
+		s.channel.ConfirmReceipt(s.holds.FindParticipation(transaction), message)
+	case exchange.KindConfirmGrant:
+		s.channel.ConfirmGrant(s.holds.FindParticipation(transaction), operationID)
+	case exchange.KindReportRecipient:
+		s.channel.HandleRecipientReport(source, message.Recipient)
+	case exchange.KindSubscribe:
+		s.channel.HandleSubscribe(source, message.Topic)
+	case exchange.KindUnsubscribe:
+		s.channel.HandleUnsubscribe(source, message.Topic)
+	case exchange.KindPublication:
+		s.channel.HandlePublication(source, message.Topic)
+	case exchange.KindStart:
+		s.channel.HandleStart(source, message)
+	case exchange.KindStarted:
+		s.home.HandleStarted(message)
+		s.channel.HandleStarted(source, message)
+
+	case exchange.KindExpire:
+		if !s.participant.HandlePositionsMessage(transaction, message) {
+			s.exchange.HandleExpire(transaction, message)
+		}
+	case exchange.KindExpired:
+		s.handleExpired(source, message)
+	case exchange.KindResume:
+		s.handleResume(message)
+	default:
+		panic(fmt.Sprintf("engine: group %d sent a message of unknown kind %d", source, message.Kind))
+	}
+}
+
+// handleTimer passes a timer that has fired to the role of its subject.
+func (s *State) handleTimer(timer timers.Timer) {
+	switch subject, operationID := timer.Subject, timer.GetOperationID(); timer.GetKind() {
+	case timers.Deadline:
+		s.home.ExpireDeadline(subject)
+	case timers.Operation, timers.Sleep:
+		s.home.ExpireOperation(subject, operationID)
+	case timers.Check:
+		s.home.RepeatCheck(subject, operationID)
+	case timers.Release:
+		s.home.ExpireRelease(subject)
+	case timers.Deadlock:
+		s.home.StartDeadlockProbe(subject)
+	case timers.Outcome:
+		s.home.ContinueOutcome(subject)
+	case timers.Withdrawal:
+		s.home.WithdrawPositions(subject)
+	case timers.QuarantinedRequest:
+		s.home.RepeatQuarantinedRequest(subject, operationID)
+	case timers.ImportedCancellation:
+		s.home.RepeatCancellation(subject, operationID == 1)
+
+	case timers.Wait:
+		s.participant.ExpireWait(subject, operationID)
+	case timers.WaitDeadline:
+		s.participant.ExpireWaitDeadline(subject, operationID)
+	case timers.Confirmation:
+		s.participant.ConfirmTimeout(subject, operationID)
+	case timers.Prepares:
+		s.participant.VisitPrepares()
+	case timers.Positions:
+		s.participant.UpdatePositions(subject, operationID)
+	case timers.RemoteOutcome:
+		c := s.timers.TakeContinuation(timer)
+		s.participant.HandleOutcome(int(c.Group), s.exchange.DecodeStoredMessage(c.Address))
+	case timers.OverflowCheck:
+		if group, number := core.SplitReference(subject); group == s.shared.Group {
+			s.home.RepeatCommit(number)
+		} else {
+			s.participant.RepeatPrepare(subject)
+		}
+
+	case timers.BlockedWaiters:
+		s.counter.ResumeBlockedWaiters(s.timers.TakeContinuation(timer))
+	case timers.AllBlockedWaiters:
+		s.counter.ResumeAllBlockedWaiters(s.timers.TakeContinuation(timer))
+	case timers.UndecidedWait:
+		s.counter.ExpireUndecidedWait(s.holds.FindParticipation(subject), operationID)
+
+	case timers.LockWaiters:
+		s.lock.ServeLockWaiters(s.timers.TakeContinuation(timer))
+	case timers.DeadlockWalk:
+		if source, message := s.exchange.TakeDeadlockMessage(timer); message.Kind == exchange.KindHolderDepth {
+			s.lock.StoreHolderDepth(source, message)
+		} else {
+			s.handleGroupMessage(source, message)
+		}
+
+	case timers.Message:
+		s.channel.ExpireMessage(subject)
+	case timers.Retention:
+		s.channel.CheckRetention(subject)
+	case timers.HeldMessage:
+		s.channel.RenewHeldMessage(s.holds.ModifyParticipation(subject), operationID)
+	case timers.Deferral:
+		p := s.holds.ModifyParticipation(subject)
+		s.channel.EndDeferral(p, p.FindHold(operationID))
+	case timers.Sweep:
+		s.channel.StartSweep(subject)
+	case timers.Subscription:
+		s.channel.EndIdleSubscription(subject)
+	case timers.Publications:
+		s.channel.SendRetainedPublications(s.timers.TakeContinuation(timer))
+	case timers.Copies:
+		s.channel.DeleteCopies(s.timers.TakeContinuation(timer))
+
+	case timers.TopicTimeout:
+		s.exchange.ConfirmExpiry(subject, operationID)
+	case timers.Expired:
+		s.exchange.SendExpired(subject, operationID)
+	case timers.Barrier:
+		s.passBarrier(int(subject))
+	case timers.BarrierWaiters:
+		s.exchange.ResumeBarrierWaiters(int(subject))
+	}
+	s.finishCommand()
+}
+
+// handleExpired tells apart the protocols that use EXPIRED.
+func (s *State) handleExpired(source int, message *exchange.Message) {
+	switch {
+	case message.Transaction == exchange.BarrierTransaction:
+		// The continuations may have a COMMIT that preceded the answer.
+		if !s.timers.FollowContinuations(timers.Barrier, 0, uint64(source)) {
+			s.passBarrier(source)
+		}
+	case message.OperationID == exchange.PositionsOperation:
+		s.home.HandleRenewedPositions(source, message)
+	case message.OperationID == exchange.CopyOperation:
+		s.channel.ConfirmCopyExpiry(message.Transaction)
+	default:
+		s.participant.ConfirmTopicTimeout(source, message.Transaction, message.OperationID)
+	}
+}
+
+func (s *State) passBarrier(group int) {
+	s.exchange.PassBarrier(group)
+	s.counter.ResumeAllBlockedWaiters(s.timers.NewContinuation(timers.AllBlockedWaiters, tables.AppendWord(nil, uint64(0))))
+	s.exchange.ResumeBarrierWaiters(group)
+}
+
+// removeTimerMargin is called when the monotonic timer of a subject is due. It returns the time of the ordinary timer.
+func (s *State) removeTimerMargin(timer timers.Timer) (ordinaryTime int64) {
+	switch timer.GetKind() {
+	case timers.Deadline:
+		s.home.RemoveDeadlineMargin(timer.Subject)
+	case timers.Operation, timers.Sleep:
+		return s.home.FindTransaction(timer.Subject).FindPending(timer.GetOperationID()).TimeoutTime
+	case timers.Wait:
+		return s.holds.FindParticipation(timer.Subject).FindHold(timer.GetOperationID()).TimeoutTime
+	case timers.Message:
+		return s.channel.RemoveExpiryMargin(timer.Subject)
+	}
+	return 0
+}

@@ -1,0 +1,127 @@
+package exchange
+
+import (
+	"encoding/binary"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+)
+
+const (
+	// chunkTargetBytes is the size at which a chunk is sealed before the end of its entry.
+	chunkTargetBytes = 256 << 10
+	// The tags of the fields of enginepb.ChunkContent.
+	chunkClockTag    = 1*wire.TagStride + wire.VarintTag
+	ChunkMessagesTag = 2*wire.TagStride + wire.BytesTag
+)
+
+// outgoingChunk holds the encoded messages of the current entry for one group.
+type outgoingChunk []byte
+
+// SendMessage queues a message. Messages from one group to another arrive exactly once and in order.
+func (s *State) SendMessage(group int, message *Message) {
+	if group == s.Group {
+		s.localMessages = append(s.localMessages, message)
+		return
+	}
+	s.outgoing[group] = message.appendField(s.outgoing[group], ChunkMessagesTag)
+	if len(s.outgoing[group]) >= chunkTargetBytes {
+		s.sealChunk(group)
+	}
+}
+
+// SendOperationMessage sends a message that only names an operation of a transaction.
+func (s *State) SendOperationMessage(
+	group int, kind enginepb.GroupMessageKind, transaction uint64, operationID uint32,
+) {
+	message := s.NewMessage(kind, transaction)
+	message.OperationID = operationID
+	s.SendMessage(group, message)
+}
+
+type chunkKey [10]byte
+
+func (k *chunkKey) encodeKey(group int, sequence uint64) []byte {
+	binary.BigEndian.PutUint16(k[:], uint16(group))
+	binary.BigEndian.PutUint64(k[2:], sequence)
+	return k[:]
+}
+
+func (s *State) sealChunk(group int) {
+	if len(s.outgoing[group]) == 0 {
+		return
+	}
+	content := wire.Append(s.outgoing[group], &enginepb.ChunkContent{Clock: s.Root.Clock})
+	stream := s.Root.Streams[group]
+	stream.LastSent++
+	stream.UnacknowledgedBytes += uint64(len(content))
+	var key chunkKey
+	s.outbox.Put(key.encodeKey(group, stream.LastSent), content)
+	s.outgoing[group] = content[:0]
+}
+
+// GetStream returns the position of the streams to and from group. The caller must not modify it.
+func (s *State) GetStream(group int) *enginepb.Stream { return s.Root.Streams[group] }
+
+// GetChunk returns the content of an unacknowledged chunk, which is valid until the next Apply.
+func (s *State) GetChunk(group int, sequence uint64) []byte {
+	var key chunkKey
+	content, _ := s.outbox.Get(key.encodeKey(group, sequence))
+	return content
+}
+
+func (s *State) TrimOutbox(acknowledgment *enginepb.Acknowledgment) {
+	group := int(acknowledgment.Group)
+	stream := s.Root.Streams[group]
+	var key chunkKey
+	for stream.LastAcknowledged < min(acknowledgment.Sequence, stream.LastSent) {
+		stream.LastAcknowledged++
+		stream.UnacknowledgedBytes -= uint64(len(s.GetChunk(group, stream.LastAcknowledged)))
+		s.outbox.Delete(key.encodeKey(group, stream.LastAcknowledged))
+	}
+}
+
+// AcceptChunk reports whether chunk is the next of its stream, and then advances the stream and the clock.
+func (s *State) AcceptChunk(chunk *enginepb.Chunk) bool {
+	stream := s.Root.Streams[chunk.Group]
+	if chunk.Sequence != stream.LastReceived+1 {
+		return false
+	}
+	stream.LastReceived++
+	reader := wire.NewReader(chunk.Content)
+	for reader.Next() {
+		if reader.Tag == chunkClockTag {
+			s.Root.Clock = max(s.Root.Clock, int64(reader.Number))
+		}
+	}
+	tables.RequireWellFormed(!reader.IsMalformed)
+	return true
+}
+
+// DecodeMessageBatches calls handle for the messages of a chunk's content, which are valid during the call. Unless
+// accepts is nil, it selects them by their encoding.
+func (s *State) DecodeMessageBatches(content []byte, accepts func([]byte) bool, handle func([]*Message)) {
+	reader := wire.NewReader(content)
+	for isFull := true; isFull; s.ResetMessages() {
+		batch := s.messageBatch[:0]
+		for len(batch) < tables.PrefetchBatchSize && reader.Next() {
+			if reader.Tag == ChunkMessagesTag && (accepts == nil || accepts(reader.Bytes)) {
+				batch = append(batch, s.messages.AllocateElement())
+				batch[len(batch)-1].DecodeFields(reader.Bytes, s)
+			}
+		}
+		handle(batch)
+		isFull = len(batch) == tables.PrefetchBatchSize
+	}
+}
+
+// SealChunks adds the messages of the entry to the outbox.
+func (s *State) SealChunks() {
+	for group := range s.outgoing {
+		s.sealChunk(group)
+	}
+}
+
+// GetOutboxBytes returns the size of the unacknowledged chunks.
+func (s *State) GetOutboxBytes() int { return s.outbox.GetLiveByteCount() }

@@ -1,0 +1,70 @@
+// Package exchange carries the messages between roles, within a group and across groups.
+//
+// Invariants:
+//   - Messages from one group to another arrive exactly once and in order.
+//   - The outbox has exactly the chunks after a stream's last acknowledgment.
+//   - A message within a group is delivered at the end of its command, never during a call into a role.
+//   - The answer to a barrier follows everything that its group has sent before.
+package exchange
+
+import (
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// State is this role's part of the state of a group.
+type State struct {
+	*core.Shared
+	timers *timers.State
+
+	// outbox maps a chunkKey to the content of a chunk that is not yet acknowledged.
+	outbox         memory.Table
+	barrierWaiters tables.Set[barrierWaiter]
+
+	// The remaining fields are empty between entries. No record may point to any of them.
+	outgoing      []outgoingChunk
+	localAnswers  []LocalAnswer
+	localMessages []*Message
+	messages      tables.Arena[Message]
+	requests      tables.Arena[progress.Request]
+	effects       []progress.Effect
+	messageBatch  [tables.PrefetchBatchSize]*Message
+}
+
+// barrierWaiter is a timer that fires once a group has answered a barrier above a clock.
+type barrierWaiter struct{ groupAndClock, kindAndOperation, subject uint64 }
+
+// Config has what the role uses.
+type Config struct {
+	Shared *core.Shared
+	Timers *timers.State
+}
+
+// NewState returns the initial state, and adds its tables to registry.
+func NewState(config Config, registry *tables.Registry) *State {
+	s := &State{Shared: config.Shared, timers: config.Timers}
+	s.outgoing = make([]outgoingChunk, s.GroupCount)
+	registry.AddStored("exchange.outbox", &s.outbox)
+	registry.AddStored("exchange.barrierWaiters", &s.barrierWaiters)
+	return s
+}
+
+// CheckInvariants requires that the outbox has exactly the unacknowledged chunks.
+func (s *State) CheckInvariants(c *core.Checker) {
+	var expected memory.Table
+	for group, stream := range s.Root.Streams {
+		var byteCount uint64
+		for sequence := stream.LastAcknowledged + 1; sequence <= stream.LastSent; sequence++ {
+			var key chunkKey
+			content := s.GetChunk(group, sequence)
+			expected.Put(key.encodeKey(group, sequence), content)
+			byteCount += uint64(len(content))
+		}
+		c.Require(byteCount == stream.UnacknowledgedBytes,
+			"the stream to group %d counts %d unacknowledged bytes, expected %d", group, stream.UnacknowledgedBytes, byteCount)
+	}
+	c.RequireEqual("exchange.outbox", &s.outbox, &expected)
+}

@@ -1,0 +1,209 @@
+package holds
+
+import (
+	"bytes"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+)
+
+// A short request or a release can lead to thousands of answers, each of which copies a large value into a record or
+// the outbox. An entry copies a bounded number of bytes. The grant of any further answer
+// takes effect at once, but its delivery waits in the answerQueue, where equal values are stored once.
+//
+// The answers of one transaction keep their order.
+const (
+	// An answer of up to freeAnswerBytes is covered by its request.
+	freeAnswerBytes = 256
+	// answerBytesPerWork times the work budget limits the new answers of one entry. It delivers as many deferred bytes.
+	answerBytesPerWork = 2 << 10
+	// While a group has deferred answers, the limit of its new ones is divided by backlogDivisor.
+	backlogDivisor = 64
+	// No deferred answer is added to an outbox of maxAnswerOutboxBytes, and no new one to twice that.
+	maxAnswerOutboxBytes = 8 << 20
+)
+
+// answerQueue holds the deferred messages to the home groups of transactions.
+type answerQueue struct {
+	// messages maps a sequence to a group message whose choice has only the operation and the case index.
+	// values maps a value key to the rest of a choice.
+	messages, values tables.NumberMap
+	byHome           tables.Set[deferredAnswer]
+	// The key of byTransaction is a reference, and that of byValue a value key.
+	byTransaction, byValue tables.Set[keyedAnswer]
+
+	// The remaining fields are reset for each entry.
+	usedBytes int
+	// defersAll is set during the continuation of a lock's grants. Each answer leads to a step, so the leader must be
+	// able to pause them.
+	defersAll bool
+	// valueKeys saves hashing a value once per answer. It has no effect on a result.
+	valueKeys map[valueIdentity]uint64
+}
+
+type deferredAnswer struct{ home, sequence, valueKey uint64 }
+
+type keyedAnswer struct{ key, sequence uint64 }
+
+// valueIdentity is equal for two choices that share the memory of their value and attributes.
+type valueIdentity struct {
+	value             *byte
+	attributes        **programpb.Attribute
+	valueLength       int
+	number            int64
+	messageID, sender string
+}
+
+func (q *answerQueue) hasTransaction(transaction core.Reference) bool {
+	return q.byTransaction.HasKey(transaction)
+}
+
+// storeValue returns the value key for choice.
+func (q *answerQueue) storeValue(choice *programpb.Choice) uint64 {
+	identity := valueIdentity{
+		unsafe.SliceData(choice.Value), unsafe.SliceData(choice.Attributes), len(choice.Value), choice.Number,
+		choice.MessageId, choice.Sender,
+	}
+	if valueKey, exists := q.valueKeys[identity]; exists {
+		return valueKey
+	}
+	encoded := wire.Encode(&programpb.Choice{
+		Value: choice.Value, Attributes: choice.Attributes, Number: choice.Number, MessageId: choice.MessageId,
+		Sender: choice.Sender,
+	})
+	for valueKey := xxh3.Hash(encoded) | 1; ; valueKey += 2 {
+		if stored, exists := q.values.Get(valueKey); !exists {
+			q.values.Put(valueKey, encoded)
+		} else if !bytes.Equal(stored, encoded) {
+			continue
+		}
+		if q.valueKeys == nil {
+			q.valueKeys = map[valueIdentity]uint64{}
+		}
+		q.valueKeys[identity] = valueKey
+		return valueKey
+	}
+}
+
+// takeAnswerBytes reports whether this entry can deliver choice to the transaction of p, and then charges its size.
+func (s *State) takeAnswerBytes(p *Participation, choice *programpb.Choice) bool {
+	q := &s.answers
+	if q.defersAll || q.hasTransaction(p.GetReference()) {
+		return false
+	}
+	size, limit := choice.SizeVT(), s.WorkBudget*answerBytesPerWork
+	if size <= freeAnswerBytes {
+		return true
+	}
+	if q.byHome.HasKey(uint64(p.Home)) {
+		limit /= backlogDivisor
+	}
+	if q.usedBytes+size > limit || s.Root.Streams[p.Home].UnacknowledgedBytes >= 2*maxAnswerOutboxBytes {
+		return false
+	}
+	q.usedBytes += size
+	return true
+}
+
+// deferAnswer queues an ANSWER.
+func (s *State) deferAnswer(home int, message *exchange.Message) {
+	q, sequence, choice := &s.answers, s.TakeSequence(), message.Choice
+	valueKey := q.storeValue(choice)
+	q.byValue.Insert(keyedAnswer{key: valueKey, sequence: sequence})
+	message.Choice = &programpb.Choice{Operation: choice.Operation, CaseIndex: choice.CaseIndex, Status: choice.Status}
+	q.messages.Put(sequence, message.EncodeStored())
+	q.byHome.Insert(deferredAnswer{home: uint64(home), sequence: sequence, valueKey: valueKey})
+	q.byTransaction.Insert(keyedAnswer{key: core.NewReference(home, message.Transaction), sequence: sequence})
+}
+
+// findDeliverableAnswer returns the first item of byHome for a group whose outbox has room.
+func (s *State) findDeliverableAnswer(home int) (item deferredAnswer, exists bool) {
+	if s.answers.byHome.GetCount() == 0 || s.Root.Streams[home].UnacknowledgedBytes >= maxAnswerOutboxBytes {
+		return item, false
+	}
+	return s.answers.byHome.SeekKey(uint64(home), 0)
+}
+
+func (s *State) HasDeliverableAnswers() bool {
+	for home := range s.GroupCount {
+		if _, exists := s.findDeliverableAnswer(home); exists {
+			return true
+		}
+	}
+	return false
+}
+
+// DeliverAnswers serves the groups in rotation.
+func (s *State) DeliverAnswers() {
+	remainingCount, remainingBytes := s.WorkBudget, s.WorkBudget*answerBytesPerWork
+	for remainingCount > 0 && remainingBytes > 0 && s.HasDeliverableAnswers() {
+		for home := range s.GroupCount {
+			if item, exists := s.findDeliverableAnswer(home); exists {
+				remainingCount, remainingBytes = remainingCount-1, remainingBytes-s.deliverAnswer(item)
+				s.FinishCommand()
+			}
+		}
+	}
+}
+
+// deliverAnswer removes an item of byHome, and sends its message unless the transaction has ended. It returns the
+// number of bytes that this copies.
+func (s *State) deliverAnswer(item deferredAnswer) (byteCount int) {
+	q, home, sequence, valueKey := &s.answers, int(item.home), item.sequence, item.valueKey
+	encoded, _ := q.messages.Get(sequence)
+	message := s.exchange.DecodeStoredMessage(encoded)
+	transaction := core.NewReference(home, message.Transaction)
+	if p := s.FindParticipation(transaction); p != nil {
+		value, _ := q.values.Get(valueKey)
+		tables.DecodeMessage(value, message.Choice)
+		byteCount = len(value) + p.GetRecordBytes()
+		s.exchange.SendMessage(home, message)
+	}
+	q.messages.Delete(sequence)
+	q.byHome.Delete(item)
+	q.byTransaction.Delete(keyedAnswer{key: transaction, sequence: sequence})
+	q.byValue.Delete(keyedAnswer{key: valueKey, sequence: sequence})
+	if !q.byValue.HasKey(valueKey) {
+		q.values.Delete(valueKey)
+		q.valueKeys = nil
+	}
+	return byteCount
+}
+
+// HasDeferredAnswer reports whether an answer to transaction is queued.
+func (s *State) HasDeferredAnswer(transaction core.Reference) bool {
+	return s.answers.hasTransaction(transaction)
+}
+
+// GetDeferredAnswerCount returns the number of queued answers.
+func (s *State) GetDeferredAnswerCount() int { return s.answers.messages.GetCount() }
+
+// SetDefersAnswers makes AnswerHold queue every answer, whatever its size.
+func (s *State) SetDefersAnswers(defersAll bool) { s.answers.defersAll = defersAll }
+
+// AnswerHold passes the choice for a hold to its transaction. sequence is from getAnswerSequence, or zero.
+func (s *State) AnswerHold(p *Participation, h *Hold, choice *programpb.Choice, sequence uint64) {
+	p.Record.Modified, choice.Operation = true, h.ID
+	isDeferred := !s.takeAnswerBytes(p, choice)
+	var flags uint32
+	if h.Message != 0 {
+		flags = uint32(tables.EncodeFlag(exchange.TentativeAnswer, h.NeedsConfirmation()) | tables.EncodeFlag(exchange.WithdrawableAnswer, h.IsWithdrawable()))
+	}
+	if p.Transaction != nil && !isDeferred {
+		s.exchange.SendLocalAnswer(exchange.LocalAnswer{Number: p.Number, Choice: choice, Flags: flags, Sequence: sequence})
+		return
+	}
+	message := s.exchange.NewMessage(exchange.KindAnswer, p.Number)
+	message.Choice, message.OperationID, message.Sequence = choice, flags, sequence
+	if isDeferred {
+		s.deferAnswer(p.Home, message)
+	} else {
+		s.exchange.SendMessage(p.Home, message)
+	}
+}

@@ -1,0 +1,64 @@
+package holds
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+// ExportParticipations adds the holds of other groups' transactions.
+func (s *State) ExportParticipations(e *core.Exporter) {
+	tables.ScanSorted(&s.participations, func(p *RemoteParticipation) { s.exportParticipation(e, &p.Participation) })
+}
+
+func (s *State) exportParticipation(e *core.Exporter, p *Participation) {
+	if p.PrepareTimestamp != 0 {
+		e.RecordError(fmt.Errorf("transaction %d of group %d is prepared, expected a settled one", p.Number, p.Home))
+	}
+	if holds := s.ExportHolds(p); len(holds) > 0 {
+		row := &exportpb.Participation{Number: p.Number, Home: uint32(p.Home), Holds: holds}
+		core.AddRow(e, &e.Batch.Participations, row, core.ExportRowBytes*len(holds))
+	}
+}
+
+func (s *State) ExportHolds(p *Participation) []*exportpb.Hold {
+	rows, storage := make([]*exportpb.Hold, len(p.Holds)), make([]exportpb.Hold, len(p.Holds))
+	for i, h := range p.Holds {
+		row := &storage[i]
+		rows[i], row.Operation, row.Kind, row.Address = row, h.ID, uint32(h.Kind), h.Address
+		if h.Kind == progress.OperationSelect {
+			row.Cases, row.Message, row.IsRejected = h.Cases, h.Message, h.IsRejected
+			row.IsWithdrawable, row.HasOtherOwners = h.IsWithdrawable(), h.Position != 0 && h.NeedsConfirmation()
+		} else {
+			row.Amount, row.IsExclusive = h.Amount, h.Exclusive
+		}
+		if h.Position == 0 {
+			continue
+		}
+		row.Position, row.IsUpgrade = h.Position&^NonHolderPosition, h.Kind == progress.OperationLock && h.Position&NonHolderPosition == 0
+		row.StartTime, row.TimeoutTime = h.StartTime, h.TimeoutTime
+		row.TimeoutMonotonicTime = s.timers.GetMonotonicTime(timers.Wait, h.ID, p.GetReference())
+		for _, w := range h.TopicWaits {
+			row.TopicWaits = append(row.TopicWaits, &exportpb.TopicWait{
+				Owner: uint32(w.Owner), StartTime: w.StartTime, TimeoutTime: w.Timeout.Time, TimeoutMonotonicTime: w.Timeout.MonotonicTime,
+			})
+		}
+	}
+	return rows
+}
+
+func ImportRequest(row *exportpb.Hold) progress.Request {
+	requested := progress.Request{
+		ID: row.Operation, Kind: programpb.OperationKind(row.Kind), Address: row.Address, Amount: row.Amount, Cases: row.Cases,
+		Exclusive: row.IsExclusive || row.HasOtherOwners, // See NeedsConfirmation.
+	}
+	if row.IsWithdrawable {
+		requested.Amount = progress.WithdrawableAmount
+	}
+	return requested
+}

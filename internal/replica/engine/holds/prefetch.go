@@ -1,0 +1,69 @@
+package holds
+
+import (
+	"unsafe"
+
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// RunningParticipationBytes covers the fields that a participation needs until the program ends.
+const RunningParticipationBytes = unsafe.Offsetof(Participation{}.effectStorage)
+
+// AddPrefetch announces a use of the participation of transaction.
+func (s *State) AddPrefetch(transaction core.Reference) {
+	if home, number := core.SplitReference(transaction); home == s.Group {
+		s.home.AddPrefetch(number)
+	} else {
+		s.participations.AddPrefetch(&s.Prefetches, transaction)
+	}
+}
+
+// PrefetchHeaders queues the first link of each announced participation of another group's transaction.
+func (s *State) PrefetchHeaders() {
+	s.participations.FindPrefetched(&s.Prefetches, unsafe.Sizeof(RemoteParticipation{}))
+}
+
+// PrefetchBodies follows PrefetchHeaders and a flush.
+func (s *State) PrefetchBodies() {
+	s.participations.PrefetchCells()
+	for _, p := range s.participations.Prefetched {
+		for _, h := range tables.GetFirstElements(p.Holds) {
+			s.Prefetches.Add(memory.GetSliceRegion(h.Address))
+		}
+		for i := range tables.GetFirstElements(p.Effects) {
+			s.Prefetches.Add(memory.GetSliceRegion(p.Effects[i].Address))
+		}
+	}
+}
+
+// PrefetchOutcomes follows PrefetchBodies and a flush.
+func (s *State) PrefetchOutcomes() {
+	for _, p := range s.participations.Prefetched {
+		s.AddOutcomePrefetch(&p.Participation)
+	}
+}
+
+func (s *State) AddOutcomePrefetch(p *Participation) {
+	for i := range tables.GetFirstElements(p.Effects) {
+		if e := &p.Effects[i]; e.ChangesAccount() {
+			s.accounts.AddPrefetch(e.Address)
+		}
+	}
+}
+
+func (s *State) AddEffectPrefetch(effects []progress.Effect) {
+	for i := range tables.GetFirstElements(effects) {
+		if effects[i].Kind == progress.EffectAdd {
+			s.AddAccountPrefetch(effects[i].Address)
+		}
+	}
+}
+
+func (s *State) AddAccountPrefetch(address []byte) {
+	if s.GetOwner(address) == s.Group {
+		s.accounts.AddPrefetch(address)
+	}
+}

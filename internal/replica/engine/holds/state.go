@@ -1,0 +1,155 @@
+// Package holds has what the owner's roles share: the record of each transaction's granted and waiting requests in this group,
+// the timers of a wait, and the delivery of answers.
+//
+// Invariants:
+//   - A transaction has at most one [Participation] in a group. In its home group, that is part of the transaction's record.
+//   - A participation ends only by its transaction's outcome, never by a timeout.
+//   - A hold waits exactly while its position is not zero. Positions come from Root.sequence.
+//   - A request is answered at most once, and the answers of one transaction keep their order.
+package holds
+
+import (
+	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// State is this role's part of the state of a group.
+type State struct {
+	*core.Shared
+	timers   *timers.State
+	exchange *exchange.State
+	accounts *accounts.Table
+
+	home Home
+
+	// participations has those of other groups' transactions, by reference.
+	participations tables.RecordTable[RemoteParticipation, *RemoteParticipation]
+	answers        answerQueue
+}
+
+// Home stores the participations of this group's transactions. *home.State implements it, and documents the methods.
+type Home interface {
+	AddPrefetch(number uint64)
+	FindParticipation(number uint64) *Participation
+	PeekParticipation(number uint64) *Participation
+	ScanParticipations(visit func(*Participation))
+}
+
+// SetHome must precede any other use of s.
+func (s *State) SetHome(home Home) { s.home = home }
+
+// Config has what the role uses.
+type Config struct {
+	Shared   *core.Shared
+	Timers   *timers.State
+	Exchange *exchange.State
+	Accounts *accounts.Table
+}
+
+// NewState returns the initial state, and adds its tables to registry.
+func NewState(config Config, registry *tables.Registry) *State {
+	s := &State{Shared: config.Shared, timers: config.Timers, exchange: config.Exchange, accounts: config.Accounts}
+	registry.AddCached("holds.participations", &s.participations)
+	registry.AddStored("holds.answers", &s.answers.messages)
+	registry.AddStored("holds.answerValues", &s.answers.values)
+	registry.AddStored("holds.answersByHome", &s.answers.byHome)
+	registry.AddStored("holds.answersByTransaction", &s.answers.byTransaction)
+	registry.AddStored("holds.answersByValue", &s.answers.byValue)
+	return s
+}
+
+// BeginEntry renews the budget of the answers.
+func (s *State) BeginEntry() {
+	s.participations.ReuseRecords()
+	s.answers.usedBytes, s.answers.valueKeys = 0, nil
+}
+
+// EndCommand invalidates the participations of other groups' transactions.
+func (s *State) EndCommand() { s.participations.EndCommandAndReuse() }
+
+// EndEntry evicts idle records.
+func (s *State) EndEntry() { s.participations.EndEntry(s.Root.Time) }
+
+// GetParticipationCount counts the stored participations of other groups' transactions.
+func (s *State) GetParticipationCount() int { return s.participations.GetCount() }
+
+// FindParticipation returns what a transaction of any group holds in this one, or nil.
+func (s *State) FindParticipation(transaction core.Reference) *Participation {
+	if home, number := core.SplitReference(transaction); home == s.Group {
+		return s.home.FindParticipation(number)
+	} else if p := s.participations.FindRecord(transaction); p != nil {
+		return &p.Participation
+	}
+	return nil
+}
+
+// ModifyParticipation is FindParticipation for writing.
+func (s *State) ModifyParticipation(transaction core.Reference) *Participation {
+	p := s.FindParticipation(transaction)
+	if p != nil {
+		p.Record.Modified = true
+	}
+	return p
+}
+
+// ModifyOrCreateParticipation is for a transaction of another group.
+func (s *State) ModifyOrCreateParticipation(transaction core.Reference) *Participation {
+	if p := s.ModifyParticipation(transaction); p != nil {
+		return p
+	}
+	return &s.participations.CreateRecord(transaction).Participation
+}
+
+// PeekParticipation is FindParticipation without an effect on the caches. It returns an empty one instead of nil.
+func (s *State) PeekParticipation(transaction core.Reference) *Participation {
+	if home, number := core.SplitReference(transaction); home == s.Group {
+		if p := s.home.PeekParticipation(number); p != nil {
+			return p
+		}
+	} else if p := s.participations.PeekRecord(transaction, &RemoteParticipation{}); p != nil {
+		return &p.Participation
+	}
+	return &Participation{}
+}
+
+// DeleteParticipation removes the record of another group's transaction.
+func (s *State) DeleteParticipation(p *Participation) {
+	s.participations.DeleteRecord(s.participations.FindRecord(p.GetReference()))
+}
+
+// EvictParticipation encodes the record of another group's transaction, which is then invalid.
+func (s *State) EvictParticipation(p *Participation) {
+	s.participations.EvictRecord(s.participations.FindRecord(p.GetReference()))
+}
+
+// ScanParticipations visits those of all stored transactions, in an order that must not affect replicated state. Each is
+// valid only during the call.
+func (s *State) ScanParticipations(visit func(*Participation)) {
+	s.home.ScanParticipations(visit)
+	s.ScanRemoteParticipations(func(*memory.PrefetchQueue, *Participation) {}, visit)
+}
+
+// ScanRemoteParticipations is ScanParticipations for other groups' transactions, which it first passes to prefetch.
+func (s *State) ScanRemoteParticipations(prefetch func(*memory.PrefetchQueue, *Participation), visit func(*Participation)) {
+	s.participations.ScanPrefetched(
+		func(queue *memory.PrefetchQueue, p *RemoteParticipation) { prefetch(queue, &p.Participation) },
+		func(p *RemoteParticipation) { visit(&p.Participation) })
+}
+
+// CheckInvariants checks the records of other groups' transactions, and returns their participations.
+func (s *State) CheckInvariants(c *core.Checker) (participations []*Participation) {
+	for _, p := range s.participations.ListRecords() {
+		c.Require(p.Home != s.Group, "transaction %d has a second record in its home group", p.Participation.Number)
+		participations = append(participations, &p.Participation)
+	}
+	q := &s.answers
+	count := q.messages.GetCount()
+	c.Require(q.byHome.GetCount() == count && q.byTransaction.GetCount() == count && q.byValue.GetCount() == count,
+		"%d answers are deferred, but their indexes have %d, %d and %d rows",
+		count, q.byHome.GetCount(), q.byTransaction.GetCount(), q.byValue.GetCount())
+	return participations
+}

@@ -1,0 +1,231 @@
+package home
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+)
+
+// An abort cannot undo a request with effects, so these rules restrict it:
+//
+//  1. Nothing automatic aborts a transaction while such a request is unresolved.
+//  2. Once one may have been processed, a transaction that does not allow aborts is protected. Cancel is refused, a
+//     failure holds it, and its default deadline does not abort it.
+//  3. Any other deadline that follows such a request begins a cancellation, so the program commits if it returns.
+//
+// The program's own errors, a replay mismatch and Terminate always abort. sent_requests.go reports the requests.
+
+// AllowsAbort reports whether the program accepts an abort after a request with effects. It has then called AllowAbort
+// or StartOnAbort, or its SDK predates both.
+func (t *Transaction) AllowsAbort() bool { return !t.ForbidsAbort || t.FollowUp != nil }
+
+// IsProtected reports whether t refuses Cancel. An attempt in flight, or a request that a restore holds, decides nothing yet.
+func (t *Transaction) IsProtected() bool {
+	return !t.AllowsAbort() && (len(t.SentRequests) > 0 || slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+		return pending.Fetch.GetMayBeProcessed() && !isHeldByRestore(pending)
+	}))
+}
+
+// mustHoldOnFailure reports whether rule 1 or 2 forbids an automatic abort of t.
+func (t *Transaction) mustHoldOnFailure() bool { return t.IsProtected() || t.HasUnresolvedRequest() }
+
+// isBoundByDeadline reports whether t has missed a deadline that aborts it where it would wait.
+func (t *Transaction) isBoundByDeadline() bool {
+	return t.MissedDeadline != 0 && !t.isQuarantined() && (!t.HasDefaultDeadline || t.AllowsAbort() || !t.mustHoldOnFailure())
+}
+
+// permitsClaim is false for a request that would begin to take effect after the deadline.
+func (t *Transaction) permitsClaim(pending *enginepb.PendingOperation) bool {
+	return !t.isQuarantined() && (IsUnresolved(pending) || !t.isBoundByDeadline())
+}
+
+// passDeadline is called when the deadline of t has passed. If t stays open, it gets a new deadline, because scans and
+// the owners of its waits rely on one.
+func (s *State) passDeadline(t *Transaction) {
+	if s.suspendDeadline(t) {
+		return
+	}
+	if len(t.SentRequests) == 0 && !t.HasUnresolvedRequest() && !t.isQuarantined() {
+		s.abortAtDeadline(t)
+		return
+	}
+	if t.MissedDeadline == 0 {
+		t.MissedDeadline = t.GetDeadline()
+		s.Root.OverdueTransactionCount++
+	}
+	s.moveDeadline(t, s.GetTimerTime()+limits.DefaultDeadline.Microseconds())
+	s.enforceMissedDeadline(t)
+	s.scheduleReview(t)
+}
+
+func (s *State) enforceMissedDeadline(t *Transaction) {
+	if t.Phase != phaseFinished && t.isBoundByDeadline() {
+		s.beginCancellation(t)
+	}
+}
+
+func (s *State) abortAtDeadline(t *Transaction) {
+	message := "the deadline has passed"
+	if s.Root.Restoration == nil { // Otherwise the start time and the deadline may be on different clocks.
+		message = fmt.Sprintf("the deadline of %d ms has passed", (cmp.Or(t.MissedDeadline, t.GetDeadline())-t.StartTime)/1000)
+	}
+	s.abortTransaction(t, abortcode.Deadline, message)
+}
+
+// scheduleReview has reviewTransaction called at the end of the command, after the answers within this group.
+func (s *State) scheduleReview(t *Transaction) {
+	if t.Cancellation != nil || t.MissedDeadline != 0 || t.Phase == phaseHeld {
+		s.reviews = append(s.reviews, t.Number)
+	}
+}
+
+// ReviewNextTransaction performs one scheduled review, and reports false if none is due.
+func (s *State) ReviewNextTransaction() bool {
+	if s.defersReviews {
+		return false
+	}
+	if s.reviewedCount == len(s.reviews) {
+		s.reviews, s.reviewedCount = s.reviews[:0], 0
+		return false
+	}
+	s.reviewedCount++
+	s.reviewTransaction(s.transactions.ModifyRecord(s.reviews[s.reviewedCount-1]))
+	return true
+}
+
+// reviewTransaction aborts t if a deadline, a cancellation or a failure is no longer delayed. t may be nil.
+func (s *State) reviewTransaction(t *Transaction) {
+	if t == nil || t.Phase == phaseAborting {
+		return
+	}
+	s.enforceMissedDeadline(t)
+	if t.Cancellation != nil {
+		s.decideCancellation(t)
+	}
+	if cause := t.Ending.GetHoldCause(); t.IsHeld() && cause != nil && !t.mustHoldOnFailure() {
+		s.abortTransaction(t, cause.Code, cause.Message)
+	}
+}
+
+// HasDelayedAborts reports whether any transaction is held, is overdue or has a cancellation.
+func (s *State) HasDelayedAborts() bool {
+	return s.Root.CancellationCount+s.Root.OverdueTransactionCount > 0 || s.catalog.HasHeldTransactions()
+}
+
+// GetOverdueTransactionCount returns the number of transactions that are undecided after their deadline.
+func (s *State) GetOverdueTransactionCount() uint64 { return s.Root.OverdueTransactionCount }
+
+// followUpWork is the charge for the search of keyspace.NewFollowUpID.
+const followUpWork = 16
+
+// setFollowUp answers a START_ON_ABORT operation.
+func (s *State) setFollowUp(t *Transaction, pending *enginepb.PendingOperation, issued *progress.Operation) {
+	t.FollowUp = &enginepb.Start{Program: string(issued.Endpoint), Input: bytes.Clone(issued.Body), Duration: issued.Amount}
+	s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id})
+}
+
+// startFollowUp is part of the abort of parent, which happens once. It cannot fail: the ID is reserved for it and is in
+// the parent's shard, and the parent's deployment has accepted the input.
+func (s *State) startFollowUp(parent *Transaction) {
+	s.UsedWork += followUpWork
+	start, failure := parent.FollowUp, parent.Ending.Failure
+	start.Id, start.Deployment = keyspace.NewFollowUpID(parent.Id), parent.Deployment
+	t := s.openTransaction(start)
+	t.ParentAbort = wire.Encode(&programpb.Abort{
+		TransactionId: parent.Id, ErrorCode: failure.Code, ErrorMessage: strings.ToValidUTF8(failure.Message, "\ufffd"),
+		SentRequests: s.ListSentRequests(parent),
+	})
+	t.Runnable = true
+	s.reportRunnable(t)
+}
+
+const firstVersionWithSentRequests = 5
+
+// addSentRequest is called when pending ends, and the service may have processed it.
+func (t *Transaction) addSentRequest(pending *enginepb.PendingOperation, hasReply bool) {
+	t.SentRequests = append(t.SentRequests, &programpb.SentRequest{
+		Operation: pending.Id, FetchId: GetKeyID(pending), Endpoint: pending.Endpoint, HasReply: hasReply,
+	})
+}
+
+// abandonRequest is called when pending ends without an answer.
+func (t *Transaction) abandonRequest(pending *enginepb.PendingOperation) {
+	if IsUnresolved(pending) {
+		t.addSentRequest(pending, false)
+	}
+}
+
+// abandonReply is called when the program cancels an operation whose answer is recorded, but unread.
+func (t *Transaction) abandonReply(id uint32) {
+	for _, sent := range t.SentRequests {
+		sent.HasReply = sent.HasReply && sent.Operation != id
+	}
+}
+
+// deriveSentRequests lists the ended requests of an imported transaction. Their endpoints are not stored.
+func (s *State) deriveSentRequests(t *Transaction) {
+	endpoints := s.catalog.GetConfiguration().GetEndpoints()
+	if len(endpoints) > 0 && !slices.ContainsFunc(endpoints, func(declared *enginepb.EndpointDeclaration) bool { return !declared.ReadOnly }) {
+		return
+	}
+	for _, cancelled := range t.CancelledFetches {
+		t.addSentRequest(cancelled, false)
+	}
+	for reader := wire.NewReader(t.Record); reader.Next(); {
+		choice := progress.DecodeChoice(&reader)
+		// Format version 2 has also recorded a 5xx status as a failure.
+		isUnprocessed := choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED && choice.Number/100 != 5
+		if choice.Kind == progress.OperationFetch && !isUnprocessed {
+			t.addSentRequest(&enginepb.PendingOperation{Id: choice.Operation, FetchId: choice.FetchId},
+				choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK)
+		}
+	}
+}
+
+// ListSentRequests returns a copy of each request with effects of t that may have been processed, including the
+// unresolved ones. They have their idempotency keys, and are in order of operation.
+func (s *State) ListSentRequests(t *Transaction) (requests []*programpb.SentRequest) {
+	addRequest := func(operation uint32, fetchID uint64, endpoint string, hasReply bool) {
+		requests = append(requests, &programpb.SentRequest{
+			Operation: operation, Endpoint: strings.Clone(endpoint), HasReply: hasReply,
+			IdempotencyKey: signing.NewIdempotencyKey(s.catalog.GetClusterID(), t.Id, operation, fetchID),
+		})
+	}
+	for _, sent := range t.SentRequests {
+		addRequest(sent.Operation, sent.FetchId, sent.Endpoint, sent.HasReply)
+	}
+	for _, pending := range t.Pending {
+		if IsUnresolved(pending) {
+			addRequest(pending.Id, GetKeyID(pending), pending.Endpoint, false)
+		}
+	}
+	slices.SortStableFunc(requests, func(a, b *programpb.SentRequest) int { return cmp.Compare(a.Operation, b.Operation) })
+	// A reply that exceeds the record's limit is both answered and abandoned.
+	return slices.CompactFunc(requests, func(a, b *programpb.SentRequest) bool { return a.Operation == b.Operation })
+}
+
+// encodeSideEffects returns Outcome.side_effects for t, which has aborted or committed.
+func (s *State) encodeSideEffects(t *Transaction) []byte {
+	if len(t.SentRequests)+len(t.Pending) == 0 && t.FollowUp == nil {
+		return nil
+	}
+	requests := s.ListSentRequests(t)
+	if t.Phase != phaseAborting {
+		requests = slices.DeleteFunc(requests, (*programpb.SentRequest).GetHasReply)
+	}
+	if len(requests) == 0 && t.FollowUp.GetId() == "" {
+		return nil
+	}
+	return wire.Encode(&programpb.Abort{SentRequests: requests, FollowUpId: t.FollowUp.GetId()})
+}

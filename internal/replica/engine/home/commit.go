@@ -1,0 +1,304 @@
+package home
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+// ReleaseTimeout is how long an abort waits for its participants before it is reported regardless.
+const ReleaseTimeout = 3 * time.Second
+
+// finishTransaction starts the two conditions of a commit, which proceed concurrently: the replicas replay the
+// record, and the other participants prepare.
+func (s *State) finishTransaction(t *Transaction, step *progress.Step) {
+	s.deleteCancellation(t)
+	for len(t.Pending) > 0 {
+		s.cancelOperation(t, t.Pending[0].Id)
+	}
+	t.Phase, t.Ending = phaseFinished, t.resetEnding()
+	t.Ending.Completion, t.Ending.Diagnostic, t.Ending.Result = step.Completion, string(step.Diagnostic), step.Result
+	s.report.Replays = append(s.report.Replays, t)
+	if len(step.ErrorCode) > 0 {
+		t.Ending.Failure = &enginepb.Failure{Code: string(step.ErrorCode), Message: string(step.ErrorMessage)}
+		return
+	}
+
+	if t.IsProtected() {
+		t.Ending.CancelledOperations = slices.Clone(step.CancelledOperations)
+	}
+	s.addFallbacks(t, step.Effects)
+	t.addParticipant(s.Group)
+	var ownerBuffer [8]int
+	owners := ownerBuffer[:0]
+	for i := range step.Effects {
+		owners = append(owners, step.Effects[i].GetOwner(s.ShardMap))
+		t.addParticipant(owners[i])
+	}
+	t.awaitParticipants()
+	for _, group := range t.Participants {
+		s.effectBuffer = s.effectBuffer[:0]
+		for i, owner := range owners {
+			if owner == int(group) {
+				s.effectBuffer = append(s.effectBuffer, step.Effects[i])
+			}
+		}
+		if effects := s.effectBuffer; int(group) == s.Group {
+			t.local.Effects = append(t.local.Effects, effects...)
+		} else {
+			prepare := s.exchange.NewMessage(exchange.KindPrepare, t.Number)
+			prepare.Effects = effects
+			s.exchange.SendMessage(int(group), prepare)
+		}
+	}
+	s.recordMessageOwners(t, step.Effects, owners)
+	var awaitsStartChecks bool
+	t.Ending.Sequence, awaitsStartChecks = s.participant.PrepareLocal(&t.local)
+	if !awaitsStartChecks {
+		t.removeAwaited(s.Group)
+	}
+}
+
+func (t *Transaction) awaitParticipants() {
+	t.Ending.Awaited = append(t.awaitedStorage[:0], t.Participants...)
+}
+
+func (s *State) RequestReplay(number uint64) {
+	if t := s.transactions.FindRecord(number); t != nil && t.NeedsDecision() {
+		s.report.Replays = append(s.report.Replays, t)
+	}
+}
+
+func (s *State) ApplyDecision(decision *enginepb.Decision) {
+	if decision.FetchOperation != nil {
+		s.applyFetchMismatch(decision)
+		return
+	}
+	t := s.expireOrModifyTransaction(decision.Transaction)
+	if t == nil || t.Phase != phaseFinished {
+		return
+	}
+	if decision.Mismatch != "" {
+		s.abortTransaction(t, abortcode.ReplayMismatch, decision.Mismatch)
+		return
+	}
+	t.Ending.Attesters = decision.Attesters
+	if failure := t.Ending.Failure; failure != nil {
+		message := failure.Message
+		if t.Ending.Diagnostic != "" {
+			message += ": " + t.Ending.Diagnostic
+		}
+		s.abortTransaction(t, failure.Code, message)
+		return
+	}
+	if t.Ending.HoldCause != nil {
+		s.failCommit(t, t.Ending.HoldCause)
+		return
+	}
+	s.commitIfReady(t)
+}
+
+func (s *State) HandlePrepared(source int, message *exchange.Message) {
+	t := s.expireOrModifyTransaction(message.Transaction)
+	if t == nil || t.IsHeld() {
+		return
+	}
+	if message.Failure != nil {
+		s.failCommit(t, message.Failure)
+		return
+	}
+	t.removeAwaited(source)
+	t.Ending.Timestamp = max(t.Ending.Timestamp, message.Timestamp)
+	s.commitIfReady(t)
+}
+
+func (t *Transaction) removeAwaited(group int) {
+	t.Ending.Awaited = slices.DeleteFunc(t.Ending.Awaited, func(awaited uint32) bool { return int(awaited) == group })
+}
+
+// commitIfReady is the only place where a transaction commits.
+//
+// The home group does not prepare. It decides and applies in one step, so it can still refuse here, and no read of its
+// keys can miss a decided commit. The timestamp is above its clock, and thus above that of every read that it has
+// completed, and is at least that of each prepare.
+func (s *State) commitIfReady(t *Transaction) {
+	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) {
+		return
+	}
+	if failure, mayChange := s.participant.CheckLocal(&t.local); failure != nil {
+		if !mayChange {
+			s.failCommit(t, failure)
+		}
+		return
+	}
+	if t.hasWithdrawnPositions() {
+		s.renewPositions(t)
+		return
+	}
+	s.stopWithdrawalTimer(t)
+	commit := s.exchange.NewMessage(exchange.KindCommit, t.Number)
+	commit.Timestamp = max(t.Ending.Timestamp, s.Root.Clock+1)
+	if len(t.Ending.MessageOwners) > 0 {
+		commit.StartTime = s.GetLatestTimerTime()
+	}
+	s.sendOutcome(t, commit)
+	s.participant.CommitLocal(&t.local, t.takeMarkSequence(), commit)
+	s.deleteAllDeadlines(t)
+	outcome := s.History.NewOutcome()
+	outcome.Timestamp, outcome.Result = commit.Timestamp, progress.FindResult(t.Ending.Completion)
+	outcome.SideEffects = s.encodeSideEffects(t)
+	s.recordOutcome(t, outcome)
+	if t.Ending.Attesters == 1<<platform.GroupSize-1 {
+		s.report.FullyAttestedCommitCount++
+	}
+}
+
+// abortTransaction decides the outcome at once. It is reported when the participants have released their holds, so
+// that a client that sees it can reserve the same funds.
+func (s *State) abortTransaction(t *Transaction, code, message string) {
+	for len(t.Pending) > 0 {
+		t.abandonRequest(t.Pending[0])
+		s.removePending(t, t.Pending[0])
+	}
+	s.deleteCancellation(t)
+	s.deleteAllDeadlines(t)
+	if t.IsHeld() {
+		s.catalog.GetDeployment(t.Deployment).HeldTransactionCount--
+		s.quarantined.Delete(t.Number)
+		if !strings.HasSuffix(t.Ending.Diagnostic, message) {
+			message += "; the transaction was held after " + t.Ending.Diagnostic
+		}
+	}
+	if t.Ending == nil {
+		t.Ending = t.resetEnding()
+	}
+	s.stopWithdrawalTimer(t)
+	t.Phase = phaseAborting
+	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
+	t.awaitParticipants()
+	t.Ending.ReleaseTimeoutTime = s.Root.Time + ReleaseTimeout.Microseconds()
+	s.timers.Insert(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
+	s.sendOutcome(t, s.exchange.NewMessage(exchange.KindAbort, t.Number))
+	if t.FollowUp != nil {
+		s.startFollowUp(t)
+	}
+	s.releaseAborted(t)
+}
+
+// releaseAborted is this group's part of an abort.
+func (s *State) releaseAborted(t *Transaction) {
+	hasBudget := s.takeOutcomeWork(t)
+	if !hasBudget {
+		return
+	}
+	s.participant.AbortLocal(&t.local, t.takeMarkSequence())
+	s.HandleAborted(s.Group, t.Number)
+}
+
+// sendOutcome sends a COMMIT or an ABORT to the other participants.
+func (s *State) sendOutcome(t *Transaction, message *exchange.Message) {
+	for _, group := range t.Participants {
+		if int(group) != s.Group {
+			s.exchange.SendMessage(int(group), message)
+		}
+	}
+}
+
+func (s *State) HandleAborted(source int, number uint64) {
+	if t := s.transactions.ModifyRecord(number); t != nil {
+		t.removeAwaited(source)
+		// releaseAborted has paid for the report if source is this group.
+		if len(t.Ending.Awaited) == 0 && (source == s.Group || s.takeOutcomeWork(t)) {
+			s.reportAbort(t)
+		}
+	}
+}
+
+func (s *State) reportAbort(t *Transaction) {
+	s.timers.Delete(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
+	outcome := s.History.NewOutcome()
+	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
+	outcome.ReleasePending, outcome.SideEffects = len(t.Ending.Awaited) > 0, s.encodeSideEffects(t)
+	s.recordOutcome(t, outcome)
+}
+
+// recordOutcome moves a transaction from memory to the history. It sets the ID of outcome.
+func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
+	audit := &s.audit
+	outcome.Id, outcome.StartDigest = t.Id, s.getStartDigest(t)
+	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime
+	audit.Completion, audit.Attesters, audit.Deployment = t.Ending.Completion, t.Ending.Attesters, nil
+	if deployment := s.catalog.GetDeployment(t.Deployment); deployment != nil {
+		audit.Deployment = deployment.Digest
+		deployment.LastOutcomeTime = s.Root.Time
+	}
+	s.History.AddOutcome(outcome, audit)
+	s.report.Ended = append(s.report.Ended, t.Number)
+	s.catalog.CountTransaction(t.Deployment, t.StartTime, -1)
+	s.transactions.DeleteRecord(t)
+	s.ended.addTransaction(t)
+}
+
+// ExpireRelease reports an abort whose participants have not answered within ReleaseTimeout.
+func (s *State) ExpireRelease(number uint64) {
+	t := s.transactions.ModifyRecord(number)
+	s.UsedWork += s.getAuditWork(t)
+	s.reportAbort(t)
+}
+
+// RepeatCommit is called when a credit that has waited for a barrier may fit into its counter.
+func (s *State) RepeatCommit(number uint64) {
+	if t := s.expireOrModifyTransaction(number); t != nil && t.Phase == phaseFinished {
+		s.commitIfReady(t)
+	}
+}
+
+// takeMarkSequence returns the result of PrepareLocal once, and otherwise zero.
+func (t *Transaction) takeMarkSequence() (sequence uint64) {
+	sequence, t.Ending.Sequence = t.Ending.Sequence, 0
+	return sequence
+}
+
+// getAuditWork returns the charge for moving t to the history.
+func (s *State) getAuditWork(t *Transaction) int {
+	return s.GetByteWork(len(t.Input) + len(t.Record) + len(t.Ending.Completion))
+}
+
+// takeOutcomeWork reports whether this entry can end the local participation of t. Otherwise ContinueOutcome follows.
+func (s *State) takeOutcomeWork(t *Transaction) bool {
+	hasBudget := s.TakeWork(max(0, len(t.local.Holds)+len(t.local.Effects)-core.FreeOutcomeWork) + s.getAuditWork(t))
+	if !hasBudget {
+		s.timers.Insert(timers.New(s.Root.Time, timers.Outcome, 0, t.Number))
+	}
+	return hasBudget
+}
+
+func (s *State) ContinueOutcome(number uint64) {
+	if t := s.transactions.ModifyRecord(number); t != nil && t.Phase == phaseAborting {
+		s.releaseAborted(t)
+	} else if s.expireTransaction(t) != nil {
+		s.commitIfReady(t)
+	}
+}
+
+// hashedBytesPerWork is the size of an input whose canonical form counts as one item of the work budget.
+const hashedBytesPerWork = 256
+
+// getStartDigest returns Outcome.start_digest. A transaction that began under format version 3 has none from the leader.
+func (s *State) getStartDigest(t *Transaction) uint64 {
+	if t.StartDigest != 0 {
+		return t.StartDigest
+	}
+	s.UsedWork += len(t.Input) / hashedBytesPerWork
+	return deduplication.HashStart(t.Program, t.Input)
+}

@@ -1,0 +1,96 @@
+package home
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+// ExportTransactions adds the open transactions, with their holds in this group.
+func (s *State) ExportTransactions(e *core.Exporter) {
+	tables.ScanSorted(&s.transactions, func(t *Transaction) { s.exportTransaction(e, t) })
+}
+
+func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
+	if !t.CanMigrate() || len(t.Ending.GetAwaited()) > 0 {
+		e.RecordError(fmt.Errorf("transaction %q has the phase %v, expected a settled one", t.Id, t.Phase))
+	}
+	row := &exportpb.Transaction{
+		Number: t.Number, Id: t.Id, Program: t.Program, Deployment: t.Deployment, Input: t.Input, Record: t.Record,
+		StartTime: t.StartTime, Deadline: t.GetDeadline(), DeadlineMonotonicTime: s.timers.GetMonotonicTime(timers.Deadline, 0, t.Number),
+		Holds: s.holds.ExportHolds(&t.local), Participants: slices.Clone(t.Participants), OperationCount: t.OperationCount,
+		StartDigest: t.StartDigest, UsesFetchIds: t.UsesFetchIds, HasDefaultDeadline: t.HasDefaultDeadline, IsRunnable: t.Runnable,
+		CancellationCount: t.CancellationCount, CancellationHash: t.CancellationHash, CancellationDisabled: t.CancellationDisabled,
+		RejectedOperations: t.RejectedOperations, TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
+		MigrationSequences: t.MigrationSequences,
+		ForbidsAbort:       t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
+		FollowUp: core.ExportStart(t.FollowUp), ParentAbort: t.ParentAbort, HasLocked: t.DeadlockCheck != nil,
+	}
+	if t.Cancellation.GetIsRequested() {
+		row.CancellationRequestTime = t.Cancellation.StartTime
+	}
+	if ending := t.Ending; t.IsHeld() {
+		row.IsHeldAfterPanic, row.PanicDiagnostic, row.MayHaveReadDamagedKey = true, ending.Diagnostic, ending.IsQuarantined
+		row.HoldCode, row.HoldMessage = ending.HoldCause.GetCode(), ending.HoldCause.GetMessage()
+		row.HasReturned, row.CancelledOperations = ending.HasReturned, ending.CancelledOperations
+	}
+	byteCount := len(t.Input) + len(t.Record) + core.ExportRowBytes*len(row.Holds)
+	for _, pending := range t.Pending {
+		if (pending.Kind == progress.OperationReserve || pending.Kind == progress.OperationRead) && !t.awaitsQuarantinedKey(pending) {
+			e.RecordError(fmt.Errorf("operation %d of transaction %q awaits an answer, expected a settled one", pending.Id, t.Id))
+		}
+		row.Pending, byteCount = append(row.Pending, exportPending(pending)), byteCount+len(pending.Body)
+	}
+	for _, cancelled := range t.CancelledFetches {
+		row.CancelledFetches = append(row.CancelledFetches, exportPending(cancelled))
+	}
+	for _, stopped := range t.StoppedTimers {
+		row.StoppedTimers = append(row.StoppedTimers, &exportpb.StoppedTimer{
+			Operation: stopped.Operation, TimeoutTime: stopped.TimeoutTime, TimeoutMonotonicTime: stopped.MonotonicTime,
+		})
+	}
+	for _, receipt := range t.UnconfirmedReceipts {
+		row.UnconfirmedReceipts = append(row.UnconfirmedReceipts, &exportpb.UnconfirmedReceipt{Operation: receipt.Operation, Owner: receipt.Owner})
+	}
+	for _, r := range t.QuarantinedRequests {
+		row.QuarantinedRequests = append(row.QuarantinedRequests, &exportpb.QuarantinedRequest{
+			Operation: r.Operation, Address: r.Address, Amount: r.Amount, IsExclusive: r.IsExclusive, Timeout: r.Timeout,
+		})
+	}
+	core.AddRow(e, &e.Batch.Transactions, row, byteCount)
+}
+
+func exportPending(pending *enginepb.PendingOperation) *exportpb.PendingOperation {
+	return &exportpb.PendingOperation{
+		Id: pending.Id, Kind: uint32(pending.Kind), Digest: pending.Digest, Groups: slices.Clone(pending.Groups),
+		TimeoutTime: pending.TimeoutTime, TimeoutMonotonicTime: pending.MonotonicTimeoutTime,
+		HasFixedTimeout: pending.HasFixedTimeout, IsSoleSleep: pending.IsSoleSleep,
+		Endpoint: pending.Endpoint, Body: pending.Body, FetchId: pending.FetchId, FetchTimeout: pending.FetchTimeout,
+		IsClaimed: pending.Claimed, Fetch: exportFetchState(pending.Fetch),
+	}
+}
+
+// exportFetchState returns nil for nil.
+func exportFetchState(state *enginepb.FetchState) *exportpb.FetchState {
+	if state == nil {
+		return nil
+	}
+	row := &exportpb.FetchState{
+		FirstSendTime: state.FirstSendTime, RetryTime: state.RetryTime, DecodesReply: state.DecodesReply,
+		MayBeProcessed: new(state.MayBeProcessed), IsReadOnly: state.IsReadOnly, HasFailed: state.HasFailed,
+		WasIdempotent: state.WasIdempotent, SendCallId: state.SendCallId, KeyHasDigest: state.KeyHasDigest,
+	}
+	if reply := state.UnverifiedReply; reply != nil {
+		row.UnverifiedReply = &exportpb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}
+	}
+	if hold := state.Hold; hold != nil {
+		row.Hold = &exportpb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}
+	}
+	return row
+}

@@ -1,0 +1,160 @@
+package home
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+func (s *State) PrefetchImport(rows []*exportpb.Transaction) {
+	for _, row := range rows {
+		s.Prefetches.Add(s.transactions.Cells.GetKeyRegion(row.Number))
+		s.Prefetches.Add(s.transactionNumbers.GetRegion(hashID(row.Id)))
+		for _, holdRow := range tables.GetFirstElements(row.Holds) {
+			requested := holds.ImportRequest(holdRow)
+			s.participant.AddRequestPrefetch(&requested, s.DecodeCases(&requested))
+		}
+	}
+	s.PrefetchRecords()
+}
+
+func (s *State) ImportTransaction(row *exportpb.Transaction, formatVersion uint32) {
+	if s.catalog.GetDeployment(row.Deployment) == nil {
+		s.FailAssertion("transaction %q has the unknown deployment %d", row.Id, row.Deployment)
+	}
+	t := s.createTransaction(row.Number)
+	t.Id, t.Program, t.Deployment, t.Input, t.Record = row.Id, row.Program, row.Deployment, row.Input, row.Record
+	t.StartTime, t.Duration, t.HasDefaultDeadline = row.StartTime, row.Deadline-row.StartTime, row.HasDefaultDeadline
+	t.StartDigest, t.UsesFetchIds, t.Runnable = row.StartDigest, row.UsesFetchIds, row.IsRunnable
+	t.OperationCount, t.Participants, t.RejectedOperations = row.OperationCount, row.Participants, row.RejectedOperations
+	t.CancellationCount, t.CancellationHash = row.CancellationCount, row.CancellationHash
+	t.CancellationDisabled, t.TopicCursors, t.RecentRejections = row.CancellationDisabled, row.TopicCursors, row.RecentRejections
+	t.MigrationSequences = row.MigrationSequences
+	s.catalog.CountTransaction(t.Deployment, t.StartTime, 1)
+	if row.IsHeldAfterPanic || row.MayHaveReadDamagedKey {
+		s.importHeldState(t, row)
+	}
+	s.importAbortState(t, row)
+	for _, r := range row.QuarantinedRequests {
+		s.addQuarantinedRequest(t, &enginepb.QuarantinedRequest{Operation: r.Operation, Address: r.Address, Amount: r.Amount, IsExclusive: r.IsExclusive, Timeout: r.Timeout})
+	}
+	for _, pending := range row.Pending {
+		s.importPending(t, pending)
+	}
+	for _, cancelled := range row.CancelledFetches {
+		t.CancelledFetches = append(t.CancelledFetches, &enginepb.PendingOperation{Id: cancelled.Id, FetchId: cancelled.FetchId})
+	}
+	if formatVersion < firstVersionWithSentRequests {
+		s.deriveSentRequests(t)
+	}
+	for timer := range t.visitTimers {
+		s.timers.Insert(timer)
+	}
+	s.timers.ImportMonotonicTimer(row.DeadlineMonotonicTime, timers.Deadline, 0, t.Number)
+	s.importWaits(t, row)
+	s.importRestoreHolds(t, row)
+	s.indexTransaction(t)
+	s.participant.IndexHolds(&t.local)
+	s.transactions.EvictRecord(t)
+}
+
+func (s *State) importHeldState(t *Transaction, row *exportpb.Transaction) {
+	s.catalog.GetDeployment(t.Deployment).HeldTransactionCount++
+	t.Phase = phaseHeld
+	t.Ending = &enginepb.Ending{Diagnostic: row.PanicDiagnostic, HasReturned: row.HasReturned, CancelledOperations: row.CancelledOperations}
+	if row.HoldCode != "" {
+		t.Ending.HoldCause = &enginepb.Failure{Code: row.HoldCode, Message: row.HoldMessage}
+	}
+	if row.MayHaveReadDamagedKey {
+		t.Ending.IsQuarantined, t.Ending.Diagnostic = true, quarantineDiagnostic
+		s.quarantined.Insert(t.Number)
+	}
+}
+
+func (s *State) importAbortState(t *Transaction, row *exportpb.Transaction) {
+	t.ForbidsAbort, t.SentRequests, t.MissedDeadline, t.ParentAbort = row.ForbidsAbort, row.SentRequests, row.MissedDeadline, row.ParentAbort
+	if row.FollowUp != nil {
+		t.FollowUp = core.ImportStart(row.FollowUp)
+	}
+	if row.MissedDeadline != 0 {
+		s.Root.OverdueTransactionCount++
+		s.timers.Insert(timers.New(0, timers.ImportedCancellation, 0, t.Number))
+	}
+	if row.CancellationRequestTime != 0 {
+		s.timers.Insert(timers.New(0, timers.ImportedCancellation, 1, t.Number))
+	}
+}
+
+func (s *State) RepeatCancellation(number uint64, isRequested bool) {
+	if t := s.transactions.FindRecord(number); t != nil && isRequested {
+		s.requestCancellation(t.Id)
+	} else if t != nil {
+		s.scheduleReview(t)
+	}
+}
+
+func (s *State) importPending(t *Transaction, row *exportpb.PendingOperation) {
+	pending := t.addPending(&progress.Operation{Request: progress.Request{ID: row.Id, Kind: programpb.OperationKind(row.Kind)}, Digest: row.Digest})
+	pending.Groups, pending.TimeoutTime, pending.MonotonicTimeoutTime = row.Groups, row.TimeoutTime, row.TimeoutMonotonicTime
+	pending.HasFixedTimeout, pending.IsSoleSleep = row.HasFixedTimeout, row.IsSoleSleep
+	if len(row.Groups) == 0 && row.TimeoutTime != 0 {
+		s.timers.ImportMonotonicTimer(row.TimeoutMonotonicTime, getTimerKind(pending), row.Id, t.Number)
+	}
+	if IsFetch(pending) {
+		s.importFetch(pending, row)
+	}
+}
+
+// importWaits follows the pending operations of t and their timers.
+func (s *State) importWaits(t *Transaction, row *exportpb.Transaction) {
+	for _, stopped := range row.StoppedTimers {
+		t.StoppedTimers = append(t.StoppedTimers, &enginepb.StoppedTimer{
+			Operation: stopped.Operation, TimeoutTime: stopped.TimeoutTime, MonotonicTime: stopped.TimeoutMonotonicTime,
+		})
+	}
+	for _, receipt := range row.UnconfirmedReceipts {
+		t.UnconfirmedReceipts = append(t.UnconfirmedReceipts, &enginepb.UnconfirmedReceipt{Operation: receipt.Operation, Owner: receipt.Owner})
+	}
+	s.participant.ImportHolds(&t.local, row.Holds)
+	s.updateRemoteWaits(t)
+	if row.HasLocked {
+		t.DeadlockCheck = &enginepb.DeadlockCheck{}
+		s.scheduleDeadlockProbe(t, FirstProbeInterval)
+	}
+}
+
+// importFetch treats a claim like one of a leader that has crashed.
+func (s *State) importFetch(pending *enginepb.PendingOperation, row *exportpb.PendingOperation) {
+	pending.Endpoint, pending.Body, pending.FetchId, pending.FetchTimeout = row.Endpoint, row.Body, row.FetchId, row.FetchTimeout
+	declared := s.catalog.FindEndpoint(row.Endpoint)
+	state := &enginepb.FetchState{IsReadOnly: declared.GetReadOnly(), WasIdempotent: declared.GetIdempotent()}
+	pending.Fetch = state
+	if fetch := row.Fetch; fetch != nil {
+		state.FirstSendTime, state.RetryTime, state.DecodesReply = fetch.FirstSendTime, fetch.RetryTime, fetch.DecodesReply
+	} else if row.IsClaimed || declared == nil || declared.Idempotent {
+		state.FirstSendTime = s.getSendTime() // Format version 2 has no trace of attempts to an idempotent endpoint.
+	}
+	if reply := row.Fetch.GetUnverifiedReply(); reply != nil {
+		state.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}
+	}
+	if fetch := row.Fetch; fetch != nil && fetch.MayBeProcessed != nil {
+		pending.Claimed, state.MayBeProcessed, state.HasFailed = row.IsClaimed, *fetch.MayBeProcessed, fetch.HasFailed
+		state.IsReadOnly, state.WasIdempotent, state.SendCallId = fetch.IsReadOnly, fetch.WasIdempotent, fetch.SendCallId
+		state.KeyHasDigest = fetch.KeyHasDigest
+		if hold := fetch.Hold; hold != nil {
+			state.Hold = &enginepb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}
+		}
+		return
+	}
+	if state.IsReadOnly {
+		state.FirstSendTime = 0
+		return
+	}
+	pending.Claimed = row.IsClaimed && state.UnverifiedReply == nil
+	state.MayBeProcessed = !pending.Claimed && state.FirstSendTime != 0
+}

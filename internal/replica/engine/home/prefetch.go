@@ -1,0 +1,153 @@
+package home
+
+import (
+	"iter"
+	"unsafe"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// transactionPrefixBytes covers the fields that tell what else a command needs.
+const transactionPrefixBytes = unsafe.Offsetof(Transaction{}.Transaction) +
+	unsafe.Offsetof(enginepb.Transaction{}.Pending)
+
+// runningTransactionBytes covers the fields that a transaction needs until its program ends.
+const runningTransactionBytes = unsafe.Offsetof(Transaction{}.local) + holds.RunningParticipationBytes
+
+// AddDirectoryPrefetch queues the small arrays that commands read at random.
+func (s *State) AddDirectoryPrefetch() {
+	s.Prefetches.Add(s.transactions.Cells.GetDirectoryRegion())
+	s.Prefetches.Add(s.transactionNumbers.GetDirectoryRegion())
+	s.Prefetches.Add(memory.GetRegion(&s.steps))
+}
+
+// AddPrefetch announces a use of the transaction with the given number.
+func (s *State) AddPrefetch(number uint64) { s.transactions.AddPrefetch(&s.Prefetches, number) }
+
+// PrefetchIDs prepares for FindTransactionNumber.
+func (s *State) PrefetchIDs(ids []string) {
+	for _, id := range ids {
+		s.Prefetches.Add(s.transactionNumbers.GetRegion(hashID(id)))
+	}
+	s.Prefetches.Flush()
+}
+
+func (s *State) PrefetchFetchReplies(replies []*enginepb.FetchReply) {
+	for _, reply := range replies {
+		s.transactions.AddPrefetch(&s.Prefetches, reply.Transaction)
+	}
+	s.PrefetchRecords()
+}
+
+func (s *State) PrefetchDecisions(decisions []*enginepb.Decision) {
+	for _, decision := range decisions {
+		s.transactions.AddPrefetch(&s.Prefetches, decision.Transaction)
+	}
+	s.PrefetchRecords()
+}
+
+func (s *State) addStepPrefetch(step *progress.Step) {
+	for i := range tables.GetFirstElements(step.Operations) {
+		s.participant.AddRequestPrefetch(&step.Operations[i].Request, step.Operations[i].DecodedCases)
+	}
+	s.holds.AddEffectPrefetch(step.Effects)
+}
+
+// PrefetchHeaders queues the first link of each announced transaction, and returns how many are not decoded.
+func (s *State) PrefetchHeaders() (storedCount int) {
+	return s.transactions.FindPrefetched(&s.Prefetches, transactionPrefixBytes)
+}
+
+// PrefetchBodies follows PrefetchHeaders and a flush.
+func (s *State) PrefetchBodies() {
+	s.transactions.PrefetchCells()
+	s.PrefetchStream.Reset()
+	for _, t := range s.transactions.Prefetched {
+		_, rest := memory.GetRegion(t).Split(transactionPrefixBytes)
+		if t.Phase == phaseFinished {
+			s.Prefetches.Add(rest)
+		} else {
+			running, _ := rest.Split(runningTransactionBytes - transactionPrefixBytes)
+			s.PrefetchStream.Add(running)
+		}
+		s.PrefetchStream.Add(memory.GetSliceRegion(t.Record))
+		s.PrefetchStream.Add(memory.GetStringRegion(t.Id))
+		s.PrefetchStream.Add(memory.GetSliceRegion(t.Input))
+	}
+}
+
+// PrefetchOutcomes follows PrefetchBodies and a flush. The next command of a finished transaction is usually its commit.
+func (s *State) PrefetchOutcomes() {
+	for _, t := range s.transactions.Prefetched {
+		if t.Phase == phaseFinished {
+			s.Prefetches.Add(memory.GetSliceRegion(t.Ending.Completion))
+		}
+	}
+	s.Prefetches.Flush()
+	for _, t := range s.transactions.Prefetched {
+		if t.Phase == phaseFinished {
+			s.holds.AddOutcomePrefetch(&t.local)
+		}
+	}
+}
+
+// PrefetchFreeRecords adds the memory of recordCount transactions to the stream, and starts that ahead of the commands.
+func (s *State) PrefetchFreeRecords(recordCount int) {
+	s.transactions.AddFreePrefetch(&s.PrefetchStream, recordCount, runningTransactionBytes)
+	s.PrefetchStream.Advance()
+	s.PrefetchStream.Advance()
+}
+
+func (t *Transaction) prefetchContent(queue *memory.PrefetchQueue) {
+	queue.Add(memory.GetSliceRegion(t.Record))
+	queue.Add(memory.GetStringRegion(t.Id))
+	queue.Add(memory.GetSliceRegion(t.Input))
+	if t.Ending != nil {
+		queue.Add(memory.GetSliceRegion(t.Ending.Completion))
+	}
+}
+
+// prefetchSummary loads the fields that the users of a Result read.
+func (t *Transaction) prefetchSummary(queue *memory.PrefetchQueue) {
+	queue.Add(memory.GetRegion(&t.RecordHeader))
+	queue.Add(memory.GetRegion(&t.Transaction))
+	queue.Add(memory.GetRegion(&t.endingStorage.Completion))
+}
+
+// VisitTransactions is slices.All for a list of a Result. It prefetches the transactions.
+func VisitTransactions(transactions []*Transaction) iter.Seq2[int, *Transaction] {
+	return visitPrefetched(transactions, (*Transaction).prefetchSummary, (*Transaction).prefetchContent)
+}
+
+// VisitFetches is like VisitTransactions.
+func VisitFetches(fetches []Fetch) iter.Seq2[int, Fetch] {
+	return visitPrefetched(fetches, func(f Fetch, queue *memory.PrefetchQueue) {
+		f.Transaction.prefetchSummary(queue)
+		queue.Add(memory.GetRegion(f.Operation))
+	}, func(f Fetch, queue *memory.PrefetchQueue) {
+		f.Transaction.prefetchContent(queue)
+		queue.Add(memory.GetSliceRegion(f.Operation.Body))
+	})
+}
+
+// visitPrefetched passes each batch of elements to every one of prefetches before it yields them.
+func visitPrefetched[T any](elements []T, prefetches ...func(T, *memory.PrefetchQueue)) iter.Seq2[int, T] {
+	return func(yield func(int, T) bool) {
+		var queue memory.PrefetchQueue
+		for index, element := range elements {
+			for i := 0; i < len(prefetches) && index%tables.PrefetchBatchSize == 0; i++ {
+				for _, next := range elements[index:min(len(elements), index+tables.PrefetchBatchSize)] {
+					prefetches[i](next, &queue)
+				}
+				queue.Flush()
+			}
+			if !yield(index, element) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package home
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+const (
+	QuarantineRetryInterval = time.Second
+
+	quarantineDiagnostic = "a read of a value that an earlier release may have damaged; see 'reprise quarantine --help'"
+)
+
+func (t *Transaction) isQuarantined() bool { return t.Ending.GetIsQuarantined() }
+
+func (s *State) HandleQuarantined(message *exchange.Message) {
+	requested := message.Request
+	if t, pending := s.expireOrModifyPending(message.Transaction, requested.ID); pending != nil {
+		s.addQuarantinedRequest(t, &enginepb.QuarantinedRequest{
+			Operation: requested.ID, Address: bytes.Clone(requested.Address), Amount: requested.Amount,
+			IsExclusive: requested.Exclusive, Timeout: message.Timeout,
+		})
+		s.scheduleReview(t)
+	}
+}
+
+func (s *State) addQuarantinedRequest(t *Transaction, returned *enginepb.QuarantinedRequest) {
+	index, _ := t.searchQuarantinedRequests(returned.Operation)
+	t.QuarantinedRequests = slices.Insert(t.QuarantinedRequests, index, returned)
+	s.timers.Insert(timers.New(s.Root.Time+QuarantineRetryInterval.Microseconds(), timers.QuarantinedRequest, returned.Operation, t.Number))
+}
+
+func (t *Transaction) searchQuarantinedRequests(operationID uint32) (index int, exists bool) {
+	return slices.BinarySearchFunc(t.QuarantinedRequests, operationID,
+		func(returned *enginepb.QuarantinedRequest, id uint32) int { return cmp.Compare(returned.Operation, id) })
+}
+
+func (t *Transaction) awaitsQuarantinedKey(pending *enginepb.PendingOperation) bool {
+	_, exists := t.searchQuarantinedRequests(pending.Id)
+	return exists
+}
+
+func (s *State) RepeatQuarantinedRequest(number uint64, operationID uint32) {
+	t, pending := s.expireOrModifyPending(number, operationID)
+	if t == nil {
+		return
+	}
+	index, _ := t.searchQuarantinedRequests(operationID)
+	returned := t.QuarantinedRequests[index]
+	t.QuarantinedRequests = slices.Delete(t.QuarantinedRequests, index, index+1)
+	if pending == nil {
+		return
+	}
+	if returned.Timeout != 0 {
+		timeout := s.NewDueTime(returned.Timeout)
+		pending.TimeoutTime, pending.MonotonicTimeoutTime = timeout.Time, timeout.MonotonicTime
+	}
+	pending.Groups = pending.Groups[:0]
+	s.sendRequest(t, pending, s.GetOwner(returned.Address), &progress.Request{
+		ID: operationID, Kind: pending.Kind, Address: returned.Address, Amount: returned.Amount, Exclusive: returned.IsExclusive,
+	}, nil)
+	s.scheduleDeadlockProbe(t, FirstProbeInterval)
+}
+
+// GetQuarantinedTransactionCount returns the number of quarantined transactions.
+func (s *State) GetQuarantinedTransactionCount() int { return s.quarantined.GetCount() }
+
+// IsTransactionQuarantined reports whether the transaction with the given id waits for an operator's release.
+func (s *State) IsTransactionQuarantined(id string) bool {
+	number, isOpen := s.FindTransactionNumber(id)
+	return isOpen && s.quarantined.Contains(number)
+}
+
+// ReleaseQuarantinedTransaction lets the quarantined transaction with the given id run on.
+func (s *State) ReleaseQuarantinedTransaction(id string) {
+	t := s.expireOrModifyByID(id)
+	s.quarantined.Delete(t.Number)
+	s.resumeHeldTransaction(t)
+	s.scheduleReview(t)
+	if t.IsRunnable() {
+		s.reportRunnable(t)
+	}
+}
+
+// SeekQuarantinedTransaction returns a copy of the ID with the least number from minNumber on, or math.MaxUint64.
+func (s *State) SeekQuarantinedTransaction(minNumber uint64) (id string, number uint64) {
+	number, exists := s.quarantined.Seek(minNumber)
+	if !exists {
+		return "", math.MaxUint64
+	}
+	return strings.Clone(s.getTransactionID(number)), number
+}

@@ -1,0 +1,206 @@
+package home
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+)
+
+// A program rejects a message that is not valid for its deployment. The owner then makes the message available
+// again, but keeps the hold, so that the transaction is not granted it in a loop.
+//
+// A message is in the record only provisionally until the next step. If that rejects it, it leaves the record, and the
+// same operation waits again: a replay of the shorter record is exactly the step without the rejection. Only if another
+// choice has followed does the message stay, with a marker, because the later operations have other IDs without it.
+//
+// Each new attempt of an operation has its own request ID, so no late answer to an earlier attempt matches it. Pending
+// operations, holds and messages between groups have request IDs. Records and steps have operation IDs.
+
+// maxRecentRejections bounds Transaction.recent_rejections.
+const maxRecentRejections = 16
+
+// maxUncheckedRecordBytes limits a record until the next step has told which of its messages are rejected.
+const maxUncheckedRecordBytes = 2 * limits.MaxRecordBytes
+
+// mayDeferRecordLimit reports whether choice, of byteCount bytes, may take the record of t beyond MaxRecordBytes until
+// the next step. That step may reject it, or a message that was recorded since the last one.
+func (s *State) mayDeferRecordLimit(t *Transaction, choice *programpb.Choice, byteCount int) bool {
+	isMessage := choice.Kind == progress.OperationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK
+	return (isMessage || t.Runnable) && len(t.Record)+byteCount <= maxUncheckedRecordBytes
+}
+
+// rejectMessages handles the rejections of step, and gives step request IDs. It aborts t if the record exceeds
+// MaxRecordBytes without the rejected payloads.
+func (s *State) rejectMessages(t *Transaction, step *progress.Step) {
+	var markers []byte
+	if len(step.Rejections)+len(t.RejectedOperations) > 0 {
+		rejections := make([]*programpb.Rejection, len(step.Rejections))
+		for i, encoded := range step.Rejections {
+			rejections[i] = &programpb.Rejection{}
+			if rejections[i].UnmarshalVT(encoded) != nil {
+				s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a rejection that does not decode")
+				return
+			}
+		}
+		requestIDs := t.listRequestIDs()
+		requestIDs.translateStep(step)
+		s.sendRejections(t, rejections, requestIDs)
+		for _, rejection := range t.retractMessages(step, rejections) {
+			markers = progress.AppendChoice(markers, &programpb.Choice{Rejection: rejection})
+		}
+		t.applyTopicCursors(step)
+	}
+	if len(markers) > 0 || len(t.Record) > limits.MaxRecordBytes {
+		s.extendRecord(t, markers)
+	}
+}
+
+// requestIDMap has the present request ID of each operation with a rejection.
+type requestIDMap map[uint32]uint32
+
+func (t *Transaction) listRequestIDs() requestIDMap {
+	ids := requestIDMap{}
+	for _, rejectedID := range t.RejectedOperations {
+		ids[progress.GetOperationID(rejectedID)] = rejectedID + progress.AttemptStride
+	}
+	return ids
+}
+
+func (m requestIDMap) getRequestID(operationID uint32) uint32 {
+	return max(m[operationID], operationID)
+}
+
+// translateStep replaces the IDs of earlier operations in step.
+func (m requestIDMap) translateStep(step *progress.Step) {
+	for i, id := range step.CancelledOperations {
+		step.CancelledOperations[i] = m.getRequestID(id)
+	}
+	for i := range step.Operations {
+		if issued := &step.Operations[i]; issued.ContinuedOperation != 0 {
+			issued.ContinuedOperation = m.getRequestID(issued.ContinuedOperation-1) + 1
+		}
+	}
+}
+
+func (s *State) sendRejections(t *Transaction, rejections []*programpb.Rejection, requestIDs requestIDMap) {
+	for _, rejection := range rejections {
+		id := requestIDs.getRequestID(rejection.Operation)
+		if id != rejection.Operation {
+			t.RejectedOperations = slices.DeleteFunc(t.RejectedOperations, func(earlier uint32) bool { return earlier == id-progress.AttemptStride })
+		}
+		t.RejectedOperations = append(t.RejectedOperations, id)
+		s.sendReject(t, id)
+	}
+}
+
+func (s *State) sendReject(t *Transaction, requestID uint32) {
+	for _, group := range t.Participants {
+		if int(group) == s.Group {
+			s.participant.HandleReject(&t.local, requestID)
+		} else {
+			s.exchange.SendOperationMessage(int(group), exchange.KindReject, t.Number, requestID)
+		}
+	}
+}
+
+// retractMessages removes the rejected messages that end the record, and turns the operations that continue their
+// waits into new attempts. It returns the other rejections.
+func (t *Transaction) retractMessages(step *progress.Step, rejections []*programpb.Rejection) []*programpb.Rejection {
+	var offsets []int
+	for reader := wire.NewReader(t.Record); len(rejections) > 0 && reader.Next(); {
+		offsets = append(offsets, reader.Start)
+	}
+	for i := len(step.Operations) - 1; i >= 0 && len(rejections) > 0 && len(offsets) > 0; i-- {
+		issued, rejection, offset := &step.Operations[i], rejections[len(rejections)-1], offsets[len(offsets)-1]
+		var last programpb.Record
+		tables.DecodeMessage(t.Record[offset:], &last)
+		choice, rejectedID := last.Choices[0], issued.ContinuedOperation-1
+		if choice.Kind != progress.OperationSelect || choice.Operation != rejection.Operation ||
+			progress.GetOperationID(rejectedID) != rejection.Operation || rejectedID >= progress.AllRejections-progress.AttemptStride {
+			break
+		}
+		issued.ID, issued.Digest = rejectedID+progress.AttemptStride, choice.Digest
+		t.advanceTopicCursor(issued, choice)
+		t.RecentRejections = append(t.RecentRejections[max(len(t.RecentRejections)-maxRecentRejections+1, 0):], &programpb.Choice{
+			Rejection: rejection, MessageId: strings.Clone(choice.MessageId), Sender: strings.Clone(choice.Sender),
+		})
+		// The next choice must not overwrite bytes that a task may still refer to.
+		t.Record, t.recordBuffer = t.Record[:offset:offset], nil
+		rejections, offsets = rejections[:len(rejections)-1], offsets[:len(offsets)-1]
+	}
+	return rejections
+}
+
+func (t *Transaction) findTopicCursor(address []byte) *programpb.SelectCase {
+	for _, cursor := range t.TopicCursors {
+		if bytes.Equal(cursor.Address, address) {
+			return cursor
+		}
+	}
+	return nil
+}
+
+// advanceTopicCursor makes t skip the publication of choice, which its program no longer knows.
+func (t *Transaction) advanceTopicCursor(issued *progress.Operation, choice *programpb.Choice) {
+	for _, c := range issued.DecodedCases {
+		if c.Index != choice.CaseIndex || !progress.IsTopic(c.Address) {
+			continue
+		}
+		if t.findTopicCursor(c.Address) == nil {
+			t.TopicCursors = append(t.TopicCursors, &programpb.SelectCase{Address: bytes.Clone(c.Address)})
+		}
+		cursor := t.findTopicCursor(c.Address)
+		cursor.AfterSequence = max(cursor.AfterSequence, choice.Number)
+	}
+}
+
+func (t *Transaction) applyTopicCursors(step *progress.Step) {
+	for i := 0; i < len(step.Operations) && len(t.TopicCursors) > 0; i++ {
+		issued, decoded := &step.Operations[i], &programpb.Operation{}
+		tables.DecodeMessage(issued.Cases, decoded)
+		for _, c := range decoded.Cases {
+			c.AfterSequence = max(c.AfterSequence, t.findTopicCursor(c.Address).GetAfterSequence())
+		}
+		if len(decoded.Cases) > 0 {
+			issued.Cases = wire.Encode(decoded)
+			issued.DecodedCases = issued.AppendCases(nil)
+		}
+	}
+}
+
+// releaseRejections lets a transaction that changes its deployment receive the channel messages that it has rejected.
+func (s *State) releaseRejections(t *Transaction) {
+	if len(t.RejectedOperations) > 0 {
+		s.sendReject(t, progress.AllRejections)
+	}
+}
+
+// compactRecord appends encoded to a record that has no room for it, by dropping the payloads and attributes of the
+// rejected messages. No execution reads those once they have a marker. It reports whether the result is within the
+// limit, and otherwise changes nothing.
+func (s *State) compactRecord(t *Transaction, encoded []byte) bool {
+	var record programpb.Record
+	tables.DecodeMessage(slices.Concat(t.Record, encoded), &record)
+	isRejected := map[uint32]bool{}
+	// A marker follows the choice that it concerns.
+	for _, choice := range slices.Backward(record.Choices) {
+		if choice.Rejection != nil {
+			isRejected[choice.Rejection.Operation] = true
+		} else if choice.Kind == progress.OperationSelect && isRejected[choice.Operation] {
+			choice.Value, choice.Attributes = nil, nil
+		}
+	}
+	if record.SizeVT() > limits.MaxRecordBytes {
+		return false
+	}
+	t.Record, t.recordBuffer = slices.Clip(wire.Encode(&record)), nil
+	return true
+}

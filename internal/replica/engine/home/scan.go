@@ -1,0 +1,158 @@
+package home
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// ScanCursor is the position of a scan over the undecided transactions, in order of deadline. It is valid on
+// every replica of the group. The scan omits transactions that start after it began. It visits each other one
+// once, at the deadline that it had then.
+type ScanCursor struct {
+	// Next is the first deadline that the scan has not visited.
+	Next memory.Item
+	// LastTime and LastNumber bound the deadlines and numbers of the transactions that were open when the scan began.
+	LastTime, LastNumber uint64
+}
+
+// BeginScan returns the cursor of a new scan.
+func (s *State) BeginScan() ScanCursor {
+	return ScanCursor{LastTime: s.timers.GetLastDeadline(), LastNumber: s.Root.Sequence}
+}
+
+// ContinueScan advances cursor over at most timerLimit deadlines, and calls visit for each transaction until it
+// returns false. It reports whether the scan is complete.
+func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
+	for range timerLimit {
+		timer, exists := s.seekScanPosition(cursor)
+		if !exists {
+			return true
+		}
+		cursor.Next = getSuccessor(timer)
+		if s.isScanned(cursor, timer) && !visit(s.FindTransaction(timer.Value)) {
+			break
+		}
+	}
+	return false
+}
+
+// extensionIndex lets a scan visit each transaction at the deadline that it had when the scan began. It is derived from
+// Transaction.deadline_extensions. Apply does not read it.
+type extensionIndex struct {
+	// previousDeadlines holds (previous deadline, number).
+	previousDeadlines memory.Timeline
+	byTransaction     tables.Set[extensionRow]
+}
+
+type extensionRow struct{ number, sequence, previousDeadline uint64 }
+
+func (x *extensionIndex) addExtension(number uint64, extension *enginepb.DeadlineExtension) {
+	x.previousDeadlines.Insert(memory.Event{Time: uint64(extension.PreviousDeadline), Subject: number})
+	x.byTransaction.Insert(extensionRow{number: number, sequence: extension.Sequence, previousDeadline: uint64(extension.PreviousDeadline)})
+}
+
+func (x *extensionIndex) removeExtensions(t *Transaction) {
+	for _, extension := range t.DeadlineExtensions {
+		x.previousDeadlines.Delete(memory.Event{Time: uint64(extension.PreviousDeadline), Subject: t.Number})
+		x.byTransaction.Delete(extensionRow{number: t.Number, sequence: extension.Sequence, previousDeadline: uint64(extension.PreviousDeadline)})
+	}
+	t.DeadlineExtensions = nil
+}
+
+// seekScanPosition returns the next present or previous deadline of the scan, as a timer.
+func (s *State) seekScanPosition(cursor *ScanCursor) (timer memory.Item, exists bool) {
+	timer, exists = seekTimeline(s.timers.SeekDeadline, cursor.Next)
+	previous, hasPrevious := seekTimeline(s.extensions.previousDeadlines.Seek, cursor.Next)
+	if hasPrevious && (!exists || previous.Key < timer.Key || previous.Key == timer.Key && previous.Value < timer.Value) {
+		timer, exists = previous, true
+	}
+	return timer, exists && timer.Key <= cursor.LastTime
+}
+
+// isScanned reports whether a result of seekScanPosition was the deadline of its transaction when the scan began.
+func (s *State) isScanned(cursor *ScanCursor, timer memory.Item) bool {
+	if timer.Value > cursor.LastNumber {
+		return false
+	}
+	extensions := &s.extensions
+	if extension, exists := extensions.byTransaction.SeekKey(timer.Value, cursor.LastNumber+1); exists {
+		return timer.Key == extension.previousDeadline
+	}
+	previous, hasPrevious := seekTimeline(extensions.previousDeadlines.Seek, timer)
+	return !hasPrevious || previous != timer
+}
+
+// seekTimeline calls the Seek method of a memory.Timeline for the position of a ScanCursor.
+func seekTimeline(seek func(memory.Event) (memory.Event, bool), pivot memory.Item) (position memory.Item, exists bool) {
+	first := memory.Event{Time: pivot.Key, Subject: pivot.Value}
+	if pivot.Rank > 0 {
+		first = memory.Event{Time: pivot.Key + 1}
+	}
+	event, exists := seek(first)
+	return memory.Item{Key: event.Time, Value: event.Subject}, exists
+}
+
+// CopyTransaction returns a copy of an open transaction, or nil.
+func (s *State) CopyTransaction(number uint64) *enginepb.Transaction {
+	t := s.transactions.PeekRecord(number, &Transaction{})
+	if t == nil {
+		return nil
+	}
+	copied := &enginepb.Transaction{}
+	tables.DecodeMessage(wire.Encode(t), copied)
+	return copied
+}
+
+// ScannedTransaction is an encoded enginepb.Transaction, with the value of ScanCursor.Next that leads to it.
+type ScannedTransaction struct {
+	Timer   memory.Item
+	Encoded []byte
+}
+
+// CopyScannedTransactions is like ContinueScan, but leaves the decoding to the caller. It also stops once it has
+// copied byteLimit bytes.
+func (s *State) CopyScannedTransactions(
+	cursor *ScanCursor, timerLimit, byteLimit int,
+) (scanned []ScannedTransaction, isComplete bool) {
+	for ; ; timerLimit-- {
+		timer, exists := s.seekScanPosition(cursor)
+		isComplete = !exists
+		if isComplete || timerLimit <= 0 {
+			break
+		}
+		cursor.Next = getSuccessor(timer)
+		if s.isScanned(cursor, timer) {
+			scanned = append(scanned, ScannedTransaction{Timer: timer})
+		}
+	}
+	var buffer []byte
+	storage := &Transaction{}
+	for i := range scanned {
+		if len(buffer) >= byteLimit {
+			cursor.Next = scanned[i].Timer
+			return scanned[:i], false
+		}
+		if i%tables.PrefetchBatchSize == 0 {
+			for _, next := range scanned[i:min(i+tables.PrefetchBatchSize, len(scanned))] {
+				s.transactions.AddPrefetch(&s.Prefetches, next.Timer.Value)
+			}
+			s.PrefetchRecords()
+		}
+		if i == 1 {
+			buffer = slices.Grow(buffer, min(byteLimit, len(buffer)*len(scanned)*9/8))
+		}
+		start := len(buffer)
+		buffer = wire.Append(buffer, s.transactions.PeekRecord(scanned[i].Timer.Value, storage))
+		scanned[i].Encoded = buffer[start:]
+	}
+	return scanned, isComplete
+}
+
+func getSuccessor(position memory.Item) memory.Item {
+	position.Value++
+	return position
+}

@@ -1,0 +1,191 @@
+// Package home is the role of a group for its own transactions. It keeps their choice records, applies their steps, and alone
+// decides their outcomes.
+//
+// Invariants:
+//   - An ID leads to at most one open transaction.
+//   - A step is applied only to the record on which it ran. Each operation gets at most one choice.
+//   - Only a running or held transaction has pending operations or a cancellation.
+//   - A transaction has a deadline until it commits or aborts, and a timer for each sleep and each timeout of a fetch.
+//   - The leader's work has exactly the stored transactions that wait for a step, a fetch or a decision.
+//   - A transaction commits only in commitIfReady, after its decision and every prepare.
+package home
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/engine/catalog"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/restoration"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// State is this role's part of the state of a group.
+type State struct {
+	*core.Shared
+	timers      *timers.State
+	exchange    *exchange.State
+	catalog     *catalog.State
+	restoration *restoration.State
+	holds       *holds.State
+	participant Participant
+	report      *TransactionReport
+
+	// transactions is keyed by number. leaderWork and quarantined have such numbers.
+	transactions            tables.RecordTable[Transaction, *Transaction]
+	leaderWork, quarantined tables.Set[uint64]
+
+	// These are derived, and not in the state hash. transactionNumbers maps hashID to the number, and has a parity instead.
+	transactionNumbers memory.Index
+	extensions         extensionIndex
+	// localParticipationCount counts the cells of transactions with holds or effects in this group.
+	localParticipationCount int
+
+	// The remaining fields mean nothing between entries.
+	randomSeed []byte
+	// reviews has the numbers from scheduleReview, of which reviewedCount are done. They wait while defersReviews is set.
+	reviews           []uint64
+	reviewedCount     int
+	defersReviews     bool
+	acceptedStepCount int
+	requestsHash      uint64
+	ended             endedIDs
+	// startedNumbers has the transaction for each Step.StartPosition of the entry, or zero.
+	startedNumbers []uint64
+	steps          [tables.PrefetchBatchSize]progress.Step
+	audit          historypb.Audit
+	effectBuffer   []progress.Effect
+	recordBytes    allocator.Bytes
+	fetchStates    allocator.Values[enginepb.FetchState]
+	lastEndpoint   string
+}
+
+// Participant is the owner of this group's keys. A transaction calls it instead of sending a message, and its commit has one
+// phase. The answers arrive through package exchange. *participant.State implements it, and documents the methods.
+type Participant interface {
+	HandleRequest(p *holds.Participation, requested *progress.Request, cases []progress.SelectCase, timeout core.DueTime, deadlineTime int64)
+	HandleRelease(p *holds.Participation, operationID uint32)
+	HandleReject(p *holds.Participation, requestID uint32)
+	HasEarlyPublication(c *enginepb.Cancellation, cases []byte) bool
+	PrepareLocal(p *holds.Participation) (markSequence uint64, awaitsStartChecks bool)
+	CheckLocal(p *holds.Participation) (failure *enginepb.Failure, mayChange bool)
+	CommitLocal(p *holds.Participation, markSequence uint64, commit *exchange.Message)
+	AbortLocal(p *holds.Participation, markSequence uint64)
+	UnprepareLocal(p *holds.Participation, markSequence uint64)
+	ImportHolds(p *holds.Participation, rows []*exportpb.Hold)
+	IndexHolds(p *holds.Participation)
+	AddIndexPrefetch(queue *memory.PrefetchQueue, p *holds.Participation)
+	AddRequestPrefetch(requested *progress.Request, cases []progress.SelectCase)
+}
+
+// Config has what the role uses.
+type Config struct {
+	Shared      *core.Shared
+	Timers      *timers.State
+	Exchange    *exchange.State
+	Catalog     *catalog.State
+	Restoration *restoration.State
+	Holds       *holds.State
+	Participant Participant
+	Report      *TransactionReport
+}
+
+// NewState returns the initial state, and adds its tables to registry.
+func NewState(config Config, registry *tables.Registry) *State {
+	s := &State{
+		Shared: config.Shared, timers: config.Timers, exchange: config.Exchange, catalog: config.Catalog,
+		restoration: config.Restoration, holds: config.Holds, participant: config.Participant, report: config.Report,
+	}
+	s.transactions.HandleWrite = s.updateSummaries
+	registry.AddCached("home.transactions", &s.transactions)
+	registry.AddCached("home.leaderWork", &s.leaderWork)
+	registry.AddStored("home.quarantined", &s.quarantined)
+	return s
+}
+
+// BeginEntry invalidates the report of the previous entry, and the transactions in it.
+func (s *State) BeginEntry() {
+	s.transactions.ReuseRecords()
+	s.acceptedStepCount, s.requestsHash = 0, 0
+	r := s.report
+	*r = TransactionReport{
+		Cancellations: r.Cancellations[:0], Resolutions: r.Resolutions[:0], Ended: r.Ended[:0],
+		Runnable: tables.TruncateSlice(r.Runnable), Resumed: tables.TruncateSlice(r.Resumed), Replays: tables.TruncateSlice(r.Replays),
+		Fetches: tables.TruncateSlice(r.Fetches), Claimed: tables.TruncateSlice(r.Claimed), EndedFetches: tables.TruncateSlice(r.EndedFetches),
+	}
+}
+
+// SetRandomSeed sets the seed of the RANDOM operations of the present entry.
+func (s *State) SetRandomSeed(seed []byte) { s.randomSeed = seed }
+
+// EndCommand does not reuse the memory of a transaction, because the report may point to it.
+func (s *State) EndCommand() { s.transactions.EndCommand() }
+
+// EndEntry completes the report.
+func (s *State) EndEntry() {
+	s.report.Runnable = slices.DeleteFunc(s.report.Runnable, func(t *Transaction) bool { return t == nil })
+	s.forgetEndedIDs()
+	s.transactions.EndEntry(s.Root.Time)
+}
+
+// GetOpenTransactionCount is exact between entries.
+func (s *State) GetOpenTransactionCount() int { return s.transactionNumbers.GetCount() }
+
+// GetParticipationCount counts the stored transactions with holds or effects in this group.
+func (s *State) GetParticipationCount() int { return s.localParticipationCount }
+
+// GetLeaderWorkCount counts the stored transactions that wait for a step, a fetch or a decision.
+func (s *State) GetLeaderWorkCount() int { return s.leaderWork.GetCount() }
+
+// FindParticipation returns what the transaction with the given number holds in its home group, or nil.
+func (s *State) FindParticipation(number uint64) *holds.Participation {
+	if t := s.transactions.FindRecord(number); t != nil {
+		return &t.local
+	}
+	return nil
+}
+
+// PeekParticipation is FindParticipation without an effect on the cache.
+func (s *State) PeekParticipation(number uint64) *holds.Participation {
+	if t := s.transactions.PeekRecord(number, &Transaction{}); t != nil {
+		return &t.local
+	}
+	return nil
+}
+
+// ScanParticipations visits that of each stored transaction, which is valid only during the call.
+func (s *State) ScanParticipations(visit func(*holds.Participation)) {
+	s.transactions.ScanRecords(func(t *Transaction) { visit(&t.local) })
+}
+
+// indexTransaction adds t to the derived indexes of this role.
+func (s *State) indexTransaction(t *Transaction) {
+	s.transactionNumbers.Insert(hashID(t.Id), t.Number)
+	if t.Phase != phaseAborting {
+		s.timers.InsertDeadline(t.GetDeadline(), t.Number)
+	}
+	for _, extension := range t.DeadlineExtensions {
+		s.extensions.addExtension(t.Number, extension)
+	}
+}
+
+// BuildIndexes adds the transactions of a snapshot, and their holds, to the derived indexes of all roles.
+func (s *State) BuildIndexes() {
+	s.transactions.ScanPrefetched(func(queue *memory.PrefetchQueue, t *Transaction) {
+		queue.Add(s.transactionNumbers.GetRegion(hashID(t.Id)))
+		s.participant.AddIndexPrefetch(queue, &t.local)
+	}, func(t *Transaction) {
+		s.indexTransaction(t)
+		s.catalog.IndexStartDay(t.Deployment, t.StartTime, 1)
+		s.participant.IndexHolds(&t.local)
+		s.localParticipationCount += int(t.stored.participationCount)
+	})
+}

@@ -1,0 +1,103 @@
+package participant
+
+import (
+	"cmp"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+)
+
+// ExportQuarantinedKeys adds the quarantined keys in the order of their numbers.
+func (s *State) ExportQuarantinedKeys(e *core.Exporter) {
+	for address, amount, number := s.SeekQuarantinedKey(0); address != nil; address, amount, number = s.SeekQuarantinedKey(number + 1) {
+		core.AddRow(e, &e.Batch.QuarantinedKeys, &exportpb.QuarantinedKey{Address: address, InitialAmount: new(amount)}, len(address))
+	}
+}
+
+// ImportValue stores a counter or a map entry.
+func (s *State) ImportValue(row *exportpb.Value) {
+	s.Data.Put(row.Address, s.accounts.EncodeRow(row))
+	if row.Amount < 0 {
+		s.coverReservations(s.accounts.GetAccount(row.Address))
+	}
+}
+
+// ImportQuarantinedKey follows the value of its key.
+func (s *State) ImportQuarantinedKey(row *exportpb.QuarantinedKey) {
+	s.quarantineKey(row.Address, *cmp.Or(row.InitialAmount, &s.accounts.GetAccount(row.Address).Amount))
+}
+
+// coverReservations raises and quarantines a counter that is negative or below its reservations. Format version 2 has
+// accepted such changes from a worker without the SDK.
+func (s *State) coverReservations(a *accounts.Account) {
+	if a.Amount < a.Reserved {
+		a.Amount = a.Reserved
+		s.quarantineKey(a.Address, a.Amount)
+	}
+}
+
+// ImportParticipation adds the holds of another group's transaction.
+func (s *State) ImportParticipation(row *exportpb.Participation) {
+	p := s.holds.ModifyOrCreateParticipation(core.NewReference(int(row.Home), row.Number))
+	s.ImportHolds(p, row.Holds)
+	s.IndexHolds(p)
+	s.holds.EvictParticipation(p)
+}
+
+func (s *State) ImportHolds(p *holds.Participation, rows []*exportpb.Hold) {
+	for _, row := range rows {
+		if row.Position != 0 && s.IsKeyQuarantined(row.Address) {
+			s.returnQuarantinedRequest(p, holds.ImportRequest(row), core.DueTime{Time: row.TimeoutTime})
+			continue
+		}
+		h := p.AllocateHold()
+		h.Request, h.Position, h.Message, h.IsRejected = holds.ImportRequest(row), row.Position, row.Message, row.IsRejected
+		if h.Kind == progress.OperationLock && h.Position != 0 && !row.IsUpgrade {
+			h.Position += holds.NonHolderPosition
+		}
+		p.InsertHold(h)
+		if h.Position == 0 {
+			s.importGrant(p, h)
+		} else {
+			s.importWaiter(p, h, row)
+		}
+	}
+}
+
+func (s *State) importGrant(p *holds.Participation, h *holds.Hold) {
+	switch {
+	case h.Kind == progress.OperationLock:
+		s.lock.AddLockHold(p, h)
+	case h.IsReservation():
+		a := s.accounts.GetAccount(h.Address)
+		a.Reserved += h.Amount
+		s.coverReservations(a)
+	case h.Kind == progress.OperationSelect && !h.IsRejected:
+		s.channel.ImportGrant(p, h)
+	}
+}
+
+// importWaiter leaves the index of a SELECT to IndexHolds. Format 4 has the times of a wait only on the clock of its home, so
+// they serve as the owner's.
+func (s *State) importWaiter(p *holds.Participation, h *holds.Hold, row *exportpb.Hold) {
+	timeout := core.DueTime{Time: row.TimeoutTime, MonotonicTime: row.TimeoutMonotonicTime}
+	if p.Transaction != nil && (timeout.Time == 0 || timeout.Time > s.GetTimerTime()) {
+		// The row has a cutoff on the timer clock, and the pending operation as a log time.
+		if pending := p.FindPending(h.ID); !pending.HasFixedTimeout {
+			timeout = core.GetTimeout(pending)
+		}
+	}
+	h.TimeoutTime = timeout.Time
+	s.holds.StartWaitTimers(p, h, timeout.MonotonicTime)
+	switch h.Kind {
+	case progress.OperationSelect:
+		s.channel.ImportWaiter(h, row)
+	case progress.OperationLock:
+		s.lock.AddWaiter(p, h)
+	default:
+		s.counter.AddWaiter(p, h)
+	}
+}

@@ -1,0 +1,187 @@
+package participant
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+// This file has the two-phase commit of a participant that is not the transaction's home.
+
+// HandlePrepare promises that the effects can be applied: a later COMMIT cannot fail.
+func (s *State) HandlePrepare(transaction core.Reference, effects []progress.Effect) {
+	p := s.holds.ModifyOrCreateParticipation(transaction)
+	if failure := s.checkEffects(p, effects); failure != nil {
+		if s.counter.AwaitsPreparedChanges(p, effects) {
+			p.Effects = append(p.Effects[:0], effects...)
+			s.retainAccounts(p)
+		} else {
+			s.refusePrepare(transaction, failure)
+		}
+		return
+	}
+	s.Root.Clock++
+	p.PrepareTimestamp, p.PrepareTime, p.Effects = s.Root.Clock, s.GetTimerTime(), append(p.Effects[:0], effects...)
+	s.markPrepared(p)
+	s.addPrepare(p)
+	s.channel.PrepareMessages(p)
+	awaitsStartChecks := s.children.PrepareStarts(p)
+	if !awaitsStartChecks {
+		s.confirmPrepare(p)
+	}
+}
+
+// markPrepared makes reads of the addresses of p wait for its outcome.
+func (s *State) markPrepared(p *holds.Participation) {
+	s.retainAccounts(p)
+	for address := range p.VisitPreparedAddresses {
+		s.accounts.GetAccount(address).AddPrepared(p.PrepareTimestamp, p.GetReference())
+	}
+}
+
+func (s *State) confirmPrepare(p *holds.Participation) {
+	reply := s.exchange.NewMessage(exchange.KindPrepared, p.Number)
+	reply.Timestamp = p.PrepareTimestamp
+	s.exchange.SendMessage(p.Home, reply)
+}
+
+func (s *State) refusePrepare(transaction core.Reference, failure *enginepb.Failure) {
+	home, number := core.SplitReference(transaction)
+	reply := s.exchange.NewMessage(exchange.KindPrepared, number)
+	reply.Failure = failure
+	s.exchange.SendMessage(home, reply)
+}
+
+func (s *State) handleCommit(transaction core.Reference, commit *exchange.Message) {
+	p := s.holds.ModifyParticipation(transaction)
+	if p == nil || p.PrepareTimestamp == 0 {
+		panic(fmt.Sprintf("engine: transaction reference %#x commits at %d without having prepared", transaction,
+			commit.Timestamp))
+	}
+	s.applyEffects(p, commit)
+	s.endParticipation(p, true)
+}
+
+func (s *State) handleAbort(transaction core.Reference) {
+	if p := s.holds.ModifyParticipation(transaction); p != nil {
+		s.discardEffects(p)
+		s.endParticipation(p, false)
+	}
+	home, number := core.SplitReference(transaction)
+	s.exchange.SendMessage(home, s.exchange.NewMessage(exchange.KindAborted, number))
+}
+
+func (s *State) endParticipation(p *holds.Participation, committed bool) {
+	s.releaseHolds(p, committed)
+	s.removePrepare(p)
+	s.holds.DeleteParticipation(p)
+	s.unmarkPrepared(p)
+	if p.PrepareTimestamp == 0 && s.counter.MayCoverWaiters() {
+		s.counter.ResumeAffectedWaiters(p)
+	}
+}
+
+// unmarkPrepared resumes the reads and reservations that wait for the outcome of p.
+func (s *State) unmarkPrepared(p *holds.Participation) {
+	for address := range p.VisitPreparedAddresses {
+		s.accounts.GetAccount(address).RemovePrepared(p.PrepareTimestamp)
+		s.counter.ResumeBlockedWaiters(s.timers.NewContinuation(timers.BlockedWaiters, address))
+	}
+}
+
+// RepeatPrepare is called when a credit that has waited for a barrier may fit into its counter.
+func (s *State) RepeatPrepare(transaction core.Reference) {
+	if p := s.holds.ModifyParticipation(transaction); p != nil && p.PrepareTimestamp == 0 {
+		effects := slices.Clone(p.Effects)
+		s.UsedWork += len(effects)
+		s.discardEffects(p)
+		p.Effects = p.Effects[:0]
+		s.HandlePrepare(transaction, effects)
+	}
+}
+
+// ApplyStartCheck answers the PREPARE of a parent once the checks of its starts have decided it.
+func (s *State) ApplyStartCheck(check *enginepb.StartCheck) {
+	switch parent, isDecided := s.children.RecordStartCheck(check); {
+	case !isDecided:
+	case check.FailureCode != "":
+		// The home's ABORT releases the parent's other starts.
+		s.refusePrepare(parent, &enginepb.Failure{Code: check.FailureCode, Message: check.FailureMessage})
+	default:
+		s.confirmPrepare(s.holds.FindParticipation(parent))
+	}
+}
+
+// HandleOutcome applies a COMMIT or an ABORT from the group source, or defers it for lack of budget.
+func (s *State) HandleOutcome(source int, message *exchange.Message) {
+	transaction := core.NewReference(source, message.Transaction)
+	if p := s.holds.FindParticipation(transaction); p != nil {
+		if !s.TakeWork(max(0, len(p.Holds)+len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())) {
+			c := s.timers.NewContinuation(timers.RemoteOutcome, message.EncodeStored())
+			c.Group = uint32(source)
+			s.timers.DeferContinuation(c)
+			return
+		}
+	}
+	if message.Kind == exchange.KindCommit {
+		s.handleCommit(transaction, message)
+	} else {
+		s.handleAbort(transaction)
+	}
+}
+
+func (s *State) HandleUnprepare(transaction core.Reference) {
+	if p := s.holds.ModifyParticipation(transaction); p != nil && p.PrepareTimestamp != 0 {
+		s.UsedWork += len(p.Effects)
+		s.discardEffects(p)
+		s.removePrepare(p)
+		s.unmarkPrepared(p)
+		p.PrepareTimestamp, p.Effects = 0, nil
+	}
+	home, number := core.SplitReference(transaction)
+	s.exchange.SendMessage(home, s.exchange.NewMessage(exchange.KindUnprepared, number))
+}
+
+// PrepareLocal is called when the program of a transaction of this group has ended with the effects in p. Unlike a
+// PREPARE it promises nothing. One of CommitLocal, AbortLocal and UnprepareLocal must follow with markSequence.
+func (s *State) PrepareLocal(p *holds.Participation) (markSequence uint64, awaitsStartChecks bool) {
+	s.retainAccounts(p)
+	markSequence = s.TakeSequence()
+	s.counter.InsertMarks(p, markSequence)
+	return markSequence, s.children.PrepareStarts(p)
+}
+
+// CheckLocal returns the reason why the effects of p cannot be applied now, or nil. If mayChange is set, a
+// OverflowCheck follows.
+func (s *State) CheckLocal(p *holds.Participation) (failure *enginepb.Failure, mayChange bool) {
+	failure = s.checkEffects(p, p.Effects)
+	return failure, failure != nil && s.counter.AwaitsPreparedChanges(p, p.Effects)
+}
+
+// CommitLocal applies the effects of p, which CheckLocal has just accepted, and releases its holds.
+func (s *State) CommitLocal(p *holds.Participation, markSequence uint64, commit *exchange.Message) {
+	s.applyEffects(p, commit)
+	s.releaseHolds(p, true)
+	s.counter.UnmarkUndecided(p, markSequence)
+}
+
+// AbortLocal empties p. markSequence is zero without a preceding PrepareLocal.
+func (s *State) AbortLocal(p *holds.Participation, markSequence uint64) {
+	s.discardEffects(p)
+	s.releaseHolds(p, false)
+	s.counter.UnmarkUndecided(p, markSequence)
+	p.ClearLists()
+}
+
+// UnprepareLocal undoes PrepareLocal, and keeps the holds.
+func (s *State) UnprepareLocal(p *holds.Participation, markSequence uint64) {
+	s.discardEffects(p)
+	s.counter.UnmarkUndecided(p, markSequence)
+	p.Effects = nil
+}

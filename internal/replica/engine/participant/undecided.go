@@ -1,0 +1,135 @@
+package participant
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+// A transaction stays prepared while any of its participants is unreachable, but a read depends only on its home group.
+// A group therefore sends barriers to the home of a lasting prepare, after which no earlier read has to wait for it.
+//
+// A reservation that its outcome may cover still waits, because the transaction first gets the marks of undecided.go.
+
+// prepareRow is a prepared transaction. Its queue is its home, plus markedQueueOffset once its marks exist.
+type prepareRow struct {
+	queueAndNumber, markSequence uint64
+	transaction                  core.Reference
+}
+
+const (
+	PrepareBarrierInterval = 100 * time.Millisecond
+	markedQueueOffset      = 1 << core.HomeBits
+	prepareQueueShift      = 63 - core.HomeBits
+)
+
+func getPrepareKey(queue int, number uint64) uint64 { return uint64(queue)<<prepareQueueShift | number }
+
+func (s *State) findFirstPrepare(queue int) (item prepareRow, exists bool) {
+	item, exists = s.prepares.Seek(prepareRow{queueAndNumber: getPrepareKey(queue, 0)})
+	return item, exists && item.queueAndNumber>>prepareQueueShift == uint64(queue)
+}
+
+// addPrepare is called when p has prepared.
+func (s *State) addPrepare(p *holds.Participation) {
+	if s.prepares.GetCount() == 0 {
+		s.startPrepareTimer()
+	}
+	s.prepares.Insert(prepareRow{queueAndNumber: getPrepareKey(p.Home, p.Number), markSequence: s.TakeSequence(), transaction: p.GetReference()})
+}
+
+// startPrepareTimer rounds the due time, so that repeated calls set one timer.
+func (s *State) startPrepareTimer() {
+	interval := PrepareBarrierInterval.Microseconds()
+	s.timers.Insert(timers.New((s.Root.Time/interval+1)*interval, timers.Prepares, 0, 0))
+}
+
+func (s *State) findMarkedPrepare(p *holds.Participation) (item prepareRow, exists bool) {
+	return s.prepares.SeekKey(getPrepareKey(p.Home+markedQueueOffset, p.Number), 0)
+}
+
+// removePrepare is called when p ends.
+func (s *State) removePrepare(p *holds.Participation) {
+	if item, exists := s.findMarkedPrepare(p); exists {
+		s.prepares.Delete(item)
+		s.counter.DeleteMarks(p, item.markSequence)
+	} else if item, exists := s.prepares.SeekKey(getPrepareKey(p.Home, p.Number), 0); exists {
+		s.prepares.Delete(item)
+	}
+}
+
+// VisitPrepares marks the prepared transactions, and sends a barrier to each home that had a marked one already.
+func (s *State) VisitPrepares() {
+	for home := range s.GroupCount {
+		_, isLasting := s.findFirstPrepare(home + markedQueueOffset)
+		for item, exists := s.findFirstPrepare(home); exists; item, exists = s.findFirstPrepare(home) {
+			p := s.holds.FindParticipation(item.transaction)
+			if !s.TakeWork(1 + len(p.Holds) + len(p.Effects)) {
+				s.timers.Insert(timers.New(s.Root.Time, timers.Prepares, 0, 0))
+				return
+			}
+			s.prepares.Delete(item)
+			item.queueAndNumber = getPrepareKey(home+markedQueueOffset, p.Number)
+			s.prepares.Insert(item)
+			s.counter.InsertMarks(p, item.markSequence)
+			s.ReleaseRecords()
+		}
+		if isLasting {
+			s.exchange.SendBarrier(home)
+		}
+	}
+	if s.prepares.GetCount() > 0 {
+		s.startPrepareTimer()
+	}
+}
+
+// HasPrepares reports whether a transaction of another group is prepared here.
+func (s *State) HasPrepares() bool { return s.prepares.GetCount() > 0 }
+
+// The operation IDs of a Positions.
+const (
+	positionsWithdrawal uint32 = iota
+	positionsRenewal
+)
+
+// UpdatePositions is the owner's side of a withdrawal or a renewal. The two alternate, and each replaces a deferred
+// one. A replaced renewal is still confirmed, because the home group sends the next one only then.
+func (s *State) UpdatePositions(transaction core.Reference, action uint32) {
+	p := s.holds.ModifyParticipation(transaction)
+	if p == nil {
+		return
+	}
+	s.timers.Delete(timers.New(0, timers.Positions, positionsWithdrawal, transaction))
+	if renewal := timers.New(0, timers.Positions, positionsRenewal, transaction); s.timers.Contains(renewal) {
+		s.timers.Delete(renewal)
+		s.exchange.SendOperationMessage(p.Home, exchange.KindExpired, p.Number, exchange.PositionsOperation)
+	}
+	if !s.TakeWork(max(0, len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())) {
+		s.timers.Insert(timers.New(0, timers.Positions, action, transaction))
+		return
+	}
+	s.channel.EndPreparedMessages(p, nil)
+	if action == positionsRenewal {
+		s.channel.PrepareMessages(p)
+		s.exchange.SendOperationMessage(p.Home, exchange.KindExpired, p.Number, exchange.PositionsOperation)
+	}
+}
+
+// HandlePositionsMessage reports whether a RELEASE or an EXPIRE is a withdrawal or a renewal, and then handles it.
+func (s *State) HandlePositionsMessage(transaction core.Reference, message *exchange.Message) bool {
+	if message.OperationID != exchange.PositionsOperation {
+		return false
+	}
+	switch p := s.holds.FindParticipation(transaction); {
+	case p == nil || p.PrepareTimestamp == 0:
+		return false
+	case message.Kind == exchange.KindRelease:
+		s.UpdatePositions(transaction, positionsWithdrawal)
+	default:
+		s.UpdatePositions(transaction, positionsRenewal)
+	}
+	return true
+}

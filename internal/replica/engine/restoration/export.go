@@ -1,0 +1,66 @@
+package restoration
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+)
+
+func (s *State) ExportRestorations() (rows []*exportpb.Restoration) {
+	latest := s.Root.Restoration
+	if latest == nil {
+		return nil
+	}
+	for _, r := range append(slices.Clip(latest.Predecessors), latest) {
+		row := &exportpb.Restoration{
+			BackupId: r.BackupId, BackupTime: r.BackupTime, HistorySequence: r.HistorySequence,
+			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId),
+		}
+		for _, held := range r.HeldEndpoints {
+			row.HeldEndpoints = append(row.HeldEndpoints, &exportpb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime})
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// listRestoreSets is indexed by exportpb.RestoreItem.Kind.
+func (s *State) listRestoreSets() [3]*tables.Set[hashedText] {
+	return [...]*tables.Set[hashedText]{&s.sourceRequests, &s.orphans, &s.heldIDs}
+}
+
+func (s *State) ExportRestoreItems(e *core.Exporter) {
+	for kind, set := range s.listRestoreSets() {
+		set.Scan(func(item hashedText) bool {
+			row := &exportpb.RestoreItem{Kind: uint32(kind), HighHash: item.highHash, LowHash: item.lowHash, BodyHash: item.bodyHash}
+			core.AddRow(e, &e.Batch.RestoreItems, row, 0)
+			return true
+		})
+	}
+}
+
+func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
+	for _, row := range rows {
+		s.Root.Restoration = &enginepb.Restoration{
+			BackupId: row.BackupId, BackupTime: row.BackupTime, HistorySequence: row.HistorySequence, Predecessors: s.ListRestorations(),
+		}
+		if restoration := s.Root.Restoration; row.OriginClusterId != nil {
+			restoration.ResumptionTime, restoration.OriginClusterId = row.ResumptionTime, *row.OriginClusterId
+			for _, held := range row.HeldEndpoints {
+				restoration.HeldEndpoints = append(restoration.HeldEndpoints, &enginepb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime})
+			}
+		} else if !row.HoldsTimers {
+			s.Root.Restoration.ResumptionTime = row.BackupTime // The timers of format versions 2 to 4 never lag once they run.
+		}
+	}
+	if len(rows) > 0 && rows[len(rows)-1].HoldsTimers {
+		s.HoldNewEndpoints(nil, s.Root.Configuration)
+	}
+}
+
+func (s *State) ImportRestoreItem(row *exportpb.RestoreItem) {
+	s.listRestoreSets()[row.Kind].Insert(hashedText{highHash: row.HighHash, lowHash: row.LowHash, bodyHash: row.BodyHash})
+}

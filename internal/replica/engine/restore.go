@@ -1,0 +1,131 @@
+package engine
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+)
+
+// GetBackupCut returns the group's latest cut, or nil. The caller must not modify it.
+func (s *State) GetBackupCut() *enginepb.BackupCut { return s.shared.Root.BackupCut }
+
+// BeginsBackupEpoch reports whether the present state is the group's part of a backup, given that entry is next.
+func (s *State) BeginsBackupEpoch(entry *enginepb.Entry) bool {
+	return entry.BackupCut.GetEpoch() > s.shared.Root.BackupCut.GetEpoch()
+}
+
+func (s *State) applyBackupCut(entry *enginepb.Entry) {
+	if s.BeginsBackupEpoch(entry) {
+		s.shared.Root.BackupCut = &enginepb.BackupCut{Epoch: entry.BackupCut.Epoch, Slot: entry.BackupCut.Slot}
+	}
+}
+
+// addCutToOutputHash makes every later hash cover the present state, which is that of a backup's checkpoint. The next
+// entry could otherwise delete a damaged record, and a peer's hash after it would confirm the checkpoint.
+func (s *State) addCutToOutputHash() {
+	s.shared.Root.OutputHash = s.GetHash()
+}
+
+// The source cluster of a restore ran on after its backup, and nothing in the backup tells what it sent. So a restored
+// group infers nothing: it holds every endpoint with effects (held_requests.go) and stops its timers (timer_clock.go)
+// until the operator's RestoreUpdates end that.
+
+// RestoreOptions must be equal for all replicas of a group.
+type RestoreOptions struct {
+	BackupID string
+	// OriginClusterID is the cluster ID from which idempotency keys derive.
+	OriginClusterID string
+	// BackupTime is the highest log time of any group in the backup.
+	BackupTime int64
+	// HistorySequence is the last block of the source in the backup. The conversion of an earlier format may have added more.
+	HistorySequence uint64
+	// AnsweredKeys has results of ListAnsweredKeys for the last transactions of the backup's history.
+	AnsweredKeys []string
+}
+
+// MarkRestored turns a state that was loaded from a backup into the initial state of a new cluster's group.
+// Every replica of that group calls it once, before its first entry.
+func (s *State) MarkRestored(options RestoreOptions) {
+	s.shared.Root.Time = max(s.shared.Root.Time, options.BackupTime)
+	s.shared.Root.Clock = max(s.shared.Root.Clock, s.shared.Root.Time)
+	s.shared.Root.Restoration = &enginepb.Restoration{
+		BackupId: options.BackupID, OriginClusterId: options.OriginClusterID, BackupTime: s.shared.GetTimerTime(),
+		HistorySequence: options.HistorySequence, Predecessors: s.restoration.ListRestorations(),
+		HeldEndpoints: s.shared.Root.Restoration.GetHeldEndpoints(),
+	}
+	s.restoration.HoldNewEndpoints(nil, s.shared.Root.Configuration)
+	// The new cluster must not fetch from the source's URLs or expire results by its retention.
+	s.shared.Root.BackupCut, s.shared.Root.Exclusion, s.shared.Root.Configuration = nil, nil, nil
+	s.home.HoldSourceRequests()
+	s.restoration.RecordAnsweredKeys(options.AnsweredKeys)
+}
+
+// RestoreStatus shares no mutable memory with the state.
+type RestoreStatus struct {
+	Group int
+	// Restoration and Configuration may be nil.
+	Restoration                       *enginepb.Restoration
+	Configuration                     *enginepb.Configuration
+	OpenTransactionCount, HeldIDCount int
+	// TimerLag is how far the timer clock is behind the log time.
+	TimerLag int64
+}
+
+// GetRestoreStatus describes the group at logTime.
+func (s *State) GetRestoreStatus(logTime int64) RestoreStatus {
+	return RestoreStatus{
+		Group: s.shared.Group, Restoration: proto.CloneOf(s.shared.Root.Restoration), Configuration: s.catalog.GetConfiguration(),
+		OpenTransactionCount: s.GetUsage().OpenTransactionCount, HeldIDCount: s.restoration.GetHeldIDCount(),
+		TimerLag: logTime - s.shared.ConvertLogTime(logTime),
+	}
+}
+
+func (s *State) applyRestoreUpdate(update *enginepb.RestoreUpdate) {
+	if s.shared.Root.Restoration == nil {
+		return
+	}
+	s.restoration.UpdateSourceRequests(update)
+	s.restoration.ReleaseEndpoint(update.ReleasedEndpoint)
+	if update.ResumesTimers {
+		s.resumeAllGroups()
+	}
+}
+
+// resumeAllGroups is the one decision that starts the timers. It travels through the outbox, so that an interrupted
+// command cannot divide the groups.
+func (s *State) resumeAllGroups() {
+	restoration := s.shared.Root.Restoration
+	if s.shared.Group != 0 || restoration.ResumptionTime != 0 {
+		return
+	}
+	s.setResumptionTime(s.shared.Root.Time + core.ResumptionDelay.Microseconds())
+	message := s.exchange.NewMessage(exchange.KindResume, 0)
+	message.Timestamp, message.OperationID = restoration.ResumptionTime, uint32(len(restoration.Predecessors))
+	for group := 1; group < s.shared.GroupCount; group++ {
+		s.exchange.SendMessage(group, message)
+	}
+}
+
+// handleResume ignores the message of an earlier restore, which was in its sender's outbox at the backup. If the message
+// is late, the clock starts now: a jump would fire the timers that were set meanwhile too early.
+func (s *State) handleResume(message *exchange.Message) {
+	if restoration := s.shared.Root.Restoration; restoration != nil && int(message.OperationID) == len(restoration.Predecessors) {
+		s.setResumptionTime(max(message.Timestamp, s.shared.Root.Time))
+	}
+}
+
+// setResumptionTime converts every marked cutoff, before any later message can be compared with it.
+func (s *State) setResumptionTime(resumptionTime int64) {
+	s.shared.Root.Restoration.ResumptionTime = resumptionTime
+	s.timers.ConvertCutoffs(func(timer timers.Timer) {
+		if timer.GetKind() == timers.Wait {
+			s.holds.ConvertWaitCutoff(timer.Subject, timer.GetOperationID())
+		} else {
+			s.home.ConvertSleepCutoff(timer.Subject, timer.GetOperationID())
+		}
+		s.releaseRecords()
+	})
+}

@@ -1,0 +1,368 @@
+package tables
+
+import (
+	"bufio"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// PrefetchBatchSize is the number of commands whose records fit into the processor's cache together.
+const PrefetchBatchSize = 32
+
+const (
+	// A decoded record is evicted once it has not been used for maxIdleMilliseconds of log time. A number of entries
+	// would evict the transactions in flight whenever a busy group is delayed, and so prolong the delay.
+	maxIdleMilliseconds = 500
+	// sweepPeriod is the number of entries that examine all decoded records for eviction.
+	sweepPeriod = 32
+	// maxSweepCount bounds the records that an entry examines for eviction, beyond twice the number that it has added.
+	maxSweepCount = 256
+	// maxFreeRecords bounds the memory that a burst leaves behind.
+	maxFreeRecords = 8192
+	// A record that was decoded from more than MaxColdCellBytes is evicted only when it is idle. Each of many short
+	// commands could otherwise decode and encode it.
+	MaxColdCellBytes = 16 << 10
+)
+
+// RecordHeader is embedded in each record of a RecordTable.
+type RecordHeader struct {
+	// Number is the record's key.
+	Number uint64
+	// cell is the stored version of the record, if there is one. modified is set if that is absent or outdated.
+	cell              memory.Cell
+	Modified, Deleted bool
+	// isCached, isTouched and isUnflushed tell whether the record is in those containers of its table.
+	isCached, isTouched, isUnflushed bool
+	LastUseTime                      uint32
+}
+
+func (h *RecordHeader) getHeader() *RecordHeader { return h }
+
+type decodedRecord[T any] interface {
+	*T
+	getHeader() *RecordHeader
+	// ClearFields zeroes the record, except for storage that is zeroed when it is first used.
+	ClearFields()
+	// InitializeFields prepares a record that is cleared apart from its header.
+	InitializeFields()
+	// DecodeCell fills an initialized record, which then shares memory with content.
+	DecodeCell(content []byte)
+	AppendCell(buffer []byte) []byte
+	// IsCold reports whether the record will probably not be used in the next few entries.
+	IsCold() bool
+}
+
+// RecordTable keeps each record in one cell, and the records in use also decoded. A transaction passes through several
+// entries in quick succession, so it is encoded only when it suspends, or for a full audit.
+//
+// Which records are decoded differs between replicas and must not affect any result. The cells and their hash are exact
+// after FlushRecords. A record that FindRecord returns is current until the next EndCommand, and readable until the
+// ReuseRecords after that.
+type RecordTable[T any, P decodedRecord[T]] struct {
+	Cells memory.CellTable
+	// Cached has the decoded records, including those that the present command has deleted.
+	Cached memory.PointerMap[T]
+	// HandleWrite, unless it is nil, is called when a cell is written or deleted.
+	HandleWrite func(P)
+	// touched lists the records that were used since the last EndCommand. Any other modified record is in
+	// unflushed, so a flush takes time in proportion to the changes.
+	touched, unflushed []P
+	// released lists the records that become free at the next ReuseRecords.
+	released, freeList []P
+	swept              []*T
+	lastEntryTime      int64
+	// Time counts milliseconds and wraps around. Each entry adds at least one, since an import has no log time.
+	Time uint32
+	// CreatedCount counts the records that have been created or decoded since the last EndEntry.
+	CreatedCount int
+	copies       allocator.Bytes
+	buffer       []byte
+	// prefetchedKeys lists the announced numbers, and prefetched those of their records that are decoded.
+	Prefetched     []P
+	prefetchedKeys []uint64
+}
+
+// CreateRecord adds a record under a number that is not in use.
+func (t *RecordTable[T, P]) CreateRecord(number uint64) (record P) {
+	header := RecordHeader{Number: number, Modified: true, isCached: true, isTouched: true}
+	if last := len(t.freeList) - 1; last >= 0 {
+		record, t.freeList = t.freeList[last], t.freeList[:last]
+		header.isUnflushed = record.getHeader().isUnflushed
+		record.ClearFields()
+	} else {
+		record = new(T)
+	}
+	*record.getHeader() = header
+	record.InitializeFields()
+	t.Cached.Insert(number, record)
+	t.CreatedCount++
+	t.touched = append(t.touched, record)
+	return record
+}
+
+// RecreateRecord is CreateRecord for a number that may have been deleted by this command.
+func (t *RecordTable[T, P]) RecreateRecord(number uint64) P {
+	if deleted := P(t.Cached.Get(number)); deleted != nil {
+		t.releaseRecord(deleted)
+	}
+	return t.CreateRecord(number)
+}
+
+// FindRecord returns the record for reading, or nil.
+func (t *RecordTable[T, P]) FindRecord(number uint64) P {
+	if record := P(t.Cached.Get(number)); record != nil {
+		if header := record.getHeader(); header.Deleted {
+			return nil
+		} else if !header.isTouched {
+			header.isTouched, t.touched = true, append(t.touched, record)
+		}
+		return record
+	}
+	content, cell := t.Cells.Take(number)
+	if content == nil {
+		return nil
+	}
+	record := t.CreateRecord(number)
+	header := record.getHeader()
+	header.cell, header.Modified = cell, false
+	// Parts of the record may outlive its cell.
+	record.DecodeCell(t.copies.Clone(content))
+	return record
+}
+
+// ModifyRecord returns the record for writing, or nil.
+func (t *RecordTable[T, P]) ModifyRecord(number uint64) P {
+	record := t.FindRecord(number)
+	if record != nil {
+		record.getHeader().Modified = true
+	}
+	return record
+}
+
+// PeekRecord is FindRecord without an effect on the cache. It decodes into storage if necessary.
+func (t *RecordTable[T, P]) PeekRecord(number uint64, storage P) P {
+	if record := P(t.Cached.Get(number)); record != nil {
+		return record
+	}
+	if content := t.Cells.Get(number); content != nil {
+		return DecodeRecord(storage, number, content)
+	}
+	return nil
+}
+
+// ScanRecords calls visit for each cell, in an order that must not affect replicated state. The record is valid only
+// during the call.
+func (t *RecordTable[T, P]) ScanRecords(visit func(P)) {
+	t.ScanPrefetched(func(*memory.PrefetchQueue, P) {}, visit)
+}
+
+// ScanPrefetched is ScanRecords that passes each record to prefetch some time before it visits it.
+func (t *RecordTable[T, P]) ScanPrefetched(prefetch func(*memory.PrefetchQueue, P), visit func(P)) {
+	var queue memory.PrefetchQueue
+	batch := make([]T, 0, min(PrefetchBatchSize, t.Cells.GetCount()))
+	visitBatch := func() {
+		queue.Flush()
+		for i := range batch {
+			visit(&batch[i])
+		}
+		batch = batch[:0]
+	}
+	t.Cells.Scan(func(number uint64, content []byte) {
+		batch = batch[:len(batch)+1]
+		prefetch(&queue, DecodeRecord(P(&batch[len(batch)-1]), number, content))
+		if len(batch) == cap(batch) {
+			visitBatch()
+		}
+	})
+	visitBatch()
+}
+
+func DecodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content []byte) P {
+	var zero T
+	*storage = zero
+	storage.getHeader().Number = number
+	storage.InitializeFields()
+	storage.DecodeCell(content)
+	return storage
+}
+
+// DeleteRecord removes a record that this command has found or created.
+func (t *RecordTable[T, P]) DeleteRecord(record P) {
+	header := record.getHeader()
+	header.Deleted, header.Modified = true, false
+	if t.HandleWrite != nil {
+		t.HandleWrite(record)
+	}
+	t.Cells.Delete(header.cell)
+}
+
+func (t *RecordTable[T, P]) releaseRecord(record P) {
+	header := record.getHeader()
+	header.isCached, t.released = false, append(t.released, record)
+	t.Cached.Delete(header.Number)
+}
+
+func (t *RecordTable[T, P]) writeRecord(record P) {
+	header := record.getHeader()
+	if !header.Modified || !header.isCached {
+		return
+	}
+	if t.HandleWrite != nil {
+		t.HandleWrite(record)
+	}
+	t.buffer = record.AppendCell(t.buffer[:0])
+	header.cell, header.Modified = t.Cells.Put(header.Number, header.cell, t.buffer), false
+}
+
+func (t *RecordTable[T, P]) EvictRecord(record P) {
+	t.writeRecord(record)
+	header := record.getHeader()
+	t.Cells.Return(header.Number, header.cell)
+	t.releaseRecord(record)
+}
+
+// ReuseRecords invalidates the records that have been evicted or deleted.
+func (t *RecordTable[T, P]) ReuseRecords() {
+	t.freeList = append(t.freeList, t.released[:min(len(t.released), maxFreeRecords-len(t.freeList))]...)
+	t.released = TruncateSlice(t.released)
+}
+
+// EndCommand evicts the cold records while they are still in the processor's cache.
+func (t *RecordTable[T, P]) EndCommand() {
+	for _, record := range t.touched {
+		header := record.getHeader()
+		header.isTouched, header.LastUseTime = false, t.Time
+		switch {
+		case !header.isCached:
+		case header.Deleted:
+			t.releaseRecord(record)
+		// A record that was only read may be that of a prediction, whose command follows in a later entry.
+		case header.Modified && header.cell.GetSize() <= MaxColdCellBytes && record.IsCold():
+			t.EvictRecord(record)
+		case header.Modified && !header.isUnflushed:
+			header.isUnflushed, t.unflushed = true, append(t.unflushed, record)
+		}
+	}
+	t.touched = t.touched[:0]
+}
+
+// EndEntry evicts some idle records. entryTime is in microseconds.
+func (t *RecordTable[T, P]) EndEntry(entryTime int64) {
+	t.EndCommand()
+	t.Cells.ReclaimRecords()
+	t.evictIdleRecords(min(t.Cached.GetCount()/sweepPeriod+1, maxSweepCount+2*t.CreatedCount))
+	t.Time += uint32(max(1, (entryTime-t.lastEntryTime)/1000))
+	t.lastEntryTime, t.CreatedCount = entryTime, 0
+}
+
+// evictIdleRecords examines the next recordCount decoded records.
+func (t *RecordTable[T, P]) evictIdleRecords(recordCount int) {
+	t.swept = t.Cached.Sweep(TruncateSlice(t.swept), recordCount)
+	for _, record := range t.swept {
+		memory.Prefetch(P(record).getHeader())
+	}
+	for _, record := range t.swept {
+		if t.Time-P(record).getHeader().LastUseTime > maxIdleMilliseconds {
+			t.EvictRecord(record)
+		}
+	}
+}
+
+// FlushRecords makes the cells exact. It is called between entries.
+func (t *RecordTable[T, P]) FlushRecords() {
+	for _, record := range t.touched {
+		t.writeRecord(record)
+	}
+	for _, record := range t.unflushed {
+		record.getHeader().isUnflushed = false
+		t.writeRecord(record)
+	}
+	t.unflushed = TruncateSlice(t.unflushed)
+}
+
+// AddPrefetch announces that a number will be found or created. FindPrefetched and PrefetchCells follow, each after a
+// flush of queue.
+func (t *RecordTable[T, P]) AddPrefetch(queue *memory.PrefetchQueue, number uint64) {
+	queue.Add(t.Cached.GetRegion(number))
+	t.prefetchedKeys = append(t.prefetchedKeys, number)
+}
+
+// FindPrefetched sets Prefetched to the announced records that are decoded. It queues their first prefixBytes, and the
+// index entries of the others, whose number it returns.
+func (t *RecordTable[T, P]) FindPrefetched(queue *memory.PrefetchQueue, prefixBytes uintptr) (storedCount int) {
+	decoded, storedKeys := t.Prefetched[:0], t.prefetchedKeys[:0]
+	for _, number := range t.prefetchedKeys {
+		if record := t.Cached.Get(number); record != nil {
+			first, _ := memory.GetRegion(record).Split(prefixBytes)
+			queue.Add(first)
+			decoded = append(decoded, record)
+		} else {
+			queue.Add(t.Cells.GetKeyRegion(number))
+			storedKeys = append(storedKeys, number)
+		}
+	}
+	t.Prefetched, t.prefetchedKeys = decoded, storedKeys
+	return len(storedKeys)
+}
+
+// AddFreePrefetch streams the first prefixBytes of the next recordCount new records.
+func (t *RecordTable[T, P]) AddFreePrefetch(stream *memory.PrefetchStream, recordCount int, prefixBytes uintptr) {
+	for _, record := range slices.Backward(t.freeList[max(0, len(t.freeList)-recordCount):]) {
+		first, _ := memory.GetRegion((*T)(record)).Split(prefixBytes)
+		stream.Add(first)
+	}
+}
+
+// PrefetchCells loads the cells of the announced records that are not decoded.
+func (t *RecordTable[T, P]) PrefetchCells() {
+	t.Cells.PrefetchCells(t.prefetchedKeys)
+	t.prefetchedKeys = t.prefetchedKeys[:0]
+}
+
+// EndCommandAndReuse is for a table whose records no result points to.
+func (t *RecordTable[T, P]) EndCommandAndReuse() {
+	if len(t.touched) > 0 {
+		t.EndCommand()
+		t.ReuseRecords()
+	}
+}
+
+// GetCount returns the number of cells.
+func (t *RecordTable[T, P]) GetCount() int { return t.Cells.GetCount() }
+
+// GetLiveByteCount returns the size of the cells.
+func (t *RecordTable[T, P]) GetLiveByteCount() int { return t.Cells.GetLiveByteCount() }
+
+// GetHash implements memory.Container for the cells.
+func (t *RecordTable[T, P]) GetHash() uint64 { return t.Cells.GetHash() }
+
+// FreezeContent implements memory.Container.
+func (t *RecordTable[T, P]) FreezeContent() memory.View { return t.Cells.FreezeContent() }
+
+// Load implements memory.Container.
+func (t *RecordTable[T, P]) Load(reader *bufio.Reader) error { return t.Cells.Load(reader) }
+
+// ListRecords decodes all cells, in an order that must not affect replicated state.
+func (t *RecordTable[T, P]) ListRecords() []P {
+	records, storage := make([]P, 0, t.GetCount()), make([]T, t.GetCount())
+	t.Cells.Scan(func(number uint64, content []byte) {
+		records = append(records, DecodeRecord(P(&storage[len(records)]), number, content))
+	})
+	return records
+}
+
+// ScanSorted is ScanRecords in ascending order of number.
+func ScanSorted[T any, P decodedRecord[T]](table *RecordTable[T, P], visit func(P)) {
+	numbers := make([]uint64, 0, table.Cells.GetCount())
+	table.Cells.Scan(func(number uint64, _ []byte) { numbers = append(numbers, number) })
+	slices.Sort(numbers)
+	storage := P(new(T))
+	for batch := range slices.Chunk(numbers, PrefetchBatchSize) {
+		table.Cells.PrefetchCells(batch)
+		for _, number := range batch {
+			visit(table.PeekRecord(number, storage))
+		}
+	}
+}

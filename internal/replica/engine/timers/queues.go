@@ -1,0 +1,136 @@
+package timers
+
+import (
+	"math"
+	"time"
+)
+
+// timerQueue is a range of the keys of State.timers. The timers of one queue fire in order, and the queues take turns, so
+// that a burst in one does not delay the others. No rule may rest on the order of timers in different queues.
+type timerQueue uint64
+
+const (
+	// queueDeadlines is stored in recordIndexes.deadlines.
+	queueDeadlines timerQueue = iota
+	// queueTimeouts has all timers that can race within one transaction.
+	queueTimeouts
+	queueSleeps
+	queueTTLs
+	// The remaining queues follow the log time instead of the timer clock.
+	queueContinuations
+	queueProbes
+	timerQueueCount
+)
+
+const (
+	timerQueueShift = 58
+	// timerQuantum is the number of timers in one turn.
+	timerQuantum = 16
+)
+
+// Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's budget.
+const (
+	recentDeadlineAge     = 400 * time.Millisecond
+	recentDeadlineDivisor = 4
+)
+
+func (k Kind) getQueue() timerQueue {
+	switch k {
+	case Deadline:
+		return queueDeadlines
+	case Operation, Wait, WaitDeadline, TopicTimeout:
+		return queueTimeouts
+	case Sleep:
+		return queueSleeps
+	case Message, HeldMessage, Retention:
+		return queueTTLs
+	case Deadlock, DeadlockWalk:
+		return queueProbes
+	}
+	return queueContinuations
+}
+
+func (q timerQueue) getFirstKey() uint64 { return uint64(q) << timerQueueShift }
+
+// findFirstTimer also returns the log time at which the timer is due, or math.MaxInt64 if queue is empty.
+func (s *State) findFirstTimer(queue timerQueue) (timer Timer, logTime int64) {
+	var exists bool
+	if queue == queueDeadlines {
+		timer, exists = s.seekDeadlineTimer(0)
+	} else {
+		timer, exists = s.items.Seek(Timer{key: queue.getFirstKey()})
+	}
+	switch {
+	case !exists || timer.key >= (queue+1).getFirstKey():
+		return timer, math.MaxInt64
+	case queue < queueContinuations:
+		return timer, s.GetLogTime(timer.GetTime())
+	}
+	return timer, timer.GetTime()
+}
+
+// HasDueTimer reports whether an entry with the given time and a timer budget would fire a timer.
+func (s *State) HasDueTimer(entryTime int64) bool {
+	return s.GetNextTimerTime() <= entryTime
+}
+
+// GetNextTimerTime returns the least Entry.Time with which the next entry fires a timer, or math.MaxInt64.
+func (s *State) GetNextTimerTime() int64 {
+	nextTime := int64(math.MaxInt64)
+	for queue := range timerQueueCount {
+		_, logTime := s.findFirstTimer(queue)
+		nextTime = min(nextTime, logTime)
+	}
+	if nextTime > s.Root.Time && s.IsQuiesced() {
+		return math.MaxInt64
+	}
+	return nextTime
+}
+
+func (s *State) FireTimers(budget int) {
+	s.UsedWork = 0
+	for ; budget > 0 && s.UsedWork < s.WorkBudget && s.GetMonotonicTimerDelay() <= 0; budget-- {
+		s.fireMonotonicTimer()
+	}
+	budget -= s.fireRecentDeadlines(budget / recentDeadlineDivisor)
+	queue := timerQueue(s.Root.NextTimerQueue)
+	s.Root.NextTimerQueue = 0
+	for idleCount := timerQueue(0); idleCount < timerQueueCount; queue = (queue + 1) % timerQueueCount {
+		if budget == 0 || s.UsedWork >= s.WorkBudget {
+			s.Root.NextTimerQueue = uint32(queue)
+			return
+		}
+		idleCount++
+		if firedCount := s.fireQueue(queue, min(budget, timerQuantum)); firedCount > 0 {
+			budget, idleCount = budget-firedCount, 0
+		}
+	}
+}
+
+func (s *State) fireQueue(queue timerQueue, budget int) (firedCount int) {
+	for ; firedCount < budget && s.UsedWork < s.WorkBudget; firedCount++ {
+		timer, logTime := s.findFirstTimer(queue)
+		if logTime > s.Root.Time {
+			break
+		}
+		s.Fire(timer)
+	}
+	return firedCount
+}
+
+// fireRecentDeadlines lets up to budget deadlines overtake a backlog of older timers, and returns their number.
+func (s *State) fireRecentDeadlines(budget int) (firedCount int) {
+	minTime := max(0, s.GetTimerTime()-recentDeadlineAge.Microseconds())
+	// Without older deadlines, the timers keep their order.
+	if oldest, exists := s.seekDeadlineTimer(0); !exists || oldest.GetTime() >= minTime {
+		return 0
+	}
+	for ; firedCount < budget && s.UsedWork < s.WorkBudget/recentDeadlineDivisor; firedCount++ {
+		timer, exists := s.seekDeadlineTimer(minTime)
+		if !exists || timer.GetTime() > s.GetTimerTime() {
+			break
+		}
+		s.Fire(timer)
+	}
+	return firedCount
+}
