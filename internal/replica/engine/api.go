@@ -17,7 +17,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
-// Only this package imports the roles. This file and query.go export what a replica needs of them.
+// This file and query.go export what a replica needs of the roles, so that it imports only this package.
 
 // The types of the roles.
 type (
