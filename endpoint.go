@@ -10,14 +10,16 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 )
 
-// Endpoint is an external HTTP service with JSON bodies. The operator configures its URL, credentials,
-// signature keys and idempotency under its name; a program sees none of them.
+// Endpoint is an external HTTP service that takes JSON or a [Form], and answers with JSON. The operator configures its
+// URL, credentials, signature keys and idempotency under its name; a program sees none of them. Several declarations
+// may share a name, such as one for each path of an API.
 type Endpoint[Request, Reply any] struct {
 	name string
 	// timeout is zero without a limit.
@@ -26,6 +28,8 @@ type Endpoint[Request, Reply any] struct {
 	requestID string
 	// decodesReply is false for the reply type struct{}.
 	decodesReply *bool
+	// options is nil for a POST of JSON to the configured URL.
+	options *requestOptions
 
 	requestCodec payload.Codec[Request]
 	replyCodec   execution.Codec[Reply]
@@ -39,6 +43,10 @@ func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 		decodesReply: new(!isEmptyStruct(reflect.TypeFor[Reply]())),
 	}
 	execution.DeclareReplyType(name, reflect.TypeFor[Reply](), endpoint.checkReply)
+	execution.DeclareReplyType(name, reflect.TypeFor[Response[Reply]](), endpoint.checkResponse)
+	if reflect.TypeFor[Request]() == reflect.TypeFor[Form]() {
+		return endpoint.WithHeader("Content-Type", httprequest.FormContentType)
+	}
 	return endpoint
 }
 
@@ -77,12 +85,13 @@ func (p Endpoint[Request, Reply]) WithRequestID(requestID string) Endpoint[Reque
 // Only [ErrFetchFailed] means that the request had no effect. If a request with effects gets no usable reply, Fetch
 // waits for an operator instead, unless the program has used WithTimeout, [Tx.AllowAbort] or [Tx.StartOnAbort].
 func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) {
-	e := tx.execution
+	return p.readReply(tx.execution, p.awaitChoice(tx.execution, &request, reflect.TypeFor[Reply]()))
+}
+
+// awaitChoice issues request. replyType selects the function that checks a new reply.
+func (p *Endpoint[Request, Reply]) awaitChoice(e *execution.Execution, request *Request, replyType reflect.Type) *programpb.Choice {
 	var storage [128]byte
-	body, err := p.requestCodec.EncodeJSON(storage[:], &request)
-	if err == nil && !e.IsNextOperationLogged() { // The SDKs of earlier releases have sent such requests.
-		err = p.requestCodec.CheckText(body, &request)
-	}
+	body, err := p.encodeRequest(storage[:], request, !e.IsNextOperationLogged())
 	if err != nil {
 		e.RequireNoError(Errorf(abortcode.InvalidArgument, "%s: cannot encode the request: %w", p.name, err))
 	}
@@ -93,15 +102,21 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 		operation.Timeout, err = execution.ConvertDuration("the fetch timeout", p.timeout)
 		e.RequireNoError(err)
 	}
-	e.NoteReplyType(reflect.TypeFor[Reply]())
-	choice := e.AwaitFetch(&operation, p.requestID, p.requestCodec.EncodeLegacyJSON(&request))
+	e.NoteReplyType(replyType)
+	var legacyBody []byte
+	if httprequest.IsPlain(body) {
+		legacyBody = p.requestCodec.EncodeLegacyJSON(request)
+	}
+	return e.AwaitFetch(&operation, p.requestID, legacyBody)
+}
 
+func (p *Endpoint[Request, Reply]) readReply(e *execution.Execution, choice *programpb.Choice) (Reply, error) {
 	var zero Reply
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
 		return zero, fmt.Errorf("%s: %w", p.name, convertFetchFailure(choice))
 	}
 	var reply Reply
-	err = p.decodeReply(e.GetStringArena(), choice, &reply)
+	err := p.decodeReply(e.GetStringArena(), choice, &reply)
 	execution.RecordReading(e, execution.ReplyValue, p.name, choice.Value, reply, err)
 	if err != nil {
 		return zero, fmt.Errorf("%s: %w: %w", p.name, ErrUndecodableReply, err)

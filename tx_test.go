@@ -152,7 +152,7 @@ func TestSDKLinksNoneOfTheServer(t *testing.T) {
 	allowedPackages := []string{
 		"", "/abortcode", "/internal/program/execution", "/internal/format/keyspace", "/internal/format/limits",
 		"/internal/format/payload", "/internal/format/pb/programpb", "/internal/format/programtext", "/internal/format/wire",
-		"/internal/program/worker", "/internal/program/worker/protocol", "/internal/format/httpstatus",
+		"/internal/program/worker", "/internal/program/worker/protocol", "/internal/format/httpstatus", "/internal/format/httprequest",
 	}
 	forbiddenPrefixes := []string{"net/http", "go.etcd.io/", "github.com/cockroachdb/", "connectrpc.com/", "github.com/valyala/"}
 	output, err := exec.Command("go", "list", "-deps", module).Output()

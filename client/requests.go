@@ -23,7 +23,11 @@ type UnresolvedRequest struct {
 	// Key is the header Idempotency-Key.
 	Key      string
 	Endpoint string
-	Body     json.RawMessage
+	// Method, Path and Headers are empty for a POST of JSON to the endpoint's URL. Path is the escaped path and query after it.
+	Method, Path string
+	Headers      map[string]string
+	// Body is a JSON string for a form, and null if the request has none.
+	Body json.RawMessage
 	// IsHeld means that no further attempt starts. Cause says why.
 	IsHeld bool
 	Cause  string
@@ -61,6 +65,8 @@ type Resolution struct {
 	// 4xx status, the program gets ErrFetchFailed with a StatusError.
 	Reply      json.RawMessage
 	HTTPStatus int
+	// Headers are those of the reply, for a program that uses FetchResponse.
+	Headers map[string]string
 }
 
 // ListUnresolvedRequests yields the unresolved requests of all groups, except those whose first attempt is in flight.
@@ -99,7 +105,7 @@ func convertUnresolvedRequest(request *reprisev1.UnresolvedRequest) UnresolvedRe
 	converted := UnresolvedRequest{
 		TransactionID: request.TransactionId, Operation: request.Operation, Key: request.Key, Endpoint: request.Endpoint,
 		Body: request.Body, IsHeld: request.IsHeld, Cause: request.Cause, IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore,
-		IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldId,
+		IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldId, Method: request.Method, Path: request.Path, Headers: request.Headers,
 	}
 	if request.FirstSendTimeMicros != 0 {
 		converted.FirstSendTime = time.UnixMicro(request.FirstSendTimeMicros)
@@ -153,6 +159,7 @@ func (r Resolution) Validate() error {
 func (r Resolution) encodeMessage() *reprisev1.Resolution {
 	return &reprisev1.Resolution{
 		TransactionId: r.TransactionID, Key: r.Key, Action: string(r.Action), Reply: r.Reply, HttpStatus: uint32(r.HTTPStatus),
+		Headers: r.Headers,
 	}
 }
 
@@ -160,7 +167,7 @@ func (r Resolution) encodeMessage() *reprisev1.Resolution {
 func newResolutionBatch(messages []*reprisev1.Resolution, indexes []int) *reprisev1.ResolveRequestsRequest {
 	request, byteCount := &reprisev1.ResolveRequestsRequest{CallId: rand.Uint64() | 1}, 0
 	for _, index := range indexes[:min(len(indexes), validation.MaxResolutionCount)] {
-		byteCount += len(messages[index].Reply)
+		byteCount += messages[index].SizeVT()
 		if byteCount > validation.MaxResolutionBytes {
 			break
 		}

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
+	"net/url"
 	"slices"
 	"sort"
 	"time"
 
 	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -25,12 +28,15 @@ type Mock[Request any] struct {
 	Requests []Request
 }
 
-// httpStatusOK spares a test the import of net/http.
-const httpStatusOK = 200
-
 const statusOutcomeUnknown = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
 
-type mockHandler func(body []byte) (choice *programpb.Choice, latency time.Duration)
+type mockRequest struct {
+	httprequest.Request
+	idempotencyKey string
+	decodesReply   bool
+}
+
+type mockHandler func(mockRequest) (choice *programpb.Choice, latency time.Duration)
 
 type delayedReply struct {
 	dueTime int64
@@ -73,32 +79,43 @@ func (c *Cluster) declareEndpoint(declaration *enginepb.EndpointDeclaration) {
 
 func installMock[Request, Reply any](c *Cluster, endpoint reprise.Endpoint[Request, Reply], handler func(Request) (Reply, error)) *Mock[Request] {
 	mock := &Mock[Request]{}
-	c.endpoints[endpoint.GetName()] = func(body []byte) (*programpb.Choice, time.Duration) {
+	c.endpoints[endpoint.GetName()] = func(chosen mockRequest) (*programpb.Choice, time.Duration) {
 		c.t.Helper()
 		var request Request
-		if err := json.Unmarshal(body, &request); err != nil {
+		if err := decodeBody(chosen.Body, &request); err != nil {
 			c.t.Fatalf("reprisetest: the request to endpoint %q does not decode: %v", endpoint.GetName(), err)
 		}
 		mock.Requests = append(mock.Requests, request)
 		reply, err := handler(request)
 		if err != nil {
-			choice := convertFailure(err)
-			if httpstatus.IsTemporaryRefusal(int(choice.Number)) {
-				c.t.Fatalf("reprisetest: the mock of endpoint %q returns the status %d, which no program sees; "+
-					"set Mock.Latency for the delay that it causes", endpoint.GetName(), choice.Number)
-			}
-			return choice, mock.Latency
+			return convertFailure(err), mock.Latency
 		}
 		encoded, err := json.Marshal(&reply)
 		if err != nil {
 			c.t.Fatalf("reprisetest: the reply of endpoint %q does not encode: %v", endpoint.GetName(), err)
 		}
-		if err := execution.CheckPayloadSize("reply", encoded); err != nil {
-			return &programpb.Choice{Status: statusOutcomeUnknown, Number: httpStatusOK, Detail: err.Error()}, mock.Latency
-		}
-		return &programpb.Choice{Number: httpStatusOK, Value: encoded}, mock.Latency
+		return newSuccess(http.StatusOK, encoded), mock.Latency
 	}
 	return mock
+}
+
+func decodeBody(body []byte, target any) error {
+	if form, isForm := target.(*reprise.Form); isForm {
+		values, err := url.ParseQuery(string(body))
+		*form = reprise.Form(values)
+		return err
+	}
+	if len(body) == 0 {
+		return nil
+	}
+	return json.Unmarshal(body, target)
+}
+
+func newSuccess(status int, body []byte) *programpb.Choice {
+	if err := execution.CheckPayloadSize("reply", body); err != nil {
+		return &programpb.Choice{Status: statusOutcomeUnknown, Number: int64(status), Detail: err.Error()}
+	}
+	return &programpb.Choice{Number: int64(status), Value: body}
 }
 
 func convertFailure(err error) *programpb.Choice {
@@ -138,11 +155,23 @@ func (c *Cluster) answerFetch(fetch engine.Fetch) {
 		c.t.Fatalf("reprisetest: transaction %q fetches from endpoint %q, which has no mock; call MockEndpoint first",
 			fetch.Transaction.Id, fetch.Operation.Endpoint)
 	}
-	choice, latency := handler(fetch.Operation.Body)
-	choice.Operation = fetch.Operation.Id
 	home := c.getHome(fetch.Transaction.Id)
-	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && fetch.Transaction.HoldsUnusableReply(fetch.Operation) {
-		choice.Detail = c.checkReply(home.state.NewReplyCheck(fetch.Transaction.Number, choice.Operation, httpStatusOK, choice.Value))
+	choice, latency := handler(mockRequest{
+		httprequest.Decode(fetch.Operation.Body), home.state.GetIdempotencyKey(fetch.Transaction, fetch.Operation),
+		fetch.Operation.Fetch.GetDecodesReply(),
+	})
+	choice.Operation = fetch.Operation.Id
+	status := int(choice.Number)
+	if httpstatus.IsTemporaryRefusal(status) {
+		c.t.Fatalf("reprisetest: the mock of endpoint %q returns the status %d, which no program sees; "+
+			"set Mock.Latency for the delay that it causes", fetch.Operation.Endpoint, status)
+	}
+	isAccepted := status == httpstatus.Accepted
+	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && (isAccepted || fetch.Transaction.HoldsUnusableReply(fetch.Operation)) {
+		choice.Detail = c.checkReply(home.state.NewReplyCheck(fetch.Transaction.Number, choice.Operation, status, choice.Value))
+		if isAccepted && choice.Detail != "" {
+			choice = &programpb.Choice{Operation: choice.Operation, Status: statusOutcomeUnknown, Detail: "no final reply: the status is 202, and " + choice.Detail}
+		}
 	}
 	reply := &enginepb.FetchReply{Transaction: fetch.Transaction.Number, Choice: choice}
 	delayed := delayedReply{c.time + latency.Microseconds(), home, reply}

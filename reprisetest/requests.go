@@ -3,7 +3,11 @@ package reprisetest
 import (
 	"cmp"
 	"encoding/json"
+	"net/http"
 
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -11,8 +15,10 @@ import (
 
 // UnresolvedRequest is a request that waits for an operator, because its reply was lost or unusable.
 type UnresolvedRequest struct {
-	// Key is the idempotency key, and Body the JSON request.
+	// Key is the idempotency key, and Body that of the request.
 	Endpoint, Key, Body string
+	// Path is the escaped path and query after the endpoint's URL.
+	Method, Path string
 	// Cause describes the reply.
 	Cause string
 
@@ -31,8 +37,10 @@ func (x *Transaction) ListUnresolvedRequests() (requests []UnresolvedRequest) {
 	t := state.FindTransaction(number)
 	for _, pending := range t.Pending {
 		if pending.Fetch.GetMayBeProcessed() {
+			chosen := httprequest.Decode(pending.Body)
 			requests = append(requests, UnresolvedRequest{
-				Endpoint: pending.Endpoint, Key: state.GetIdempotencyKey(t, pending), Body: string(pending.Body),
+				Endpoint: pending.Endpoint, Key: state.GetIdempotencyKey(t, pending),
+				Method: chosen.GetMethod(), Path: chosen.Path, Body: string(chosen.Body),
 				Cause: pending.Fetch.Hold.GetDetail(), cluster: x.cluster, transactionID: x.id, callID: uint64(pending.Fetch.ClaimCount),
 			})
 		}
@@ -45,7 +53,7 @@ func (r UnresolvedRequest) Resolve(reply any, err error) {
 	r.cluster.t.Helper()
 	resolution := &enginepb.FetchResolution{Action: enginepb.ResolutionAction_RESOLUTION_ACTION_UNKNOWN}
 	if err == nil {
-		resolution.Action, resolution.HttpStatus = enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY, httpStatusOK
+		resolution.Action, resolution.HttpStatus = enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY, http.StatusOK
 		resolution.Reply, err = json.Marshal(reply)
 		r.cluster.requireNoError(err)
 	} else if failure := convertFailure(err); failure.Status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED {
@@ -53,6 +61,21 @@ func (r UnresolvedRequest) Resolve(reply any, err error) {
 		resolution.HttpStatus, resolution.Reply = uint32(failure.Number), failure.Value
 	}
 	r.applyResolution(resolution)
+}
+
+// ResolveResponse is like Resolve, for a program that reads the status or the headers of a successful reply.
+func (r UnresolvedRequest) ResolveResponse(response reprise.Response[any]) {
+	r.cluster.t.Helper()
+	status := cmp.Or(response.StatusCode, http.StatusOK)
+	if !httpstatus.IsSuccess(status) {
+		r.cluster.t.Fatalf("reprisetest: StatusCode is %d, expected 2xx; pass a StatusError to Resolve", status)
+	}
+	reply, err := json.Marshal(response.Body)
+	r.cluster.requireNoError(err)
+	r.applyResolution(&enginepb.FetchResolution{
+		Action: enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY, HttpStatus: uint32(status), Reply: reply,
+		Headers: httprequest.NewHeaders(response.Headers),
+	})
 }
 
 // Send passes the request to its mock again, like "reprise tx resolve --send".

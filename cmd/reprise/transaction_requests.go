@@ -40,6 +40,7 @@ func newRequestsCommand(flags *clusterFlags) *cobra.Command {
 type resolveFlags struct {
 	path, key                     string
 	reply                         valueFlags
+	headers                       []string
 	status                        uint16
 	isFailed, isUnknown, isResent bool
 }
@@ -63,6 +64,7 @@ func newResolveCommand(flags *clusterFlags) *cobra.Command {
 	f.reply.registerFlags(command, "reply")
 	command.Flags().Lookup("reply").Usage = "the service's answer as `JSON`"
 	command.Flags().Uint16Var(&f.status, "status", 0, "the HTTP status of that answer: 2xx, or a final 4xx for a refusal (default 200)")
+	command.Flags().StringArrayVar(&f.headers, "header", nil, "a header of that answer which the program reads, as `NAME:VALUE`; repeatable")
 	command.Flags().BoolVar(&f.isFailed, "failed", false, "the request had no effect; the program gets ErrFetchFailed")
 	command.Flags().BoolVar(&f.isUnknown, "unknown", false, "the program gets ErrOutcomeUnknown")
 	command.Flags().BoolVar(&f.isResent, "send", false, "the request had no effect; send it again")
@@ -73,11 +75,17 @@ func newResolveCommand(flags *clusterFlags) *cobra.Command {
 	command.MarkFlagsMutuallyExclusive(actions...)
 	command.MarkFlagsMutuallyExclusive("file", "key")
 	command.MarkFlagsMutuallyExclusive("file", "status")
+	command.MarkFlagsMutuallyExclusive("file", "header")
 	return command
 }
 
 func (f *resolveFlags) resolveRequest(flags *clusterFlags, command *cobra.Command, id string) error {
-	resolution := client.Resolution{TransactionID: id, Key: f.key, HTTPStatus: int(f.status)}
+	resolution := client.Resolution{TransactionID: id, Key: f.key, HTTPStatus: int(f.status), Headers: map[string]string{}}
+	for _, line := range f.headers {
+		if !addHeader(resolution.Headers, line) {
+			return errors.New("--header is not of the form NAME:VALUE")
+		}
+	}
 	switch reply, err := f.reply.readValue(command); {
 	case err != nil:
 		return err

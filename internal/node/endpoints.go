@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/node/fetch"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -14,6 +16,7 @@ import (
 // configuration is the immutable result of the latest attempt to load the topology file.
 type configuration struct {
 	endpoints map[string]topology.Endpoint
+	secretReading
 	// settings has the replicated settings of that file, and the others as the node started with them.
 	settings topology.Settings
 	// hash covers endpoints.
@@ -24,10 +27,21 @@ type configuration struct {
 	replaced chan struct{}
 }
 
-// newConfiguration checks that the secrets and certificates of endpoints can be read.
+// newSuccessor returns a copy of c that may be modified until it is published.
+func (c *configuration) newSuccessor() *configuration {
+	next := *c
+	next.replaced = make(chan struct{})
+	return &next
+}
+
+// getAlarm returns "" if the node runs as its files describe.
+func (c *configuration) getAlarm() string { return cmp.Or(c.alarm, c.failure) }
+
+// newConfiguration reads the secrets and certificates of endpoints.
 func newConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings) (*configuration, error) {
 	hash := sha256.New()
-	if err := topology.CheckSecrets(endpoints); err != nil {
+	secrets, err := topology.ReadSecrets(endpoints)
+	if err != nil {
 		return nil, err
 	}
 	if len(endpoints) > 0 {
@@ -36,33 +50,47 @@ func newConfiguration(endpoints map[string]topology.Endpoint, settings topology.
 		}
 	}
 	return &configuration{
-		endpoints: endpoints, settings: settings, hash: fmt.Sprintf("%.4x", hash.Sum(nil)), replaced: make(chan struct{}),
+		endpoints: endpoints, secretReading: secretReading{secrets: secrets}, settings: settings,
+		hash: fmt.Sprintf("%.4x", hash.Sum(nil)), replaced: make(chan struct{}),
 	}, nil
 }
 
-// reloadOnSignal reloads the topology file at each Config.ReloadSignal until ctx ends. The file is not watched,
-// because one that is partly written can be valid and lack endpoints.
-func (n *node) reloadOnSignal(ctx context.Context) {
+// watchConfiguration reloads the topology file at each Config.ReloadSignal, and the secret files when they change, until
+// ctx ends. The topology file is not watched, because one that is partly written can be valid and lack endpoints.
+func (n *node) watchConfiguration(ctx context.Context) {
+	var watcher secretWatcher
 	for {
+		previous := n.configuration.Load()
+		var next *configuration
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.config.ReloadSignal:
+			next = n.reloadTopology(previous)
+		case <-time.After(getSecretCheckDelay()):
+			next = watcher.checkFiles(previous)
+			if next == nil {
+				continue
+			}
+			n.config.Logger.Info("the secret files of the endpoints have changed")
 		}
-		previous := n.configuration.Load()
-		next, err := n.loadConfiguration()
-		if err != nil {
-			next = new(*previous)
-			next.alarm, next.replaced = "keeping the previous endpoints: "+err.Error(), make(chan struct{})
-		} else {
-			n.config.Logger.Info("reloaded the endpoints", "endpoint_count", len(next.endpoints), "hash", next.hash)
-		}
-		if next.alarm != "" {
-			n.config.Logger.Error("the topology file is not in effect", "cause", next.alarm)
+		if alarm := next.getAlarm(); alarm != "" {
+			n.config.Logger.Error("the topology file is not in effect", "cause", alarm)
 		}
 		n.configuration.Store(next)
 		close(previous.replaced)
 	}
+}
+
+func (n *node) reloadTopology(previous *configuration) *configuration {
+	next, err := n.loadConfiguration()
+	if err != nil {
+		next = previous.newSuccessor()
+		next.alarm = "keeping the previous endpoints: " + err.Error()
+	} else {
+		n.config.Logger.Info("reloaded the endpoints", "endpoint_count", len(next.endpoints), "hash", next.hash)
+	}
+	return next
 }
 
 func (n *node) loadConfiguration() (*configuration, error) {
@@ -96,7 +124,7 @@ func (n *node) followConfiguration(
 		}
 		next := n.configuration.Load()
 		current = next
-		activate, err := fetcher.PrepareEndpoints(next.endpoints)
+		activate, err := fetcher.PrepareEndpoints(next.endpoints, next.secrets)
 		if err != nil {
 			n.config.Logger.Error("keeping the previous endpoints", "error", err)
 			continue

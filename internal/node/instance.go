@@ -52,7 +52,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	configured := n.configuration.Load()
 	scheduling := loop.GetStage(platform.StageScheduling)
 	fetcher, err := fetch.New(fetch.Config{
-		Endpoints: configured.endpoints, Post: scheduling.Post, Logger: config.Logger,
+		Endpoints: configured.endpoints, Secrets: configured.secrets, Post: scheduling.Post, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

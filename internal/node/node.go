@@ -206,7 +206,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		return api.ServeAndDrain(serveContext, clientListener)
 	})
 	for _, runTask := range []func(context.Context){
-		n.reloadOnSignal,
+		n.watchConfiguration,
 		api.GetRegistry().Run,
 		func(ctx context.Context) { n.watchCertificate(ctx, api.CloseIdleConnections) },
 		tuneGarbageCollector,

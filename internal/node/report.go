@@ -20,7 +20,7 @@ func (n *node) getReplicaReport(ctx context.Context) (*replica.Report, error) {
 	for _, text := range n.listCertificateAlarms() {
 		report.Alarms = append(report.Alarms, replica.Alarm{Kind: monitoring.CertificateAlarmKind, Text: text})
 	}
-	if text := n.configuration.Load().alarm; text != "" {
+	if text := n.configuration.Load().getAlarm(); text != "" {
 		report.Alarms = append(report.Alarms, replica.Alarm{Kind: monitoring.ConfigurationAlarmKind, Text: text})
 	}
 	return report, nil

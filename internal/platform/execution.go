@@ -3,6 +3,7 @@ package platform
 import (
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -33,8 +34,10 @@ type Endpoint struct {
 	ReadOnly bool
 	// Idempotent allows a request to be sent again with the same idempotency key.
 	Idempotent bool
-	// MaxConcurrency limits the requests that one leader has in flight.
+	// MaxConcurrency limits the requests that all groups have in flight.
 	MaxConcurrency int
+	// MaxRequestsPerSecond limits the attempts of all groups, unless it is zero.
+	MaxRequestsPerSecond float64
 	// Timeout limits one attempt.
 	Timeout time.Duration
 	// KeyRetention is how long the service remembers an idempotency key. Zero means that it is unknown.
@@ -49,7 +52,8 @@ type Endpoint struct {
 type FetchRequest struct {
 	Endpoint       string
 	IdempotencyKey string
-	Body           []byte
+	// Body is the request as package httprequest encodes it.
+	Body []byte
 	// MaySend, unless nil, is called on any goroutine immediately before the request is written. If it returns false,
 	// the attempt ends with FetchRevoked.
 	MaySend func() bool
@@ -88,6 +92,8 @@ type FetchResult struct {
 	Signature  []byte
 	// SignedBody is the body as the service has sent it, if it has a Signature and Body is its conversion to UTF-8.
 	SignedBody []byte
+	// Headers are those that the request selects.
+	Headers httprequest.Headers
 	// RetryAfter is the delay that an unsuccessful reply asks for. It is zero only without that header.
 	RetryAfter time.Duration
 	// IsConnectionShared means that a reply without a signature may belong to another request.

@@ -95,7 +95,7 @@ func (v *configurationVotes) checkFileInEffect() error {
 func (v *configurationVotes) checkFingerprints(configuration *enginepb.Configuration) error {
 	for _, declaration := range configuration.GetEndpoints() {
 		if own := v.fingerprints[declaration.Name]; !own.IsAcceptedBy(declaration) {
-			return fmt.Errorf("the header values, the query and the ca_file of endpoint %q have the fingerprint %v, "+
+			return fmt.Errorf("the secrets and the ca_file of endpoint %q have the fingerprint %v, "+
 				"but the group accepts only %08x", declaration.Name, own, declaration.SecretFingerprints)
 		}
 	}

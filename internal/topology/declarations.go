@@ -13,8 +13,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
-// QuerySecretName stands for the query of the URL among the secret names of a declaration.
-const QuerySecretName = "?"
+// The secret names of a declaration that are not headers.
+const (
+	QuerySecretName       = "?"
+	CertificateSecretName = "(client_certificate_file)"
+	OAuth2SecretName      = "(oauth2)"
+	ProxySecretName       = "(proxy_url)"
+)
 
 // DeclareEndpoints returns the parts of valid endpoints that are replicated, in order of name. They hold no secret.
 func DeclareEndpoints(endpoints map[string]Endpoint) (declarations []*enginepb.EndpointDeclaration) {
@@ -25,30 +30,37 @@ func DeclareEndpoints(endpoints map[string]Endpoint) (declarations []*enginepb.E
 }
 
 func (e Endpoint) newDeclaration(name string) *enginepb.EndpointDeclaration {
-	publicURL, query := e.splitURL()
+	publicURL, _ := e.splitURL()
 	declaration := &enginepb.EndpointDeclaration{
 		Name: name, Url: publicURL, ReadOnly: e.IsReadOnly(), Idempotent: e.IsIdempotent(),
-		MaxConcurrency: uint32(e.MaxConcurrency),
-		Timeout:        e.Timeout.GetMicroseconds(), KeyRetention: e.KeyRetention.GetMicroseconds(),
+		MaxConcurrency: uint32(e.MaxConcurrency), MaxRequestsPerSecond: e.MaxRequestsPerSecond, SecretNames: e.ListSecretNames(),
+		Timeout: e.Timeout.GetMicroseconds(), KeyRetention: e.KeyRetention.GetMicroseconds(),
 	}
 	for _, text := range e.PublicKeys {
 		key, _ := base64.StdEncoding.DecodeString(text) // Validation has decoded it.
 		declaration.PublicKeys = append(declaration.PublicKeys, key)
 	}
-	if query != "" {
-		declaration.SecretNames = append(declaration.SecretNames, QuerySecretName)
-	}
-	for _, headers := range []map[string]string{e.Headers, e.HeaderFiles, e.HeaderVariables} {
-		for _, header := range slices.Sorted(maps.Keys(headers)) {
-			declaration.SecretNames = append(declaration.SecretNames, http.CanonicalHeaderKey(header))
-		}
-	}
-	slices.Sort(declaration.SecretNames)
 	declaration.PublicHeaders = formatHeaders(e.PublicHeaders)
 	for _, fingerprint := range slices.Sorted(slices.Values(e.SecretFingerprints)) {
 		declaration.SecretFingerprints = append(declaration.SecretFingerprints, uint32(fingerprint))
 	}
 	return declaration
+}
+
+// ListSecretNames returns the sorted names of what each node takes from its own file.
+func (e Endpoint) ListSecretNames() (names []string) {
+	_, query := e.splitURL()
+	isUsed := map[string]bool{
+		QuerySecretName: query != "", CertificateSecretName: e.ClientCertificateFile != "",
+		OAuth2SecretName: e.OAuth2 != nil, ProxySecretName: e.ProxyURL != "",
+	}
+	names = slices.DeleteFunc(slices.Sorted(maps.Keys(isUsed)), func(name string) bool { return !isUsed[name] })
+	for _, headers := range []map[string]string{e.Headers, e.HeaderFiles, e.HeaderVariables} {
+		for _, header := range slices.Sorted(maps.Keys(headers)) {
+			names = append(names, http.CanonicalHeaderKey(header))
+		}
+	}
+	return slices.Sorted(slices.Values(names))
 }
 
 // formatHeaders returns sorted lines of the form "Name: value".

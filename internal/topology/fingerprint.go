@@ -18,7 +18,8 @@ const (
 	fingerprintSalt           = "reprise secret fingerprint of "
 )
 
-// Fingerprint identifies what a node adds to the declaration of an endpoint: its query, secret headers and ca_file.
+// Fingerprint identifies what a node adds to the declaration of an endpoint: its ca_file, and what ListSecretNames
+// names. Of a client certificate it covers only the subject and the issuer, so a renewal does not change it.
 type Fingerprint uint32
 
 func (f Fingerprint) String() string { return fmt.Sprintf("%08x", uint32(f)) }
@@ -36,18 +37,31 @@ func (f *Fingerprint) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// ComputeFingerprint takes the results of ResolveHeaders and ReadAuthorities for the endpoint name. It returns zero only
-// if a node can add nothing to the declaration.
-func (e Endpoint) ComputeFingerprint(name string, headers map[string]string, authorities []byte) (Fingerprint, error) {
-	_, query := e.splitURL()
-	if len(query)+len(headers) == 0 && !UsesTLS(e.URL) {
+// ComputeFingerprint takes the secrets of the endpoint name. It returns zero only if a node can add nothing to the
+// declaration.
+func (e Endpoint) ComputeFingerprint(name string, secrets Secrets) (Fingerprint, error) {
+	if len(e.ListSecretNames()) == 0 && !UsesTLS(e.URL) {
 		return 0, nil
 	}
-	lines := formatHeaders(headers)
-	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+	lines := formatHeaders(secrets.Headers)
+	for block, rest := pem.Decode(secrets.Authorities); block != nil; block, rest = pem.Decode(rest) {
 		lines = append(lines, string(block.Bytes))
 	}
+	if secrets.Certificate != nil {
+		certificate, err := secrets.ParseCertificate()
+		if err != nil {
+			return 0, err
+		}
+		lines = append(lines, fmt.Sprintf("%s %x %x", CertificateSecretName, certificate.Leaf.RawSubject, certificate.Leaf.RawIssuer))
+	}
+	if grant := e.OAuth2; grant != nil {
+		lines = append(lines, fmt.Sprintf("%s %x %x %x %x %x", OAuth2SecretName, grant.TokenURL, grant.ClientID, secrets.ClientSecret, grant.Scopes, grant.Parameters))
+	}
+	if e.ProxyURL != "" {
+		lines = append(lines, ProxySecretName+" "+e.ProxyURL)
+	}
 	slices.Sort(lines)
+	_, query := e.splitURL()
 	key, err := pbkdf2.Key(sha256.New, fmt.Sprintf("%x %x", query, lines), []byte(fingerprintSalt+name), fingerprintIterationCount, sha256.Size)
 	if err != nil {
 		return 0, err

@@ -51,10 +51,18 @@ type Endpoint struct {
 	// CAFile is a file on each node with the PEM certificates that replace the system's roots for this endpoint.
 	// Its JSON tag has the same reason as that of KeyRetention.
 	CAFile string `toml:"ca_file,omitempty" json:",omitempty"`
+	// ClientCertificateFile is a file on each node with a PEM certificate chain. It also has the private key, unless
+	// ClientKeyFile is set.
+	ClientCertificateFile string `toml:"client_certificate_file,omitempty" json:",omitempty"`
+	ClientKeyFile         string `toml:"client_key_file,omitempty" json:",omitempty"`
+	// ProxyURL names an HTTP proxy through which all connections are tunneled.
+	ProxyURL string  `toml:"proxy_url,omitempty" json:",omitempty"`
+	OAuth2   *OAuth2 `toml:"oauth2,omitempty" json:",omitempty"`
 	// SecretFingerprints lists the accepted secrets if each node has its own. By default, only those of a majority are.
 	SecretFingerprints []Fingerprint `toml:"secret_fingerprints,omitempty" json:",omitempty"`
-	// MaxConcurrency limits the requests in flight per group.
-	MaxConcurrency int `toml:"max_concurrency,omitempty"`
+	// MaxConcurrency limits the requests in flight, and MaxRequestsPerSecond the attempts, of all groups together.
+	MaxConcurrency       int     `toml:"max_concurrency,omitempty"`
+	MaxRequestsPerSecond float64 `toml:"max_requests_per_second,omitempty" json:",omitempty"`
 	// PipelineDepth is ignored. Files of earlier releases may have it.
 	PipelineDepth int `toml:"pipeline_depth,omitempty"`
 	// Timeout limits one attempt.
@@ -62,6 +70,18 @@ type Endpoint struct {
 	// KeyRetention is how long the service remembers an idempotency key. It requires Idempotent.
 	// Its JSON tag keeps the hash of endpoints without it equal to the one that earlier releases report.
 	KeyRetention Duration `toml:"key_retention,omitempty" json:",omitempty"`
+}
+
+// OAuth2 describes the client credentials grant (RFC 6749, section 4.4), whose token authorizes each request.
+type OAuth2 struct {
+	TokenURL string `toml:"token_url"`
+	ClientID string `toml:"client_id"`
+	// Exactly one of these two names the client secret on each node.
+	ClientSecretFile     string   `toml:"client_secret_file,omitempty"`
+	ClientSecretVariable string   `toml:"client_secret_variable,omitempty"`
+	Scopes               []string `toml:"scopes,omitempty"`
+	// Parameters are added to the token request, such as an audience.
+	Parameters map[string]string `toml:"parameters,omitempty"`
 }
 
 // IsReadOnly applies the default of ReadOnly, which is false.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 )
@@ -19,17 +21,10 @@ import (
 // MaxEndpointConcurrency limits Endpoint.MaxConcurrency. Each request in flight needs a local port.
 const MaxEndpointConcurrency = 65535
 
-var (
-	variableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
-	headerNamePattern   = regexp.MustCompile("^[A-Za-z0-9!#$%&'*+.^_`|~-]+$")
-	headerValuePattern  = regexp.MustCompile(`^[^\x00-\x08\x0a-\x1f\x7f]*$`)
-)
+// The range of Endpoint.MaxRequestsPerSecond, apart from zero.
+const minRequestRate, maxRequestRate = 0.001, 1_000_000
 
-// reservedHeaders determine the framing, encoding or identity of a request.
-var reservedHeaders = []string{
-	"Accept-Encoding", "Connection", "Content-Length", "Expect", "Host", "Transfer-Encoding", "Upgrade",
-	signing.IdempotencyKeyHeader,
-}
+var variableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
 
 // ValidateEndpoints is the part of Validate that concerns Topology.Endpoints.
 func ValidateEndpoints(endpoints map[string]Endpoint) error {
@@ -54,8 +49,11 @@ func (e Endpoint) validateFields(field string) error {
 			return newFieldError(fmt.Sprintf("%s.public_keys[%d]", field, index), "%v", err)
 		}
 	}
-	if err := cmp.Or(e.validateHeaders(field), e.validateCAFile(field+".ca_file")); err != nil {
+	if err := cmp.Or(e.validateHeaders(field), e.validateTLSFiles(field), e.validateProxy(field+".proxy_url"), e.validateOAuth2(field+".oauth2")); err != nil {
 		return err
+	}
+	if rate := e.MaxRequestsPerSecond; rate != 0 && (math.IsNaN(rate) || rate < minRequestRate || rate > maxRequestRate) {
+		return newFieldError(field+".max_requests_per_second", "is %v, expected 0, or %v to %d", rate, minRequestRate, maxRequestRate)
 	}
 	if e.MaxConcurrency < 0 || e.MaxConcurrency > MaxEndpointConcurrency {
 		return newFieldError(field+".max_concurrency", "is %d, expected 0 to %d", e.MaxConcurrency, MaxEndpointConcurrency)
@@ -63,15 +61,52 @@ func (e Endpoint) validateFields(field string) error {
 	return cmp.Or(e.Timeout.validateRange(field+".timeout"), e.validateKeyRetention(field+".key_retention"))
 }
 
-func (e Endpoint) validateCAFile(field string) error {
-	switch {
-	case e.CAFile == "":
-	case !filepath.IsAbs(e.CAFile):
-		return newFieldError(field, "is not an absolute path")
-	case !UsesTLS(e.URL):
-		return newFieldError(field, "requires a url with the scheme https")
+func (e Endpoint) validateTLSFiles(field string) error {
+	for _, file := range []struct{ field, path string }{
+		{".ca_file", e.CAFile}, {".client_certificate_file", e.ClientCertificateFile}, {".client_key_file", e.ClientKeyFile},
+	} {
+		switch {
+		case file.path == "":
+		case !filepath.IsAbs(file.path):
+			return newFieldError(field+file.field, "is not an absolute path")
+		case !UsesTLS(e.URL):
+			return newFieldError(field+file.field, "requires a url with the scheme https")
+		}
+	}
+	if e.ClientKeyFile != "" && e.ClientCertificateFile == "" {
+		return newFieldError(field+".client_key_file", "requires client_certificate_file")
 	}
 	return nil
+}
+
+func (e Endpoint) validateProxy(field string) error {
+	switch parsed, err := url.Parse(e.ProxyURL); {
+	case e.ProxyURL == "":
+		return nil
+	case err != nil || parsed.Scheme != "http" || parsed.Hostname() == "" || parsed.RequestURI() != "/":
+		return newFieldError(field, "is not of the form http://HOST[:PORT]")
+	case parsed.User != nil:
+		return newFieldError(field, "contains credentials; set a Proxy-Authorization header instead")
+	}
+	return validateURL(field, e.ProxyURL)
+}
+
+func (e Endpoint) validateOAuth2(field string) error {
+	switch grant := e.OAuth2; {
+	case grant == nil:
+		return nil
+	case grant.ClientID == "":
+		return newFieldError(field+".client_id", "is missing")
+	case (grant.ClientSecretFile == "") == (grant.ClientSecretVariable == ""):
+		return newFieldError(field, "needs either client_secret_file or client_secret_variable")
+	case grant.ClientSecretFile != "" && !filepath.IsAbs(grant.ClientSecretFile):
+		return newFieldError(field+".client_secret_file", "is not an absolute path")
+	case grant.ClientSecretVariable != "" && !variableNamePattern.MatchString(grant.ClientSecretVariable):
+		return newFieldError(field+".client_secret_variable", "is not the name of an environment variable")
+	case UsesTLS(e.URL) && !UsesTLS(grant.TokenURL):
+		return newFieldError(field+".token_url", "needs the scheme https, like url")
+	}
+	return validateURL(field+".token_url", e.OAuth2.TokenURL)
 }
 
 func (e Endpoint) validateKeyRetention(field string) error {
@@ -112,14 +147,16 @@ func (e Endpoint) validateHeaders(endpointField string) error {
 		for _, name := range slices.Sorted(maps.Keys(table.headers)) {
 			canonicalName, value := http.CanonicalHeaderKey(name), table.headers[name]
 			switch field := endpointField + "." + table.name + "." + name; {
-			case !headerNamePattern.MatchString(name):
+			case !httprequest.IsHeaderName(name):
 				// The name is not quoted, because it may be a whole header line with its secret.
 				return newFieldError(endpointField+"."+table.name, `has a key that is not a valid header name; write NAME = "VALUE"`)
-			case slices.Contains(reservedHeaders, canonicalName):
+			case httprequest.IsReservedHeader(name):
 				return newFieldError(field, "header %s is reserved", canonicalName)
+			case e.OAuth2 != nil && canonicalName == "Authorization":
+				return newFieldError(field, "header Authorization is also set by oauth2")
 			case slices.Contains(canonicalNames, canonicalName):
 				return newFieldError(field, "header %s is set twice", canonicalName)
-			case !headerValuePattern.MatchString(value):
+			case !httprequest.IsHeaderValue(value):
 				return newFieldError(field, "value contains a control character")
 			case table.name == "header_files" && !filepath.IsAbs(value):
 				return newFieldError(field, "is not an absolute path")

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -243,6 +244,8 @@ func (v *verification) checkSignatures() {
 			v.addCheck("signature", false, "%s: no given key signed the reply %s for this request, transaction and cluster", subject, choice.Value)
 		case !bytes.Equal(bytes.TrimPrefix(signedBody, []byte("\uFEFF")), bytes.TrimPrefix(choice.Value, []byte("\uFEFF"))):
 			v.checkUnsignedValue(subject, "converted to UTF-8 from the signed bytes", choice)
+		case httprequest.Decode(request.Body).ReadsResponse:
+			v.checkUnsignedValue(subject, "read with its unsigned status and headers", choice)
 		default:
 			v.addCheck("signature", true, "%s: %s", subject, choice.Value)
 		}
@@ -258,7 +261,7 @@ func (v *verification) checkSentRequests() {
 			return sent.IdempotencyKey == signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, sent.Operation, fetchID)
 		})
 		if hasKey && request.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH && request.Endpoint == cmp.Or(sent.Endpoint, request.Endpoint) {
-			v.addCheck("request", true, "endpoint %s may have processed %s under the key %s", request.Endpoint, request.Body, sent.IdempotencyKey)
+			v.addCheck("request", true, "endpoint %s may have processed %s under the key %s", request.Endpoint, httprequest.Format(request.Body), sent.IdempotencyKey)
 		} else {
 			v.addCheck("request", false, "the replay sends no request to endpoint %s under the key %s", sent.Endpoint, sent.IdempotencyKey)
 		}

@@ -45,7 +45,7 @@ func validateList(processed []ProcessedRequest) ([]*listedRequest, error) {
 			return nil, fmt.Errorf("processed request %d: %w", index+1, err)
 		}
 		request.Key, request.AssignTo = strings.ToLower(request.Key), strings.ToLower(request.AssignTo)
-		listed := &listedRequest{request, signing.HashBody(request.Body)}
+		listed := &listedRequest{request, signing.HashRequest(request.Method, request.Path, request.Body)}
 		if first := byID[listed.getID()]; first != nil {
 			if !bytes.Equal(first.Reply, listed.Reply) || first.Status != listed.Status || first.AssignTo != listed.AssignTo || first.Dismiss != listed.Dismiss {
 				return nil, fmt.Errorf("the request with key %s is listed with different replies or decisions; keep the final one", listed.Key)
@@ -101,7 +101,7 @@ func matchRequests(list []*listedRequest, held []*reprisev1.UnresolvedRequest, r
 			result.reassigned = append(result.reassigned, listed)
 		case listed.AssignTo != "":
 			result.orphans = append(result.orphans, listed)
-		case sameKey != nil && signing.HashBody(sameKey.Body) == listed.bodyHash:
+		case sameKey != nil && signing.HashRequest(sameKey.Method, sameKey.Path, sameKey.Body) == listed.bodyHash:
 			result.replies, equalByKey[listed.Key] = append(result.replies, listed.newReply(sameKey)), listed
 		case listed.Dismiss:
 			result.dismissed = append(result.dismissed, listed)
@@ -125,7 +125,7 @@ func matchRequests(list []*listedRequest, held []*reprisev1.UnresolvedRequest, r
 }
 
 func (r *listedRequest) newReply(held *reprisev1.UnresolvedRequest) *reprisev1.Resolution {
-	resolution := &reprisev1.Resolution{TransactionId: held.TransactionId, Key: held.Key, Action: "reply", HttpStatus: r.Status}
+	resolution := &reprisev1.Resolution{TransactionId: held.TransactionId, Key: held.Key, Action: "reply", HttpStatus: r.Status, Headers: r.ReplyHeaders}
 	if string(r.Reply) != "null" {
 		resolution.Reply = r.Reply
 	}

@@ -33,11 +33,16 @@ type Cluster interface {
 // ProcessedRequest is a request that a service has processed for the source cluster.
 type ProcessedRequest struct {
 	// Key is the idempotency key.
-	Key   string          `json:"key"`
-	Body  json.RawMessage `json:"body,omitempty"`
-	Reply json.RawMessage `json:"reply,omitempty"`
+	Key string `json:"key"`
+	// Method is POST by default. Path is the escaped path and query after the endpoint's URL. A form Body is a JSON string.
+	Method string          `json:"method,omitempty"`
+	Path   string          `json:"path,omitempty"`
+	Body   json.RawMessage `json:"body,omitempty"`
+	Reply  json.RawMessage `json:"reply,omitempty"`
 	// Status is the HTTP status of the reply. Zero means 200.
 	Status uint32 `json:"status,omitempty"`
+	// ReplyHeaders are needed only if the program reads them.
+	ReplyHeaders map[string]string `json:"reply_headers,omitempty"`
 	// AssignTo is the key of the held request that gets the reply, although its key or body differs.
 	AssignTo string `json:"assign_to,omitempty"`
 	// Dismiss permits a release although no held request gets the reply. All requests of Transaction then stay held.

@@ -12,25 +12,29 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/textfile"
 )
 
-// Line is a listed request, to which the operator adds Action, Reply and Status.
+// Line is a listed request, to which the operator adds Action, Reply, Status and ReplyHeaders.
 type Line struct {
-	Transaction string          `json:"transaction"`
-	Key         string          `json:"key"`
-	Action      string          `json:"action,omitempty"`
-	Reply       json.RawMessage `json:"reply,omitempty"`
-	Status      uint16          `json:"status,omitempty"`
+	Transaction  string            `json:"transaction"`
+	Key          string            `json:"key"`
+	Action       string            `json:"action,omitempty"`
+	Reply        json.RawMessage   `json:"reply,omitempty"`
+	Status       uint16            `json:"status,omitempty"`
+	ReplyHeaders map[string]string `json:"reply_headers,omitempty"`
 
 	// These fields only inform the operator.
-	Endpoint      string          `json:"endpoint"`
-	Body          json.RawMessage `json:"body"`
-	Operation     uint32          `json:"operation"`
-	FirstSendTime time.Time       `json:"first_send_time,omitzero"`
-	IsHeld        bool            `json:"held"`
-	Cause         string          `json:"cause,omitempty"`
-	IsInFlight    bool            `json:"in_flight,omitempty"`
-	IsFromRestore bool            `json:"from_restore,omitempty"`
-	IsInDoubt     bool            `json:"in_doubt,omitempty"`
-	HasHeldID     bool            `json:"held_id,omitempty"`
+	Endpoint      string            `json:"endpoint"`
+	Method        string            `json:"method,omitempty"`
+	Path          string            `json:"path,omitempty"`
+	Headers       map[string]string `json:"headers,omitempty"`
+	Body          json.RawMessage   `json:"body"`
+	Operation     uint32            `json:"operation"`
+	FirstSendTime time.Time         `json:"first_send_time,omitzero"`
+	IsHeld        bool              `json:"held"`
+	Cause         string            `json:"cause,omitempty"`
+	IsInFlight    bool              `json:"in_flight,omitempty"`
+	IsFromRestore bool              `json:"from_restore,omitempty"`
+	IsInDoubt     bool              `json:"in_doubt,omitempty"`
+	HasHeldID     bool              `json:"held_id,omitempty"`
 
 	// Number counts the lines of the file from 1.
 	Number int `json:"-"`
@@ -39,7 +43,8 @@ type Line struct {
 // NewLine returns the line that lists request.
 func NewLine(request client.UnresolvedRequest) Line {
 	return Line{
-		Transaction: request.TransactionID, Key: request.Key, Endpoint: request.Endpoint, Body: request.Body,
+		Transaction: request.TransactionID, Key: request.Key, Endpoint: request.Endpoint,
+		Method: request.Method, Path: request.Path, Headers: request.Headers, Body: request.Body,
 		Operation: request.Operation, FirstSendTime: request.FirstSendTime.UTC(), IsHeld: request.IsHeld, Cause: request.Cause,
 		IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore, IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldID,
 	}
@@ -49,7 +54,7 @@ func NewLine(request client.UnresolvedRequest) Line {
 func (l Line) ToResolution() client.Resolution {
 	return client.Resolution{
 		TransactionID: l.Transaction, Key: l.Key, Action: client.ResolutionAction(strings.ToLower(l.Action)),
-		Reply: l.Reply, HTTPStatus: int(l.Status),
+		Reply: l.Reply, HTTPStatus: int(l.Status), Headers: l.ReplyHeaders,
 	}
 }
 

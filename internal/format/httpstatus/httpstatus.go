@@ -4,6 +4,7 @@ package httpstatus
 // The statuses that differ from the others of their class.
 const (
 	Accepted           = 202
+	PartialContent     = 206
 	Unauthorized       = 401
 	RequestTimeout     = 408
 	Conflict           = 409

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -78,7 +79,7 @@ func FormatOperation(operation *programpb.Operation) string {
 		}
 		return strings.Join(cases, " or ")
 	case programpb.OperationKind_OPERATION_KIND_FETCH:
-		return fmt.Sprintf("the reply of endpoint %s to %s", operation.Endpoint, operation.Body)
+		return fmt.Sprintf("the reply of endpoint %s to %s", operation.Endpoint, httprequest.Format(operation.Body))
 	case programpb.OperationKind_OPERATION_KIND_LOCK:
 		mode := "a shared"
 		if operation.Exclusive {
@@ -177,7 +178,8 @@ func FormatChoice(choice *programpb.Choice) string {
 		return fmt.Sprintf("%s, case %d, message %q%s: %s", text, choice.CaseIndex, choice.MessageId,
 			FormatFilters(choice.Sender, choice.Attributes), FormatPayload(choice.Value))
 	case programpb.OperationKind_OPERATION_KIND_FETCH:
-		return fmt.Sprintf("%s, HTTP %d: %s", text, choice.Number, choice.Value)
+		head := fmt.Sprintf("HTTP %d %v", choice.Number, httprequest.FromAttributes(choice.Attributes))
+		return fmt.Sprintf("%s, %s: %s", text, strings.TrimSpace(head), choice.Value)
 	case programpb.OperationKind_OPERATION_KIND_LOCK, programpb.OperationKind_OPERATION_KIND_READ:
 		if len(choice.Value) > 0 {
 			return text + ", " + FormatPayload(choice.Value)

@@ -5,6 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"strings"
+
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 )
 
 // These values replace the hash of a body in the record of a request that the source cluster of a restore has sent.
@@ -27,13 +30,19 @@ func FormatBody(body []byte) json.RawMessage {
 	return body
 }
 
-// HashBody ignores the white space, the escapes and the order of members, which a service's export may change.
-func HashBody(body []byte) uint64 {
+// HashBody is HashRequest for a request that package httprequest has encoded.
+func HashBody(encodedRequest []byte) uint64 {
+	request := httprequest.Decode(encodedRequest)
+	return HashRequest(request.Method, request.Path, request.Body)
+}
+
+// HashRequest ignores the white space, the escapes and the order of members of body, which a service's export may change.
+func HashRequest(method, path string, body []byte) uint64 {
 	decoder := json.NewDecoder(bytes.NewReader(FormatBody(body)))
 	decoder.UseNumber()
 	var value any
 	_ = decoder.Decode(&value)          // The input is valid JSON.
 	canonical, _ := json.Marshal(value) // A decoded value has an encoding.
-	hash := sha256.Sum256(canonical)
+	hash := sha256.Sum256((&httprequest.Request{Method: strings.ToUpper(method), Path: path, Body: canonical}).Encode())
 	return max(minBodyHash, binary.LittleEndian.Uint64(hash[:]))
 }

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"strconv"
+
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 )
 
 // HTTP headers of a fetch.
@@ -31,8 +33,9 @@ func NewIdempotencyKey(clusterID, transactionID string, operation uint32, fetchI
 }
 
 // AppendSignedMessage appends the bytes that the signature of a reply covers: a version line, the
-// idempotency key and the decimal length of requestBody on a line each, then both bodies.
-func AppendSignedMessage(buffer []byte, idempotencyKey string, requestBody, replyBody []byte) []byte {
+// idempotency key and the decimal length of the request's signed part on a line each, then that part and replyBody.
+func AppendSignedMessage(buffer []byte, idempotencyKey string, encodedRequest, replyBody []byte) []byte {
+	requestBody := httprequest.GetSignedBytes(encodedRequest)
 	buffer = append(buffer, "reprise-fetch-v1\n"...)
 	buffer = append(append(buffer, idempotencyKey...), '\n')
 	buffer = append(strconv.AppendInt(buffer, int64(len(requestBody)), 10), '\n')

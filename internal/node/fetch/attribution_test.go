@@ -204,7 +204,7 @@ func TestReplyThatHasArrivedIsReadAfterItsDeadline(t *testing.T) {
 		defer connection.closeSocket()
 		err := connection.ensureOpen(time.Now().Add(time.Hour))
 		if err == nil {
-			_, err = connection.stream.Write(endpoint.target.appendRequest(nil, platform.FetchRequest{IdempotencyKey: "key"}))
+			_, err = connection.stream.Write(endpoint.target.appendRequest(nil, &inFlightRequest{request: platform.FetchRequest{IdempotencyKey: "key"}}))
 		}
 		if err == nil {
 			for !connection.socket.HasInput() && t.Context().Err() == nil {

@@ -75,7 +75,7 @@ func BenchmarkFetch(b *testing.B) {
 			})
 		}
 		run("http", topology.Endpoint{URL: url})
-		run("https", topology.Endpoint{URL: https.QuoteURL, CAFile: writeCAFile(b, []byte(https.Certificate))})
+		run("https", topology.Endpoint{URL: https.QuoteURL, CAFile: writeSecretFile(b, []byte(https.Certificate))})
 	}
 }
 

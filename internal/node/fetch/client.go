@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -28,6 +29,7 @@ const socketLoopCount = 4
 // Config describes a Client.
 type Config struct {
 	Endpoints map[string]topology.Endpoint
+	Secrets   map[string]topology.Secrets
 	// Post runs a callback on the loop. It is called from any goroutine, also the loop, and must not block.
 	Post func(func())
 	// Logger may be nil.
@@ -57,8 +59,11 @@ var _ platform.Fetcher = (*Client)(nil)
 // inFlightRequest is one request in flight through a transport and the resultQueue.
 type inFlightRequest struct {
 	request platform.FetchRequest
-	result  platform.FetchResult
-	done    func(platform.FetchResult)
+	// chosen is the decoded request.Body. token is nil unless the endpoint uses OAuth 2.0.
+	chosen httprequest.Request
+	token  *accessToken
+	result platform.FetchResult
+	done   func(platform.FetchResult)
 	// deadline ends the attempt, including its wait for a connection.
 	deadline time.Time
 	// pendingVerifier is nil if the endpoint has no keys, and once the reply has been verified.
@@ -109,7 +114,7 @@ func New(config Config) (*Client, error) {
 	client.results = newResultQueue(client.deliverResults)
 	client.endpoints.Store(&map[string]*endpoint{})
 	client.ctx, client.cancel = context.WithCancel(context.Background())
-	activate, err := client.PrepareEndpoints(config.Endpoints)
+	activate, err := client.PrepareEndpoints(config.Endpoints, config.Secrets)
 	if err != nil {
 		client.Close()
 		return nil, err
@@ -131,9 +136,9 @@ func (c *Client) GetEndpoint(name string) (platform.Endpoint, bool) {
 
 // Fetch implements platform.Fetcher. The caller must not modify request.Body until done is called.
 // The status is FetchNotSent if the endpoint is unknown, has MaxConcurrency requests in flight, or
-// cannot be connected to, and if the idempotency key cannot be sent unchanged in a header.
+// cannot be connected to, and if the request or its idempotency key cannot be sent unchanged.
 func (c *Client) Fetch(request platform.FetchRequest, done func(platform.FetchResult)) {
-	call := &inFlightRequest{request: request, done: done}
+	call := &inFlightRequest{request: request, chosen: httprequest.Decode(request.Body), done: done}
 	var err error
 	if endpoint, ok := c.getEndpoints()[request.Endpoint]; !ok {
 		err = fmt.Errorf("endpoint %q is not configured", request.Endpoint)

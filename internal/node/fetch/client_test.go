@@ -28,7 +28,7 @@ func TestHTTPSRequestCarriesKeyHeadersAndBody(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	settings := topology.Endpoint{URL: server.URL + "/a b?c=d", PublicHeaders: map[string]string{"authorization": "Bearer x"}}
-	settings.CAFile = writeCAFile(t, encodeCertificate(server))
+	settings.CAFile = writeSecretFile(t, encodeCertificate(server))
 	client := newClient(t, Config{}, settings)
 	first := expectStatus(t, startFetch(client, "é 1"), platform.FetchReplied)
 	if expected := `POST /a%20b?c=d é 1 Bearer x application/json {"lane":"a"}` + "\n"; first.HTTPStatus != 200 || !strings.HasPrefix(string(first.Body), expected) {

@@ -3,8 +3,6 @@ package fetch
 import (
 	"encoding/base64"
 	"fmt"
-	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -16,38 +14,27 @@ import (
 // resolvedSettings describe an endpoint whose secrets have been read.
 type resolvedSettings struct {
 	topology.Endpoint
-	// headers holds the secret ones, including those from files and variables.
-	headers map[string]string
-	// authorities is the content of CAFile, or nil for the system's root certificates.
-	authorities []byte
+	secrets topology.Secrets
 	// problem is that of platform.Endpoint.
 	problem     string
 	fingerprint topology.Fingerprint
 }
 
-// PrepareEndpoints validates the settings of this node's topology file and reads their secrets. activate replaces the
+// PrepareEndpoints takes the settings of this node's topology file and their secrets. activate replaces the
 // earlier ones and does not block. Call it on the loop, so that a request is sent under the configuration that
 // GetEndpoint has just returned. Requests in flight finish under their earlier configuration. Neither may be called
 // concurrently with Close.
-func (c *Client) PrepareEndpoints(settings map[string]topology.Endpoint) (activate func(), err error) {
+func (c *Client) PrepareEndpoints(settings map[string]topology.Endpoint, secrets map[string]topology.Secrets) (activate func(), err error) {
 	if err := topology.ValidateEndpoints(settings); err != nil {
 		return nil, err
 	}
 	local := map[string]resolvedSettings{}
 	for name, endpoint := range settings {
-		headers, err := endpoint.ResolveHeaders(name)
+		fingerprint, err := endpoint.ComputeFingerprint(name, secrets[name])
 		if err != nil {
 			return nil, err
 		}
-		authorities, err := endpoint.ReadAuthorities(name)
-		if err != nil {
-			return nil, err
-		}
-		fingerprint, err := endpoint.ComputeFingerprint(name, headers, authorities)
-		if err != nil {
-			return nil, err
-		}
-		local[name] = resolvedSettings{Endpoint: endpoint, headers: headers, authorities: authorities, fingerprint: fingerprint}
+		local[name] = resolvedSettings{Endpoint: endpoint, secrets: secrets[name], fingerprint: fingerprint}
 	}
 	return func() {
 		c.localSettings = local
@@ -98,9 +85,9 @@ func (c *Client) replaceEndpoints() {
 func convertDeclaration(declared *enginepb.EndpointDeclaration) topology.Endpoint {
 	endpoint := topology.Endpoint{
 		URL: declared.Url, ReadOnly: new(declared.ReadOnly), Idempotent: declared.Idempotent,
-		MaxConcurrency: int(declared.MaxConcurrency),
-		Timeout:        topology.Duration(time.Duration(declared.Timeout) * time.Microsecond),
-		KeyRetention:   topology.Duration(time.Duration(declared.KeyRetention) * time.Microsecond),
+		MaxConcurrency: int(declared.MaxConcurrency), MaxRequestsPerSecond: declared.MaxRequestsPerSecond,
+		Timeout:      topology.Duration(time.Duration(declared.Timeout) * time.Microsecond),
+		KeyRetention: topology.Duration(time.Duration(declared.KeyRetention) * time.Microsecond),
 	}
 	endpoint.PublicHeaders = map[string]string{}
 	for _, line := range declared.PublicHeaders {
@@ -117,39 +104,48 @@ func convertDeclaration(declared *enginepb.EndpointDeclaration) topology.Endpoin
 // No secret goes to another origin than the one that this file names for it, and no request is sent without one of its
 // secrets, because the service's refusal could be final.
 func addSecrets(declared *enginepb.EndpointDeclaration, local resolvedSettings) resolvedSettings {
-	settings := resolvedSettings{Endpoint: convertDeclaration(declared), headers: map[string]string{}}
-	if !local.fingerprint.IsAcceptedBy(declared) {
-		settings.problem = fmt.Sprintf("the group does not accept the leader's secrets for endpoint %q", declared.Name)
-	}
-	missingNames := slices.Clone(declared.SecretNames)
-	takeName := func(name string) (isDeclared bool) {
-		missingNames = slices.DeleteFunc(missingNames, func(missing string) bool { return missing == name })
-		return slices.Contains(declared.SecretNames, name)
-	}
-	location, err := url.Parse(declared.Url)
-	localLocation, localErr := url.Parse(local.URL)
-	if err == nil && localErr == nil && topology.HasSameOrigin(declared.Url, local.URL) {
-		settings.authorities = local.authorities
-		for name, value := range local.headers {
-			isDeclared := takeName(http.CanonicalHeaderKey(name))
-			if isDeclared {
-				settings.headers[name] = value
-			}
+	settings := resolvedSettings{Endpoint: convertDeclaration(declared)}
+	hasSameOrigin, missingNames := topology.HasSameOrigin(declared.Url, local.URL), []string(nil)
+	for _, name := range declared.SecretNames {
+		if hasSameOrigin && slices.Contains(local.ListSecretNames(), name) {
+			settings.copySecret(name, local)
+		} else {
+			missingNames = append(missingNames, name)
 		}
-		hasQuery := localLocation.RawQuery != "" && takeName(topology.QuerySecretName)
-		if hasQuery {
-			location.RawQuery = localLocation.RawQuery
-			settings.URL = location.String()
-		}
-	} else if topology.UsesTLS(declared.Url) {
-		// The declaration does not say whether the system's root certificates may be used.
-		settings.problem = fmt.Sprintf(
-			"the leader's topology file lacks the scheme, host and port of endpoint %q, and so its ca_file", declared.Name)
 	}
-	if len(missingNames) > 0 {
+	switch {
+	case len(missingNames) > 0:
 		settings.problem = fmt.Sprintf(
 			"the leader's topology file lacks the secrets %q for the scheme, host and port of endpoint %q",
 			missingNames, declared.Name)
+	case !hasSameOrigin && topology.UsesTLS(declared.Url):
+		// The declaration does not say whether the system's root certificates may be used.
+		settings.problem = fmt.Sprintf(
+			"the leader's topology file lacks the scheme, host and port of endpoint %q, and so its ca_file", declared.Name)
+	case !local.fingerprint.IsAcceptedBy(declared):
+		settings.problem = fmt.Sprintf("the group does not accept the leader's secrets for endpoint %q", declared.Name)
+	case hasSameOrigin:
+		settings.secrets.Authorities = local.secrets.Authorities
 	}
 	return settings
+}
+
+// copySecret takes an element of local.ListSecretNames.
+func (s *resolvedSettings) copySecret(name string, local resolvedSettings) {
+	switch name {
+	case topology.QuerySecretName:
+		_, query, _ := strings.Cut(local.URL, "?")
+		s.URL += "?" + query
+	case topology.CertificateSecretName:
+		s.secrets.Certificate, s.secrets.PrivateKey = local.secrets.Certificate, local.secrets.PrivateKey
+	case topology.OAuth2SecretName:
+		s.OAuth2, s.secrets.ClientSecret = local.OAuth2, local.secrets.ClientSecret
+	case topology.ProxySecretName:
+		s.ProxyURL = local.ProxyURL
+	default:
+		if s.secrets.Headers == nil {
+			s.secrets.Headers = map[string]string{}
+		}
+		s.secrets.Headers[name] = local.secrets.Headers[name]
+	}
 }

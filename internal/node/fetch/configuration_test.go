@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
@@ -87,14 +88,15 @@ func TestKeptReplyIsVerifiedWithThePresentKeys(t *testing.T) {
 
 func TestUnusableCAFileIsRefused(t *testing.T) {
 	const url = "https://127.0.0.1:1/"
-	path := writeCAFile(t, []byte("text"))
+	path := writeSecretFile(t, []byte("text"))
 	for expected, settings := range map[string]topology.Endpoint{
 		"is not an absolute path": {URL: url, CAFile: "ca.crt"},
 		"the scheme https":        {URL: "http://127.0.0.1:1/", CAFile: path},
 		"no such file":            {URL: url, CAFile: path + ".missing"},
 		"contains no certificate": {URL: url, CAFile: path},
 	} {
-		_, err := New(Config{Endpoints: map[string]topology.Endpoint{endpointName: settings}})
+		endpoints := map[string]topology.Endpoint{endpointName: settings}
+		err := cmp.Or(topology.ValidateEndpoints(endpoints), topology.CheckSecrets(endpoints))
 		if message := fmt.Sprint(err); !strings.Contains(message, "ca_file") || !strings.Contains(message, expected) {
 			t.Errorf("error = %v, expected one about ca_file with %q", err, expected)
 		}
@@ -104,7 +106,7 @@ func TestUnusableCAFileIsRefused(t *testing.T) {
 func TestDeclarationGetsTheCAFileOnlyForItsOrigin(t *testing.T) {
 	server := httptest.NewTLSServer(http.NotFoundHandler())
 	defer server.Close()
-	caFile := writeCAFile(t, encodeCertificate(server))
+	caFile := writeSecretFile(t, encodeCertificate(server))
 	for localURL, expected := range map[string]platform.FetchStatus{
 		server.URL + "/other": platform.FetchReplied, "https://127.0.0.1:1/": platform.FetchNotSent,
 	} {

@@ -55,7 +55,7 @@ func TestUnsolicitedReplyInTheTLSBufferIsNotGivenToTheNextRequest(t *testing.T) 
 		}
 	}()
 	settings := newReusingEndpoint("https://" + listener.Addr().String())
-	settings.CAFile = writeCAFile(t, encodeCertificate(certificateSource))
+	settings.CAFile = writeSecretFile(t, encodeCertificate(certificateSource))
 	client := newClient(t, Config{}, settings)
 	for index := range 3 {
 		if result := expectStatus(t, startFetch(client, "key"), platform.FetchReplied); string(result.Body) != "{}" {
@@ -68,7 +68,7 @@ func TestSecretsAreMaskedInTheFormInWhichTheyAreSent(t *testing.T) {
 	const secret = "0123456789abcdef"
 	for _, value := range []string{secret + " ", "\t" + secret, "Bearer " + secret + " ", "Bearer\t" + secret} {
 		settings := topology.Endpoint{URL: "http://127.0.0.1:1/", Headers: map[string]string{"X-Api-Key": value}}
-		endpoint, err := newRequestTemplate(resolvedSettings{Endpoint: settings, headers: settings.Headers})
+		endpoint, err := newRequestTemplate(resolvedSettings{Endpoint: settings, secrets: topology.Secrets{Headers: settings.Headers}})
 		testkit.RequireNoError(t, err)
 		for _, status := range []int{200, 401} {
 			if result := endpoint.secrets.filterReply(platform.FetchResult{HTTPStatus: status, Body: []byte(`"` + secret + `"`)}); bytes.Contains(result.Body, []byte(secret)) {

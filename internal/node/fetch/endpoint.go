@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -21,6 +22,8 @@ const (
 	maxConnectionAge = time.Minute
 	warningInterval  = 10 * time.Second
 )
+
+var errClosed = errors.New("the fetch client is closed")
 
 // transport exchanges the requests of one endpoint. Its methods are safe for concurrent use, and do not block.
 type transport interface {
@@ -42,6 +45,8 @@ type endpoint struct {
 	transport transport
 	// verifier is nil if the endpoint has no keys.
 	verifier *signing.Verifier
+	// tokens is nil unless the endpoint uses OAuth 2.0.
+	tokens *tokenSource
 
 	mutex           sync.Mutex
 	inFlightCount   int
@@ -53,13 +58,14 @@ type endpoint struct {
 func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoint {
 	e := &endpoint{
 		Endpoint: platform.Endpoint{
-			ReadOnly:       settings.IsReadOnly(),
-			Idempotent:     settings.IsIdempotent(),
-			MaxConcurrency: cmp.Or(settings.MaxConcurrency, topology.DefaultEndpointMaxConcurrency),
-			Timeout:        cmp.Or(time.Duration(settings.Timeout), topology.DefaultEndpointTimeout),
-			KeyRetention:   time.Duration(settings.KeyRetention),
-			PublicKeys:     fmt.Sprint(settings.PublicKeys),
-			Problem:        settings.problem,
+			ReadOnly:             settings.IsReadOnly(),
+			Idempotent:           settings.IsIdempotent(),
+			MaxConcurrency:       cmp.Or(settings.MaxConcurrency, topology.DefaultEndpointMaxConcurrency),
+			MaxRequestsPerSecond: settings.MaxRequestsPerSecond,
+			Timeout:              cmp.Or(time.Duration(settings.Timeout), topology.DefaultEndpointTimeout),
+			KeyRetention:         time.Duration(settings.KeyRetention),
+			PublicKeys:           fmt.Sprint(settings.PublicKeys),
+			Problem:              settings.problem,
 		},
 		client:   client,
 		name:     name,
@@ -77,6 +83,8 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 	}
 	if err != nil {
 		e.Problem = fmt.Sprintf("the declaration of endpoint %q is invalid: %v", name, err)
+	} else if settings.OAuth2 != nil {
+		e.tokens = newTokenSource(e)
 	}
 	return e
 }
@@ -92,18 +100,47 @@ func (e *endpoint) dispatchCall(call *inFlightRequest) error {
 	case e.Problem != "":
 		return errors.New(e.Problem)
 	case e.isClosed:
-		return errors.New("the fetch client is closed")
+		return errClosed
 	case e.inFlightCount == e.MaxConcurrency:
 		return fmt.Errorf("max_concurrency of %d requests is reached", e.MaxConcurrency)
 	}
+	if err := e.target.checkRequest(&call.chosen); err != nil {
+		return err
+	}
 	e.inFlightCount++
 	call.pendingVerifier, call.deadline = e.verifier, time.Now().Add(e.Timeout)
-	e.transport.startCall(call)
+	if e.tokens != nil {
+		call.token = e.tokens.findToken()
+	}
+	if e.tokens != nil && call.token == nil {
+		e.client.goroutines.Go(func() { e.authorizeAndStartCall(call) })
+	} else {
+		e.transport.startCall(call)
+	}
 	return nil
+}
+
+func (e *endpoint) authorizeAndStartCall(call *inFlightRequest) {
+	var err error
+	call.token, err = e.tokens.awaitToken()
+	e.mutex.Lock()
+	if err == nil && e.isClosed {
+		err = errClosed
+	} else if err == nil {
+		e.transport.startCall(call)
+	}
+	e.mutex.Unlock()
+	if err != nil {
+		call.result = platform.FetchResult{Status: platform.FetchNotSent, Detail: "the OAuth2 token request failed: " + err.Error()}
+		e.finishCall(call)
+	}
 }
 
 // finishCall frees the slot of call before its result is delivered, so that the caller's next request finds one.
 func (e *endpoint) finishCall(call *inFlightRequest) {
+	if call.token != nil && call.result.HTTPStatus == httpstatus.Unauthorized {
+		call.token.isRejected.Store(true)
+	}
 	e.mutex.Lock()
 	e.inFlightCount--
 	e.mutex.Unlock()

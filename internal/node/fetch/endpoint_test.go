@@ -21,7 +21,7 @@ func TestRequestWaitsForAConnectionWhileNoHandshakeIsDue(t *testing.T) {
 	defer server.Close()
 	defer close(release)
 	settings := newReusingEndpoint(server.URL)
-	settings.CAFile = writeCAFile(t, encodeCertificate(server))
+	settings.CAFile = writeSecretFile(t, encodeCertificate(server))
 	client := newClient(t, Config{}, settings)
 	pool := client.getEndpoints()[endpointName].transport.(*pooledTransport)
 	first := startFetch(client, "first")

@@ -15,9 +15,14 @@ import (
 
 var errTLSHandshake = errors.New("TLS handshake failed")
 
-// handshakeAlerts are handshake_failure, bad_certificate and certificate_required (RFC 8446, section 6.2). With TLS 1.3
+// publicError has a text that may be recorded.
+type publicError string
+
+func (e publicError) Error() string { return string(e) }
+
+// handshakeAlerts are handshake_failure, and the alerts that refuse a client certificate (RFC 8446, section 6.2). With TLS 1.3
 // they arrive after the client's handshake has ended, but the server has accepted no application data.
-var handshakeAlerts = []string{tls.AlertError(40).Error(), tls.AlertError(42).Error(), tls.AlertError(116).Error()}
+var handshakeAlerts = []tls.AlertError{40, 42, 43, 44, 45, 46, 48, 49, 51, 116}
 
 // findRemoteAlert returns the text of the TLS alert that the server has sent, or "".
 func findRemoteAlert(err error) string {
@@ -28,7 +33,7 @@ func findRemoteAlert(err error) string {
 }
 
 func isRefusedHandshake(err error) bool {
-	return slices.Contains(handshakeAlerts, findRemoteAlert(err))
+	return slices.ContainsFunc(handshakeAlerts, func(alert tls.AlertError) bool { return alert.Error() == findRemoteAlert(err) })
 }
 
 // streamError has the fields of net/http's unexported error for an HTTP/2 stream, which errors.As converts to it.
@@ -51,6 +56,9 @@ func isRefusedStream(err error) bool {
 // describeError classifies err without quoting it, because its text may contain the host or parts of
 // the reply, and the description is stored in the transaction's record.
 func describeError(err error) string {
+	if public, ok := errors.AsType[publicError](err); ok {
+		return public.Error()
+	}
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
 		return errno.Error()
 	}

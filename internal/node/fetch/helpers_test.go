@@ -41,6 +41,9 @@ func newClient(t testing.TB, config Config, settings topology.Endpoint) *Client 
 	if config.Post == nil {
 		config.Post = func(callback func()) { callback() }
 	}
+	var err error
+	config.Secrets, err = topology.ReadSecrets(config.Endpoints)
+	testkit.RequireNoError(t, err)
 	client, err := New(config)
 	testkit.RequireNoError(t, err)
 	t.Cleanup(client.Close)
@@ -102,10 +105,10 @@ func startScriptedServer(t *testing.T) (string, <-chan receivedRequest) {
 	return "http://" + listener.Addr().String() + "/quote?token=secret", requests
 }
 
-// writeCAFile returns the path of a file with a certificate in PEM.
-func writeCAFile(t testing.TB, certificate []byte) string {
+// writeSecretFile returns the path of a new file with content.
+func writeSecretFile(t testing.TB, content []byte) string {
 	path := filepath.Join(t.TempDir(), "ca.crt")
-	testkit.RequireNoError(t, os.WriteFile(path, certificate, 0o600))
+	testkit.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	return path
 }
 

@@ -44,7 +44,7 @@ func (c *pooledConnection) exchangeRequest(call *inFlightRequest) (result platfo
 	if err := c.ensureOpen(call.deadline); err != nil {
 		return c.endpoint.classifyConnectError(err)
 	}
-	c.requestBuffer = c.endpoint.target.appendRequest(c.requestBuffer[:0], call.request)
+	c.requestBuffer = c.endpoint.target.appendRequest(c.requestBuffer[:0], call)
 	call.hasInvalidSignature = c.hasInvalidSignature
 	if !call.maySend() {
 		return platform.FetchResult{Status: platform.FetchRevoked}
@@ -117,7 +117,7 @@ func (c *pooledConnection) openSocket(deadline time.Time) error {
 // isReusable reports whether nothing has arrived since the last reply. The end of the stream, a reset,
 // a TLS alert and an unsolicited reply such as 408 all mean that a request would be lost.
 func (c *pooledConnection) isReusable() bool {
-	return c.reader.Buffered() == 0 && (c.endpoint.target.tlsConfig == nil || !c.hasBufferedRecord()) && !c.socket.HasInput()
+	return c.reader.Buffered() == 0 && (!c.endpoint.target.usesTLS || !c.hasBufferedRecord()) && !c.socket.HasInput()
 }
 
 // hasBufferedRecord reports whether the TLS session holds data or an alert that it has read ahead. It leaves the read

@@ -76,7 +76,7 @@ func (p *pooledTransport) startWorkersLocked() {
 		p.nextStartTime = burstStart
 	}
 	for len(p.waitingCalls) > 0 && (p.isDraining || !p.nextStartTime.After(now)) {
-		if p.endpoint.target.tlsConfig != nil {
+		if p.endpoint.target.usesTLS {
 			p.nextStartTime = p.nextStartTime.Add(handshakeInterval)
 		}
 		call := p.takeWaitingCallLocked()

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -20,6 +22,7 @@ const maxReplyHeaderBytes = 1 << 20
 
 var (
 	errBodyTooLarge      = fmt.Errorf("reply body exceeds the limit of %d bytes", limits.MaxPayloadBytes)
+	errHeadersTooLarge   = fmt.Errorf("the selected headers of the reply exceed the limit of %d bytes", httprequest.MaxHeadBytes)
 	errInvalidStatusLine = errors.New("the status or the version of the reply is invalid")
 )
 
@@ -34,16 +37,24 @@ func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Respon
 		body, err = decompressBody(body, response.Header)
 	}
 	result := platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: response.StatusCode}
+	result.Headers = call.chosen.SelectHeaders(response.Header)
+	if result.Headers.GetByteCount() > httprequest.MaxHeadBytes {
+		result.Headers, err = nil, cmp.Or(err, errHeadersTooLarge)
+	}
+	secrets := &e.target.secrets
+	if call.token != nil {
+		secrets = &call.token.secrets
+	}
 	switch {
-	case err != nil && err != errBodyTooLarge:
+	case err != nil && err != errBodyTooLarge && err != errHeadersTooLarge:
 		return e.classifyExchangeError(err)
 	case !httpstatus.IsSuccess(result.HTTPStatus): // The status of an error counts whatever the size of its page.
 		result.Body, result.RetryAfter = body, parseRetryAfter(response.Header)
 		if err != nil {
 			result.Detail = err.Error()
 		}
-		return e.target.secrets.filterReply(result)
-	case !call.ignoresBody() && !isFinal(response):
+		return secrets.filterReply(result)
+	case !call.ignoresBody() && !call.chosen.IsFinalReply(response.StatusCode, response.Header):
 		return platform.FetchResult{
 			Status: platform.FetchLost, RetryAfter: parseRetryAfter(response.Header),
 			Detail: fmt.Sprintf("no final reply: the reply with status %d announces a later or larger result", result.HTTPStatus),
@@ -69,7 +80,7 @@ func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Respon
 	if result.Signature != nil && !bytes.Equal(result.Body, body) {
 		result.SignedBody = body
 	}
-	return e.target.secrets.filterReply(result)
+	return secrets.filterReply(result)
 }
 
 // readBody takes the length of body, or a negative one if that is unknown. It returns nil with an error.
@@ -90,15 +101,6 @@ func readBody(body io.Reader, length int64) (content []byte, err error) {
 		return nil, err
 	}
 	return content, nil
-}
-
-// isFinal reports whether the body of a 2xx response is the whole result, and not the description of a job.
-func isFinal(response *http.Response) bool {
-	if response.StatusCode == http.StatusAccepted {
-		header := response.Header
-		return header["Location"] == nil && header["Operation-Location"] == nil && header["Retry-After"] == nil
-	}
-	return response.StatusCode != http.StatusPartialContent
 }
 
 // decodeSignature returns nil unless header is a signature in standard base64.

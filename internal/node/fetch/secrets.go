@@ -55,6 +55,13 @@ func newSecrets(headers map[string]string, location *url.URL) secrets {
 			s.addValues(false, decoded)
 		}
 	}
+	return s.withCredentials()
+}
+
+// withCredentials returns a copy of s that also has credentials.
+func (s secrets) withCredentials(credentials ...string) secrets {
+	s.values, s.credentials = slices.Clone(s.values), slices.Clone(s.credentials)
+	s.addValues(true, credentials...)
 	slices.SortFunc(s.values, func(a, b secretValue) int { return len(b.literal) - len(a.literal) })
 	return s
 }
@@ -70,14 +77,19 @@ func (s *secrets) addValues(isCredential bool, values ...string) {
 	}
 }
 
-// filterReply returns reply without secrets. It masks the body in place.
+// filterReply returns reply without secrets. It masks the body and the headers in place.
 func (s secrets) filterReply(reply platform.FetchResult) platform.FetchResult {
 	if reply.HTTPStatus/100 != 2 {
 		for _, value := range s.values {
 			value.maskOccurrences(reply.Body)
+			for index, line := range reply.Headers {
+				masked := []byte(line)
+				value.maskOccurrences(masked[strings.Index(line, " "):])
+				reply.Headers[index] = string(masked)
+			}
 		}
 	} else if slices.ContainsFunc(s.credentials, func(value secretValue) bool {
-		return value.occursIn(reply.Body) || value.occursIn(reply.SignedBody)
+		return value.occursIn(reply.Body) || value.occursIn(reply.SignedBody) || value.occursIn([]byte(reply.Headers.String()))
 	}) {
 		return platform.FetchResult{
 			Status: platform.FetchReplyHasSecret, HTTPStatus: reply.HTTPStatus,

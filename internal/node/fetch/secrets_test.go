@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
@@ -20,7 +21,7 @@ func TestEncodedSecretsAndPathSegmentsAreFiltered(t *testing.T) {
 	settings := topology.Endpoint{
 		URL: "http://127.0.0.1:1/services/" + pathSecret, Headers: map[string]string{"X-Api-Key": "abcd+efgh/ijkl&mn=="},
 	}
-	endpoint, err := newRequestTemplate(resolvedSettings{Endpoint: settings, headers: settings.Headers})
+	endpoint, err := newRequestTemplate(resolvedSettings{Endpoint: settings, secrets: topology.Secrets{Headers: settings.Headers}})
 	testkit.RequireNoError(t, err)
 	for text, expected := range map[string]struct{ isMasked, isDiscarded bool }{
 		`abcd+efgh\/ijkl&mn==`:               {true, true},
@@ -79,7 +80,8 @@ func TestReplyIsDiscardedUnlessTheQuotedHeaderIsPublic(t *testing.T) {
 func TestAmbiguousOrShortSecretIsRefused(t *testing.T) {
 	for header, value := range map[string]string{"X-Merchant": "merchant-1234", "Authorization": "1234567"} {
 		settings := topology.Endpoint{URL: "http://127.0.0.1:1/", Headers: map[string]string{header: value}}
-		_, err := New(Config{Endpoints: map[string]topology.Endpoint{endpointName: settings}})
+		endpoints := map[string]topology.Endpoint{endpointName: settings}
+		err := cmp.Or(topology.ValidateEndpoints(endpoints), topology.CheckSecrets(endpoints))
 		if message := fmt.Sprint(err); !strings.Contains(message, "public_headers") || strings.Contains(message, value) {
 			t.Errorf("the error for %s is %v, expected one that names public_headers and no value", header, err)
 		}

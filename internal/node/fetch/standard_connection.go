@@ -82,7 +82,7 @@ func (c *standardConnection) openStream(ctx context.Context) (net.Conn, error) {
 func (c *standardConnection) exchangeRequest(ctx context.Context, call *inFlightRequest) platform.FetchResult {
 	var isWriteStarted atomic.Bool
 	trace := &httptrace.ClientTrace{WroteHeaderField: func(string, []string) { isWriteStarted.Store(true) }}
-	request := c.endpoint.target.newRequest(httptrace.WithClientTrace(ctx, trace), call.request)
+	request := c.endpoint.target.newRequest(httptrace.WithClientTrace(ctx, trace), call)
 	if !call.maySend() {
 		c.client.Release()
 		return platform.FetchResult{Status: platform.FetchRevoked}

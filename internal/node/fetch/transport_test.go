@@ -29,12 +29,17 @@ func forEachProtocol(t *testing.T, test func(t *testing.T, protocol protocolCase
 
 // startServer starts server with TLS, and returns a client of it.
 func (p protocolCase) startServer(t *testing.T, server *httptest.Server) *Client {
+	return p.startServerWith(t, server, topology.Endpoint{})
+}
+
+// startServerWith completes settings, whose URL is a path.
+func (p protocolCase) startServerWith(t *testing.T, server *httptest.Server, settings topology.Endpoint) *Client {
 	server.EnableHTTP2, server.Config.ErrorLog = p.isHTTP2, log.New(io.Discard, "", 0)
 	server.StartTLS()
 	t.Cleanup(server.Close)
-	return newClient(t, Config{}, topology.Endpoint{
-		URL: server.URL, CAFile: writeCAFile(t, encodeCertificate(server)), PublicKeys: publicKeys, ReadOnly: &p.isPooled,
-	})
+	settings.URL, settings.CAFile = server.URL+settings.URL, writeSecretFile(t, encodeCertificate(server))
+	settings.PublicKeys, settings.ReadOnly = publicKeys, &p.isPooled
+	return newClient(t, Config{}, settings)
 }
 
 // replyWithAddress answers with the signed address of the client.
@@ -54,7 +59,7 @@ func startRequest(client *Client, request platform.FetchRequest) <-chan platform
 
 func TestRequestIsNotResentIfTheServerClosesAfterProcessing(t *testing.T) {
 	forEachProtocol(t, func(t *testing.T, protocol protocolCase) {
-		for _, body := range []string{requestBody, ""} {
+		for _, body := range []string{requestBody, "", "GET \n\n", "DELETE \n\n", "DELETE \n\n1", "PUT \n\n", "PUT \n\n1", "PATCH \n\n", "PATCH \n\n1"} {
 			var paymentCount atomic.Int32
 			server := httptest.NewUnstartedServer(nil)
 			server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
@@ -212,7 +213,7 @@ func describeQuarantinedRequest(pending *enginepb.PendingOperation, returned *en
 func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperation, progress fetches.Progress) {
 	failure := progress.Failure
 	fetch := &reprisev1.FetchProgress{
-		Endpoint: pending.Endpoint, Body: toValidText(string(pending.Body)),
+		Endpoint: pending.Endpoint, Body: toValidText(httprequest.Format(pending.Body)),
 		FailedAttemptCount: failure.AttemptCount, LastError: failure.Detail, LastErrorTimeMicros: failure.Time,
 		InFlightCount: uint32(progress.InFlightCount), QueuedCount: uint32(progress.QueuedCount),
 		IdempotencyKey: progress.IdempotencyKey, MayBeProcessed: pending.Fetch.GetMayBeProcessed(), HoldCause: pending.Fetch.GetHold().GetDetail(),
@@ -221,7 +222,7 @@ func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperatio
 		fetch.LastError = fmt.Sprint("HTTP status ", failure.HTTPStatus)
 	}
 	wait.Fetch = fetch
-	wait.Description = programtext.FormatOperation(&programpb.Operation{Kind: pending.Kind, Endpoint: fetch.Endpoint, Body: []byte(fetch.Body)})
+	wait.Description = toValidText(programtext.FormatOperation(&programpb.Operation{Kind: pending.Kind, Endpoint: fetch.Endpoint, Body: pending.Body}))
 	if !pending.Fetch.GetIsReadOnly() {
 		wait.Description += ", with the key " + fetch.IdempotencyKey
 	}

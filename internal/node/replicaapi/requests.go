@@ -2,8 +2,10 @@ package replicaapi
 
 import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -19,11 +21,13 @@ func ConvertUnresolvedPage(page engine.UnresolvedPage) *reprisev1.ListUnresolved
 	response := &reprisev1.ListUnresolvedRequestsResponse{Cursor: page.NextNumber}
 	for _, unresolved := range page.Requests {
 		pending, hold := unresolved.Pending, unresolved.Pending.Fetch.Hold
+		chosen := httprequest.Decode(pending.Body)
 		response.Requests = append(response.Requests, &reprisev1.UnresolvedRequest{
 			TransactionId: unresolved.TransactionID, Operation: pending.Id, Key: unresolved.IdempotencyKey,
-			Endpoint: pending.Endpoint, Body: pending.Body, IsHeld: hold != nil, Cause: hold.GetDetail(),
+			Endpoint: pending.Endpoint, Body: signing.FormatBody(chosen.Body), IsHeld: hold != nil, Cause: hold.GetDetail(),
 			IsInFlight: pending.Claimed, IsFromRestore: hold.GetIsFromRestore(), FirstSendTimeMicros: pending.Fetch.FirstSendTime,
 			IsInDoubt: unresolved.IsInDoubt, HasHeldId: unresolved.HasHeldID,
+			Method: chosen.Method, Path: chosen.Path, Headers: chosen.Headers.ToMap(),
 		})
 	}
 	return response

@@ -2,18 +2,21 @@ package validation
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
-// MaxResolutionBytes and MaxResolutionCount limit the replies and the items of one call, which share a log entry.
+// MaxResolutionBytes and MaxResolutionCount limit the size and the items of one call, which share a log entry.
 const (
 	MaxResolutionBytes = 512 << 10
 	MaxResolutionCount = 500
@@ -33,7 +36,8 @@ func ParseResolution(resolution *reprisev1.Resolution) (*enginepb.FetchResolutio
 		status = cmp.Or(status, http.StatusOK)
 	}
 	err := cmp.Or(checkRequiredText("transaction", resolution.TransactionId, limits.MaxIDBytes),
-		checkRequiredText("key", resolution.Key, limits.MaxIDBytes), checkCount("reply", len(reply), "bytes", limits.MaxPayloadBytes))
+		checkRequiredText("key", resolution.Key, limits.MaxIDBytes), checkCount("reply", len(reply), "bytes", limits.MaxPayloadBytes),
+		checkReplyHeaders(resolution.Headers))
 	switch {
 	case err != nil:
 		return nil, err
@@ -41,6 +45,8 @@ func ParseResolution(resolution *reprisev1.Resolution) (*enginepb.FetchResolutio
 		return nil, NewError("action", "%q is not reply, failed, unknown or send", payload.Abbreviate(action))
 	case action != "reply" && action != "failed" && (status != 0 || len(reply) > 0):
 		return nil, NewError("action", "%s takes neither a reply nor a status", action)
+	case status == 0 && len(resolution.Headers) > 0:
+		return nil, NewError("headers", "they need a reply or a status")
 	case action == "reply" && !httpstatus.IsSuccess(status):
 		return nil, NewError("status", "%d is neither 2xx nor a final 4xx", status)
 	case action == "failed" && (status != 0 || len(reply) > 0) && !httpstatus.IsFinalRefusal(status):
@@ -50,8 +56,20 @@ func ParseResolution(resolution *reprisev1.Resolution) (*enginepb.FetchResolutio
 	}
 	return &enginepb.FetchResolution{
 		TransactionId: resolution.TransactionId, IdempotencyKey: resolution.Key, Action: resolutionActions[action],
-		Reply: reply, HttpStatus: uint32(status),
+		Reply: reply, HttpStatus: uint32(status), Headers: httprequest.NewHeaders(resolution.Headers),
 	}, nil
+}
+
+func checkReplyHeaders(headers map[string]string) *reprisev1.Error {
+	const maxHeaderCount = 100
+	byteCount := 0
+	for _, name := range slices.Sorted(maps.Keys(headers)) {
+		if err := httprequest.CheckRecordedHeader(name, headers[name]); err != nil {
+			return NewError("headers", "%v", err)
+		}
+		byteCount += len(name) + len(headers[name])
+	}
+	return cmp.Or(checkCount("headers", len(headers), "items", maxHeaderCount), checkCount("headers", byteCount, "bytes", httprequest.MaxHeadBytes))
 }
 
 // ParseResolutions is ParseResolution for a whole call.
@@ -66,8 +84,8 @@ func ParseResolutions(request *reprisev1.ResolveRequestsRequest, operator string
 			return nil, err
 		}
 		command.Operator, command.CallId = operator, request.CallId
-		commands, byteCount = append(commands, command), byteCount+len(command.Reply)
+		commands, byteCount = append(commands, command), byteCount+resolution.SizeVT()
 	}
 	return commands, cmp.Or(checkCount("resolutions", len(commands), "items", MaxResolutionCount),
-		checkCount("resolutions", byteCount, "bytes of replies", MaxResolutionBytes))
+		checkCount("resolutions", byteCount, "bytes", MaxResolutionBytes))
 }

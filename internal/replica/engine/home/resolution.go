@@ -2,8 +2,10 @@ package home
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -86,7 +88,8 @@ func (s *State) hasRecordedResolution(t *Transaction, resolution *enginepb.Fetch
 	for reader := wire.NewReader(t.Record); reader.Next(); {
 		choice := progress.DecodeChoice(&reader)
 		if choice.IsFromOperator && GetChoiceKey(s.catalog.GetClusterID(), t.Id, choice) == resolution.IdempotencyKey {
-			return choice.Status == expected.Status && choice.Number == expected.Number && bytes.Equal(choice.Value, expected.Value)
+			return choice.Status == expected.Status && choice.Number == expected.Number && bytes.Equal(choice.Value, expected.Value) &&
+				slices.Equal(httprequest.FromAttributes(choice.Attributes), resolution.Headers)
 		}
 	}
 	return false
@@ -112,7 +115,7 @@ func (s *State) resendRequest(t *Transaction, pending *enginepb.PendingOperation
 func newOperatorChoice(operationID uint32, resolution *enginepb.FetchResolution) *programpb.Choice {
 	choice := &programpb.Choice{
 		Operation: operationID, Number: int64(resolution.HttpStatus), Value: resolution.Reply,
-		IsFromOperator: true, Sender: resolution.Operator,
+		IsFromOperator: true, Sender: resolution.Operator, Attributes: httprequest.Headers(resolution.Headers).ToAttributes(),
 	}
 	switch resolution.Action {
 	case enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY:

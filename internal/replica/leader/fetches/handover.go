@@ -184,6 +184,7 @@ func (a *LedgerArchive) ReportAttempt(attempt *peerpb.AttemptReference) *peerpb.
 	return &peerpb.AttemptReport{
 		Attempt: attempt, Status: uint32(result.Status), HttpStatus: uint32(result.HTTPStatus), Detail: result.Detail,
 		Body: result.Body, Signature: result.Signature, SignedBody: result.SignedBody, RetryAfter: int64(result.RetryAfter),
+		Headers: result.Headers,
 	}
 }
 
@@ -191,6 +192,7 @@ func convertReport(report *peerpb.AttemptReport) platform.FetchResult {
 	return platform.FetchResult{
 		Status: platform.FetchStatus(report.Status), HTTPStatus: int(report.HttpStatus), Detail: report.Detail,
 		Body: report.Body, Signature: report.Signature, SignedBody: report.SignedBody, RetryAfter: time.Duration(report.RetryAfter),
+		Headers: report.Headers,
 	}
 }
 

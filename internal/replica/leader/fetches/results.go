@@ -44,7 +44,7 @@ func (f *Scheduler) handleResult(job *Job, result platform.FetchResult, publicKe
 	case result.Status == platform.FetchInvalidSignature:
 		f.keepReply(job, result, publicKeys)
 		f.retryFetch(job, result, &enginepb.FetchUpdate{MayBeProcessed: true, UnverifiedReply: &enginepb.UnverifiedReply{
-			HttpStatus: uint32(status), Body: result.Body, Signature: result.Signature, SignedBody: result.SignedBody,
+			HttpStatus: uint32(status), Body: result.Body, Signature: result.Signature, SignedBody: result.SignedBody, Headers: result.Headers,
 		}})
 	case httpstatus.IsSuccess(status): // The request was processed, but its reply cannot be recorded.
 		f.proposeResult(job, statusOutcomeUnknown, result)
@@ -107,7 +107,8 @@ func (f *Scheduler) proposeResult(job *Job, status programpb.ChoiceStatus, resul
 	choice := f.newChoices.New()
 	choice.Operation, choice.Status, choice.Number = job.Operation, status, int64(result.HTTPStatus)
 	choice.Value, choice.Signature, choice.SignedBody, choice.Detail = result.Body, result.Signature, result.SignedBody, result.Detail
-	entry := f.Proposals.ReserveEntry(len(choice.Value) + len(choice.Signature) + len(choice.SignedBody) + len(choice.Detail))
+	choice.Attributes = result.Headers.ToAttributes()
+	entry := f.Proposals.ReserveEntry(len(choice.Value) + len(choice.Signature) + len(choice.SignedBody) + len(choice.Detail) + result.Headers.GetByteCount())
 	reply := f.newReplies.New()
 	reply.Transaction, reply.Choice = job.Transaction.Number, choice
 	entry.FetchReplies = append(entry.FetchReplies, reply)

@@ -102,7 +102,7 @@ func (j *Job) setStalled(isStalled bool) {
 func (f *Scheduler) takeOverRetry(job *Job) {
 	if reply := job.UnverifiedReply; reply != nil {
 		f.keepReply(job, platform.FetchResult{
-			HTTPStatus: int(reply.HttpStatus), Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody,
+			HTTPStatus: int(reply.HttpStatus), Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers,
 		}, "")
 	}
 	if retryTime := job.RetryTime; retryTime != 0 {

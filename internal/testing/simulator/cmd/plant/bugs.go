@@ -354,7 +354,7 @@ var bugs = []bug{
 		"pending.Fetch.KeyHasDigest = pending.Fetch.IsReadOnly",
 		""},
 	{"release-despite-orphans", "admin/reconcile/release.go", "if len(r.Orphans) > 0 {", "if false {"},
-	{"book-by-key-alone", "admin/reconcile/match.go", " && signing.HashBody(sameKey.Body) == listed.bodyHash", ""},
+	{"book-by-key-alone", "admin/reconcile/match.go", " && signing.HashRequest(sameKey.Method, sameKey.Path, sameKey.Body) == listed.bodyHash", ""},
 	{"deadline-passes-during-hold", "replica/engine/home/abort.go",
 		"if s.suspendDeadline(t) {",
 		"if false {"},
