@@ -96,6 +96,8 @@ type FetchResult struct {
 	Headers httprequest.Headers
 	// RetryAfter is the delay that an unsuccessful reply asks for. It is zero only without that header.
 	RetryAfter time.Duration
+	// IsDeferred qualifies FetchLost: a 2xx reply has announced a later or larger result.
+	IsDeferred bool
 	// IsConnectionShared means that a reply without a signature may belong to another request.
 	IsConnectionShared bool
 	// Detail explains a failure. It contains no URL, header value or other secret.

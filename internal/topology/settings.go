@@ -22,7 +22,7 @@ const (
 // The defaults of Endpoint.
 const (
 	DefaultEndpointTimeout        = 10 * time.Second
-	DefaultEndpointMaxConcurrency = 2048
+	DefaultEndpointMaxConcurrency = 4096
 )
 
 // Settings tune every node. A zero value selects the default; see ApplyDefaults. AttestationTimeout and

@@ -56,7 +56,7 @@ func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Respon
 		return secrets.filterReply(result)
 	case !call.ignoresBody() && !call.chosen.IsFinalReply(response.StatusCode, response.Header):
 		return platform.FetchResult{
-			Status: platform.FetchLost, RetryAfter: parseRetryAfter(response.Header),
+			Status: platform.FetchLost, IsDeferred: true, RetryAfter: parseRetryAfter(response.Header),
 			Detail: fmt.Sprintf("no final reply: the reply with status %d announces a later or larger result", result.HTTPStatus),
 		}
 	case err != nil:

@@ -237,4 +237,7 @@ func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperatio
 		wait.Description += fmt.Sprintf("; attempt %d failed: %s", fetch.FailedAttemptCount, fetch.LastError)
 	}
 	wait.Description += fmt.Sprintf("; requests to the endpoint: %d in flight, %d queued", fetch.InFlightCount, fetch.QueuedCount)
+	if progress.IsBreakerOpen {
+		wait.Description += "; its circuit breaker is open"
+	}
 }

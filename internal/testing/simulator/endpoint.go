@@ -40,6 +40,8 @@ type FetchFaults struct {
 	FailureProbability, SlowProbability float64
 	// HTTPStatus, unless zero, is the status of every reply.
 	HTTPStatus int
+	// GetHTTPStatus, unless nil, returns the HTTPStatus for one request.
+	GetHTTPStatus func(platform.FetchRequest) int
 	// RetryAfter is set in the replies with HTTPStatus.
 	RetryAfter time.Duration
 	// SurplusHTTPStatus, unless zero, is read from a shared connection in place of the reply. Only read-only requests
@@ -47,11 +49,12 @@ type FetchFaults struct {
 	SurplusHTTPStatus int
 	// ConnectDelay and ReplyDelay are added to the delay of every connection and every reply.
 	ConnectDelay, ReplyDelay time.Duration
-	// KeyRetention and Timeout are the settings of every endpoint. No attempt ends by Timeout.
+	// The remaining fields are settings of every endpoint. No attempt ends by Timeout.
 	KeyRetention, Timeout time.Duration
+	MaxRequestsPerSecond  float64
 }
 
-// endpoints have few slots, so that requests queue.
+// endpoints have few slots per group, so that requests queue.
 var endpoints = map[string]platform.Endpoint{
 	script.ReadOnlyEndpoint:      {ReadOnly: true, Idempotent: true, MaxConcurrency: 2},
 	settlement.FuelPriceEndpoint: {ReadOnly: true, Idempotent: true, MaxConcurrency: 16},
@@ -76,6 +79,8 @@ func (f fetcher) GetEndpoint(name string) (platform.Endpoint, bool) {
 	endpoint, isConfigured := endpoints[name]
 	endpoint.PublicKeys = strconv.Itoa(int(f.node.cluster.World.Now() / keyChangeInterval))
 	endpoint.KeyRetention, endpoint.Timeout = f.node.cluster.FetchFaults.KeyRetention, f.node.cluster.FetchFaults.Timeout
+	endpoint.MaxConcurrency *= f.node.cluster.options.GroupCount
+	endpoint.MaxRequestsPerSecond = f.node.cluster.FetchFaults.MaxRequestsPerSecond
 	for _, declared := range (*f.configuration).GetEndpoints() {
 		if declared.Name == name && !f.node.secrets.fingerprints[name].IsAcceptedBy(declared) {
 			endpoint.Problem = "the secrets are not accepted"
@@ -146,7 +151,11 @@ func (f fetcher) serveRequest(request platform.FetchRequest) platform.FetchResul
 	if c.drawChance(c.FetchFaults.FailureProbability) {
 		result = f.drawFailure(result.Body)
 	}
-	if status := c.FetchFaults.HTTPStatus; status != 0 {
+	status := c.FetchFaults.HTTPStatus
+	if c.FetchFaults.GetHTTPStatus != nil {
+		status = c.FetchFaults.GetHTTPStatus(request)
+	}
+	if status != 0 {
 		result = platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: status, RetryAfter: c.FetchFaults.RetryAfter}
 	}
 	if result.Status != platform.FetchNotSent {

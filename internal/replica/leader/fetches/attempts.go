@@ -99,6 +99,7 @@ func (f *Scheduler) newAttempt(lease *platform.Lease) *fetchAttempt {
 		}
 		attempt.job.attempt = nil
 		attempt.job.queue.usedSlotCount--
+		f.updateGate(attempt.job, result)
 		f.handleResult(attempt.job, result, attempt.publicKeys)
 		f.recordResult(attempt.job.queue, result)
 		attempt.job, attempt.request = nil, platform.FetchRequest{}

@@ -41,6 +41,21 @@ type faultSeries struct {
 	lastCause                        string
 }
 
+// updateGate precedes handleResult. For the gate, every reply is a success that shows the service at work.
+func (f *Scheduler) updateGate(job *Job, result platform.FetchResult) {
+	gate := &job.queue.gate
+	switch {
+	case httpstatus.IsSuccess(result.HTTPStatus), result.IsFinalRefusal(), result.IsDeferred:
+		gate.recordSuccess()
+	case result.Status != platform.FetchRevoked && !needsOwnConnection(result) && !job.isFailureCounted:
+		job.isFailureCounted = true
+		gate.recordFailure(f.Loop.Now(), result.RetryAfter)
+	}
+	if result.HTTPStatus == httpstatus.TooManyRequests {
+		gate.recordThrottling(f.Loop.Now(), result.RetryAfter, job.queue.getStartedCount())
+	}
+}
+
 // recordResult tracks the faults of an endpoint. For a valid reply it reads no clock and allocates nothing.
 func (f *Scheduler) recordResult(queue *endpointQueue, result platform.FetchResult) {
 	switch status := result.HTTPStatus; {

@@ -160,7 +160,9 @@ func (f *Scheduler) handleCheckedReply(job *Job, result platform.FetchResult, ch
 		f.proposeResult(job, statusOK, result)
 		return
 	}
-	f.handleLostReply(job, platform.FetchResult{Status: platform.FetchLost, Detail: "no final reply: the status is 202, and " + fault})
+	result = platform.FetchResult{Status: platform.FetchLost, IsDeferred: true, Detail: "no final reply: the status is 202, and " + fault}
+	f.recordResult(job.queue, result)
+	f.handleLostReply(job, result)
 }
 
 // The first reply with an invalid signature is kept, and verified again whenever the endpoint's keys have changed.

@@ -31,7 +31,7 @@ type fetchRetry struct {
 	isStalled bool
 	// hasFailed is not set by a revocation, or by a failure that may be that of a shared connection.
 	hasFailed bool
-	// isRefused is set if the last attempt has got a temporary refusal.
+	// isRefused is set if the last attempt has got a temporary refusal, or a reply that defers the result.
 	isRefused bool
 	// unverifiedReply, unless nil, does not match the value checkedKeys of Endpoint.PublicKeys.
 	unverifiedReply *platform.FetchResult
@@ -54,6 +54,7 @@ type Progress struct {
 	IdempotencyKey             string
 	Failure                    Failure
 	InFlightCount, QueuedCount int
+	IsBreakerOpen              bool
 }
 
 // GetProgress returns the zero value if key has no job.
@@ -63,7 +64,8 @@ func (f *Scheduler) GetProgress(key stateview.FetchKey) (progress Progress) {
 		return progress
 	}
 	queue := job.queue
-	progress.InFlightCount, progress.QueuedCount = queue.getStartedCount(), queue.fresh.Len()+queue.backlog.Len()
+	progress.InFlightCount, progress.QueuedCount = queue.getStartedCount(), queue.fresh.Len()+queue.backlog.Len()+queue.blockingCount
+	progress.IsBreakerOpen = queue.gate.isBreakerOpen()
 	if job.retry != nil {
 		progress.Failure = job.retry.failure
 	}
@@ -118,7 +120,7 @@ func (f *Scheduler) recordFailure(job *Job, result platform.FetchResult) {
 		retry.failure.HTTPStatus = int32(result.HTTPStatus)
 	}
 	retry.hasFailed = retry.hasFailed || result.Status != platform.FetchRevoked && !needsOwnConnection(result)
-	retry.isRefused = result.IsTemporaryRefusal()
+	retry.isRefused = result.IsTemporaryRefusal() || result.IsDeferred
 	retry.earliestTime = max(retry.earliestTime, now+result.RetryAfter)
 	if result.HTTPStatus == httpstatus.Conflict {
 		retry.firstConflictTime = cmp.Or(retry.firstConflictTime, now)
@@ -149,11 +151,16 @@ func (f *Scheduler) logAndPostponeJob(job *Job, update *enginepb.FetchUpdate) {
 		f.postponeJob(job)
 		return
 	}
+	f.proposeUpdate(job, update, f.postponeJob)
+}
+
+// proposeUpdate calls requeue once update is applied. An earlier claim of job could be ended by update.
+func (f *Scheduler) proposeUpdate(job *Job, update *enginepb.FetchUpdate, requeue func(*Job)) {
 	f.disownClaim(job)
 	update.Transaction, update.Operation = job.Transaction.Number, job.Operation
 	entry := f.Proposals.ReserveEntryWithCallback(update.SizeVT(), func(isApplied bool) {
 		if isApplied {
-			f.postponeJob(job)
+			requeue(job)
 		}
 	})
 	entry.FetchUpdates = append(entry.FetchUpdates, update)

@@ -90,7 +90,7 @@ func TestEndedFetchesLeaveTheBacklogWithoutAFreeSlot(t *testing.T) {
 	}
 	f.EndOperations(&stateview.AppliedEntry{EndedFetches: keys[1:]})
 	f.removeEndedJobs()
-	if queue.backlog.Len() != 1 || queue.backlog.Peek().isOperationEnded {
+	if queue.backlog.Len() != 1 || queue.backlog.Pop().isOperationEnded {
 		t.Errorf("the backlog has %d jobs, expected only the pending one", queue.backlog.Len())
 	}
 }

@@ -88,11 +88,15 @@ type Scheduler struct {
 
 type endpointQueue struct {
 	name string
+	gate endpointGate
+	// blockingCount counts the jobs that have left the backlog until the update of blockJobs is applied.
+	blockingCount int
 	// fresh holds the requests since the last flush. backlog holds retries, and requests that found no free slot.
 	// The two take turns, and the backlog is paced like a mass wake-up, so that it does not delay new requests
 	// when an endpoint recovers.
-	fresh, backlog fifo.Queue[*Job]
-	backlogIsNext  bool
+	fresh         fifo.Queue[*Job]
+	backlog       jobBacklog
+	backlogIsNext bool
 	// backlogCredit is how many more jobs of the backlog may start before the next entry or tick.
 	backlogCredit int
 	// claimed holds the jobs whose claim is granted and that wait for a slot, after MaxConcurrency was lowered.
@@ -133,6 +137,8 @@ type Job struct {
 	isInherited, needsAttestation bool
 	// needsOwnConnection is set after a failure on a shared connection.
 	needsOwnConnection bool
+	// isFailureCounted is set once the endpointGate has recorded a failure.
+	isFailureCounted bool
 	// firstAttempt is this Leader's last attempt that began while no earlier one may have been processed.
 	firstAttempt attemptTimes
 	// retry is nil until the job has had to wait.
@@ -164,6 +170,9 @@ func (f *Scheduler) updateConfiguration() {
 		f.configuration, f.configurationIndex = configuration, f.appliedIndex
 		f.revokeAttempts() // The new declarations may not permit them.
 		f.Fetcher.SetConfiguration(configuration)
+		for _, queue := range f.endpoints {
+			queue.gate.closeBreaker() // The change may have removed the cause.
+		}
 	}
 }
 
@@ -185,8 +194,10 @@ func (f *Scheduler) ensureQueue(name string) *endpointQueue {
 			return queue
 		}
 	}
-	f.endpoints = append(f.endpoints, &endpointQueue{name: strings.Clone(name)})
-	return f.endpoints[len(f.endpoints)-1]
+	queue := &endpointQueue{name: strings.Clone(name)}
+	queue.gate.closeBreaker()
+	f.endpoints = append(f.endpoints, queue)
+	return queue
 }
 
 // GetFetch implements attestation.FetchJob.
@@ -350,6 +361,9 @@ func (f *Scheduler) StartQueuedFetches() {
 		if queue.claimed.Len()+queue.fresh.Len()+queue.backlog.Len() > 0 && f.Lease.IsValid() {
 			f.startJobs(queue)
 		}
+		if queue.gate.isBreakerOpen() && !f.State.IsQuiesced {
+			f.blockJobs(queue)
+		}
 	}
 }
 
@@ -360,11 +374,13 @@ func (f *Scheduler) startJobs(queue *endpointQueue) {
 		return
 	}
 	// A request is claimed only for a free slot, because a claim delays a cancellation, and a crash makes its outcome unknown.
-	maxStartedCount := endpoint.MaxConcurrency
+	limits := newGroupLimits(&endpoint, f.Self.Group, len(f.State.Streams))
 	if f.isClaimingPaused && !endpoint.ReadOnly {
-		maxStartedCount = 0
+		limits.maxConcurrency = 0
 	}
-	for queue.getStartedCount() < maxStartedCount || endpoint.Problem != "" {
+	now := gateTime{f.Loop.Now(), time.Duration(f.Loop.WallTime().UnixNano())}
+	for queue.gate.permitsStart(&limits, now, queue.getStartedCount()) || endpoint.Problem != "" {
+		startedCount := queue.getStartedCount()
 		queue.backlogIsNext = !queue.backlogIsNext
 		switch {
 		case queue.backlog.Len() > 0 && queue.backlogCredit > 0 && (queue.backlogIsNext || queue.fresh.Len() == 0):
@@ -374,6 +390,9 @@ func (f *Scheduler) startJobs(queue *endpointQueue) {
 			f.startFetch(queue.fresh.Pop(), &endpoint)
 		default:
 			return
+		}
+		if queue.getStartedCount() > startedCount {
+			queue.gate.recordStart(&limits, now, startedCount)
 		}
 	}
 	for queue.fresh.Len() > 0 {
@@ -426,22 +445,5 @@ func (f *Scheduler) EndTerm() {
 	f.Archive.addLedger(f.ledger)
 	for _, call := range f.uncheckedCalls {
 		call.done(nil)
-	}
-}
-
-// removeEndedJobs drops the ended jobs of each backlog in which they are the majority. They would otherwise keep
-// their memory until the endpoint has a free slot for each.
-func (f *Scheduler) removeEndedJobs() {
-	for _, queue := range f.endpoints {
-		if queue.backlog.Len() <= 2*f.jobs.Len() {
-			continue
-		}
-		for range queue.backlog.Len() {
-			if job := queue.backlog.Pop(); job.isOperationEnded {
-				f.endJob(job)
-			} else {
-				queue.backlog.Push(job)
-			}
-		}
 	}
 }
