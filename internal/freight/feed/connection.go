@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -33,7 +32,7 @@ func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tl
 		return err
 	}
 	defer loops.Close()
-	signatures := socketloop.NewBatcher(loops, signMessages)
+	signatures := socketloop.NewBatcher(loops, signAndResume)
 	var setups sync.WaitGroup
 	defer setups.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -44,8 +43,10 @@ func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tl
 		ReadBufferSize: connectionBufferBytes, WriteBufferSize: connectionBufferBytes,
 		NoDefaultServerHeader: true, NoDefaultDate: true,
 	}
+	http2Listener := sessionListener{listener, make(chan net.Conn), ctx.Done()}
+	setups.Go(func() { s.serveHTTP2(http2Listener) })
 	for {
-		accepted, err := listener.Accept()
+		accepted, err := acceptConnection(listener)
 		if err != nil && ctx.Err() != nil {
 			return nil
 		} else if err != nil {
@@ -58,6 +59,10 @@ func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tl
 				session := tls.Server(socket, tlsConfig)
 				stream = session
 				_ = session.HandshakeContext(ctx) // The first read repeats the error.
+				if session.ConnectionState().NegotiatedProtocol == protocolHTTP2 {
+					http2Listener.addSession(session)
+					return
+				}
 			}
 			loops.StartTask(func(task *socketloop.Task) {
 				if socket.AttachTo(task) == nil {
@@ -69,25 +74,11 @@ func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tl
 	}
 }
 
-// connection applies the feed's latency to the write of a reply instead of its handler. The server handles all
-// pipelined requests that it has read before it writes, so their latencies overlap, and each reply still leaves no
-// earlier than the latency after its own request. It is confined to its task.
+// connection is one of HTTP/1.1. It is confined to its task.
 type connection struct {
 	net.Conn
 	task       *socketloop.Task
 	signatures *socketloop.Batcher[*signingJob]
-	writeTime  time.Time
-	// job is reused for each reply.
-	job signingJob
-}
-
-func (c *connection) delayWritesUntil(writeTime time.Time) {
-	if writeTime.After(c.writeTime) {
-		c.writeTime = writeTime
-	}
-}
-
-func (c *connection) Write(data []byte) (int, error) {
-	c.task.SleepUntil(c.writeTime)
-	return c.Conn.Write(data)
+	// reply is reused for each request.
+	reply quoteReply
 }

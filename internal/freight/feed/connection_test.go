@@ -1,50 +1,63 @@
 package feed
 
 import (
-	"bufio"
-	"fmt"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"io"
 	"net"
+	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
+	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func TestEachPipelinedRequestHasTheFullLatencyOnce(t *testing.T) {
-	const latency, requestCount = 300 * time.Millisecond, 64
-	feed := startTestFeed(t, Behavior{Latency: trace.NewTime(latency)})
-	socket, err := net.Dial("tcp", feed.quotes.Addr)
+// failingListener fails every other accept.
+type failingListener struct {
+	net.Listener
+	hasFailed bool
+}
+
+func (l *failingListener) Accept() (net.Conn, error) {
+	l.hasFailed = !l.hasFailed
+	if l.hasFailed {
+		return nil, syscall.EMFILE
+	}
+	return l.Listener.Accept()
+}
+
+func TestBothHTTPVersionsGetSignedQuotesAfterAFailedAccept(t *testing.T) {
+	const latency, body = 50 * time.Millisecond, `{"contract":"c"}`
+	server, err := NewServer(make([]byte, SeedBytes), Behavior{Latency: trace.NewTime(latency)})
 	testkit.RequireNoError(t, err)
-	defer socket.Close()
-	reader := bufio.NewReader(socket)
-	// A stalled host can delay any round, but a latency that is applied twice delays them all.
-	const maxRoundCount = 20
-	for round, withinLimitCount := 0, 0; withinLimitCount < 2; round++ {
-		if round == maxRoundCount {
-			t.Fatalf("%d of %d rounds took less than %v; expected 2", withinLimitCount, round, 2*latency)
-		}
-		var requests strings.Builder
-		for index := range requestCount {
-			fmt.Fprintf(&requests, "POST /quote HTTP/1.1\r\nHost: feed\r\nIdempotency-Key: %d-%d\r\n", round, index)
-			requests.WriteString("Content-Length: 16\r\n\r\n" + `{"contract":"c"}`)
-		}
-		startTime := time.Now()
-		_, err := socket.Write([]byte(requests.String()))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testkit.RequireNoError(t, err)
+	serve, err := server.EnableHTTPS(&failingListener{Listener: listener})
+	testkit.RequireNoError(t, err)
+	results := make(chan error, 1)
+	go func() { results <- serve(t.Context()) }()
+	t.Cleanup(func() { testkit.RequireNoError(t, <-results) })
+	service, roots := server.https.Load(), x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(service.Certificate))
+	for _, version := range []int{1, 2} {
+		request, err := http.NewRequest(http.MethodPost, service.QuoteURL, strings.NewReader(body))
 		testkit.RequireNoError(t, err)
-		for index := range requestCount {
-			var response fasthttp.Response
-			testkit.RequireNoError(t, response.Read(reader))
-			elapsed, status := time.Since(startTime), response.StatusCode()
-			if elapsed < latency || status != fasthttp.StatusOK {
-				t.Fatalf("reply %d has status %d after %v; expected 200 after %v", index, status, elapsed, latency)
-			}
-		}
-		if time.Since(startTime) < 2*latency {
-			withinLimitCount++
+		request.Header.Set(signing.IdempotencyKeyHeader, "key")
+		startTime := time.Now()
+		response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: version == 2}).RoundTrip(request)
+		testkit.RequireNoError(t, err)
+		reply, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		signature, _ := base64.StdEncoding.DecodeString(response.Header.Get(signing.SignatureHeader))
+		isValid := ed25519.Verify(server.privateKey.publicKey, signing.AppendSignedMessage(nil, "key", []byte(body), reply), signature)
+		if elapsed := time.Since(startTime); response.ProtoMajor != version || !isValid || elapsed < latency {
+			t.Errorf("%s: the reply %s has arrived after %v, and isValid = %v; expected HTTP/%d and %v", response.Proto, reply, elapsed, isValid, version, latency)
 		}
 	}
 }

@@ -45,5 +45,6 @@ func (s *Server) EnableHTTPS(listener net.Listener) (serve func(context.Context)
 		Certificate: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})),
 	})
 	config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}}
+	config.NextProtos = []string{protocolHTTP2, "http/1.1"}
 	return func(ctx context.Context) error { return s.serveConnections(ctx, listener, config) }, nil
 }

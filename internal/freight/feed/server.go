@@ -110,8 +110,36 @@ func (s *Server) handleRequest(request *fasthttp.RequestCtx) {
 }
 
 func (s *Server) handleQuote(caller *connection, request *fasthttp.RequestCtx) error {
+	reply, response := &caller.reply, &request.Response
+	if err := s.prepareReply(reply, request.Request.Header.Peek(signing.IdempotencyKeyHeader), request.PostBody()); err != nil {
+		return err
+	}
+	response.SetStatusCode(reply.status)
+	response.SetBodyRaw(reply.body)
+	if reply.status == fasthttp.StatusOK {
+		reply.job.task = caller.task
+		caller.signatures.AddItem(caller.task, &reply.job)
+		caller.task.Suspend()
+		var buffer [128]byte
+		response.Header.SetContentType("application/json")
+		response.Header.SetBytesV(signing.SignatureHeader, base64.StdEncoding.AppendEncode(buffer[:0], reply.job.signature[:]))
+	}
+	caller.task.SleepUntil(reply.sendTime)
+	return nil
+}
+
+// quoteReply is the reply to one request, for either version of HTTP.
+type quoteReply struct {
+	status   int
+	body     []byte
+	sendTime time.Time
+	// job is yet to be signed if status is 200.
+	job signingJob
+}
+
+// prepareReply overwrites reply, and reuses its buffers.
+func (s *Server) prepareReply(reply *quoteReply, key, body []byte) error {
 	arrivalAt, behavior := s.getTime(), s.behavior.Load()
-	key, body := request.Request.Header.Peek(signing.IdempotencyKeyHeader), request.PostBody()
 	if len(key) == 0 || len(key) > maxKeyBytes {
 		return fmt.Errorf("header %s has %d bytes; expected 1 to %d", signing.IdempotencyKeyHeader, len(key), maxKeyBytes)
 	}
@@ -127,31 +155,21 @@ func (s *Server) handleQuote(caller *connection, request *fasthttp.RequestCtx) e
 	// The answer is stored and logged at arrival, so concurrent repeats agree and a disconnected caller loses nothing.
 	answer := s.ledger.ensureQuote(key, behavior)
 	s.log.appendRequest(arrivalAt, key, fields.Contract, answer)
+	reply.sendTime = s.startTime.Add((arrivalAt + behavior.Latency).ToDuration())
 	if answer.price == 0 {
-		request.Error("injected error", cmp.Or(behavior.ErrorStatus, fasthttp.StatusServiceUnavailable))
-	} else {
-		s.setReply(caller, &request.Response, string(key), body, answer)
+		reply.status, reply.body = cmp.Or(behavior.ErrorStatus, fasthttp.StatusServiceUnavailable), append(reply.body[:0], "injected error"...)
+		return nil
 	}
-	caller.delayWritesUntil(s.startTime.Add((arrivalAt + behavior.Latency).ToDuration()))
-	return nil
-}
-
-func (s *Server) setReply(
-	caller *connection, response *fasthttp.Response, key string, requestBody []byte, answer quote,
-) {
-	var buffer [128]byte
-	response.SetBody(append(strconv.AppendInt(append(buffer[:0], `{"price":`...), int64(answer.price), 10), '}'))
-	job := &caller.job
-	job.task, job.key = caller.task, s.privateKey
+	reply.status = fasthttp.StatusOK
+	reply.body = append(strconv.AppendInt(append(reply.body[:0], `{"price":`...), int64(answer.price), 10), '}')
+	signedKey := string(key)
+	reply.job.key = s.privateKey
 	switch answer.signature {
 	case forgedSignature:
-		job.key = s.forgeryKey
+		reply.job.key = s.forgeryKey
 	case replayedSignature:
-		key += "-earlier"
+		signedKey += "-earlier"
 	}
-	job.message = signing.AppendSignedMessage(job.message[:0], key, requestBody, response.Body())
-	caller.signatures.AddItem(caller.task, job)
-	caller.task.Suspend()
-	response.Header.SetContentType("application/json")
-	response.Header.SetBytesV(signing.SignatureHeader, base64.StdEncoding.AppendEncode(buffer[:0], job.signature[:]))
+	reply.job.message = signing.AppendSignedMessage(reply.job.message[:0], signedKey, body, reply.body)
+	return nil
 }

@@ -24,7 +24,7 @@ func newSigningKey(seed []byte) *signingKey {
 	return key
 }
 
-// signingJob asks for the signature of message. Its task is suspended until signature is set.
+// signingJob asks for the signature of message. Its task, unless nil, is suspended until signature is set.
 type signingJob struct {
 	task      *socketloop.Task
 	key       *signingKey
@@ -46,8 +46,14 @@ func signMessages(jobs []*signingJob) {
 		s := hashToScalar(encodedR[:], job.key.publicKey, job.message)
 		copy(job.signature[:], encodedR[:])
 		copy(job.signature[len(encodedR):], s.MultiplyAdd(&s, &job.key.scalar, &job.nonce).Bytes())
-		job.task.Resume()
 	})
+}
+
+func signAndResume(jobs []*signingJob) {
+	signMessages(jobs)
+	for _, job := range jobs {
+		job.task.Resume()
+	}
 }
 
 // hashToScalar returns the SHA-512 digest of the concatenated parts, modulo the order of the group.

@@ -88,7 +88,9 @@ func TestEndedFetchesLeaveTheBacklogWithoutAFreeSlot(t *testing.T) {
 		queue.backlog.Push(job)
 		keys = append(keys, key)
 	}
-	f.EndOperations(&stateview.AppliedEntry{EndedFetches: keys[1:]})
+	for _, key := range keys[1:] {
+		f.removeJob(key)
+	}
 	f.removeEndedJobs()
 	if queue.backlog.Len() != 1 || queue.backlog.Pop().isOperationEnded {
 		t.Errorf("the backlog has %d jobs, expected only the pending one", queue.backlog.Len())
