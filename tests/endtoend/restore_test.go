@@ -42,7 +42,10 @@ func (b *payoutBank) ServeHTTP(response http.ResponseWriter, request *http.Reque
 		b.stalledBodies = append(b.stalledBodies, string(body))
 	}
 	if !stalls || !isLost {
-		b.payments = append(b.payments, client.ProcessedRequest{Key: request.Header.Get(signing.IdempotencyKeyHeader), Body: body, Reply: reply})
+		b.payments = append(b.payments, client.ProcessedRequest{
+			Key: request.Header.Get(signing.IdempotencyKeyHeader), Method: request.Method, Path: strings.TrimSuffix(request.RequestURI, "/"),
+			Body: body, Reply: reply,
+		})
 	}
 	b.mutex.Unlock()
 	if stalls {

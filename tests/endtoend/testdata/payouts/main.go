@@ -20,7 +20,11 @@ func payJobs(tx *reprise.Tx, queue string) (struct{}, error) {
 		if _, err := rates.Fetch(tx, payout{job}); err != nil {
 			return struct{}{}, err
 		}
-		receipt, err := bank.Fetch(tx, payout{job})
+		endpoint := bank
+		if job == "second" || job == "shared" {
+			endpoint = bank.WithMethod("PUT").WithPath("payouts", job).WithHeader("X-Job", job)
+		}
+		receipt, err := endpoint.Fetch(tx, payout{job})
 		if err == nil {
 			err = ledger.Add(tx, job, receipt)
 		}
