@@ -99,7 +99,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 
 	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have budgets and
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
-	// and timeout.go orders messages and timeouts.
+	// and each grant compares its time with the timeout.
 	s.timers.FireTimers(int(entry.TimerBudget))
 	s.advanceUpgrade(entry)
 

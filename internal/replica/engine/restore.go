@@ -29,10 +29,6 @@ func (s *State) addCutToOutputHash() {
 	s.shared.Root.OutputHash = s.GetHash()
 }
 
-// The source cluster of a restore ran on after its backup, and nothing in the backup tells what it sent. So a restored
-// group infers nothing: it holds every endpoint with effects (held_requests.go) and stops its timers (timer_clock.go)
-// until the operator's RestoreUpdates end that.
-
 // RestoreOptions must be equal for all replicas of a group.
 type RestoreOptions struct {
 	BackupID string

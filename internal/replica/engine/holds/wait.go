@@ -11,7 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
-// This file has the owner's side of a wait for a message or a lock, and timeout.go the home's. Package waitmodel
+// This file has the owner's side of a wait for a message or a lock, and home/timeout.go the home's. Package waitmodel
 // specifies the rules.
 //
 // A wait begins when its request reaches the owner, which turns the request's durations into times of its own clock. Each

@@ -24,7 +24,7 @@ import (
 //     failure holds it, and its default deadline does not abort it.
 //  3. Any other deadline that follows such a request begins a cancellation, so the program commits if it returns.
 //
-// The program's own errors, a replay mismatch and Terminate always abort. sent_requests.go reports the requests.
+// The program's own errors, a replay mismatch and Terminate always abort. ListSentRequests reports the requests.
 
 // AllowsAbort reports whether the program accepts an abort after a request with effects. It has then called AllowAbort
 // or StartOnAbort, or its SDK predates both.

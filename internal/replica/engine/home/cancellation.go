@@ -17,7 +17,7 @@ import (
 //  3. A step runs only with HasWork, and only once no SELECT is awaited, so that it sees every earlier message.
 //  4. The transaction aborts once it has no work and all its operations are blocked.
 //
-// A cancellation that is refused has therefore only delayed steps. abort_rules.go describes the one that a deadline begins.
+// A cancellation that is refused has therefore only delayed steps. abort.go describes the one that a deadline begins.
 
 // CancelStatus is the result of a cancellation or a termination.
 type CancelStatus uint8

@@ -15,7 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
-// This file has the home group's side of the checks of a cancellation, and cancellation_owner.go the owner's.
+// This file has the home group's side of the checks of a cancellation, and participant/check.go the owner's.
 //
 // The home sends CHECK to each owner of a key on which the transaction waits, itself included. The first CHECKED of a
 // group reports its cut. An answer is late if it follows that group's report that the wait is blocked, or if its message

@@ -18,7 +18,7 @@ import (
 // abort. A transaction that holds a lock and waits for another therefore starts probes, at growing intervals.
 //
 // A probe is one walk along the wait-for graph: from a transaction to one lock that it waits for, and on to one holder
-// of that lock; see deadlock_depth.go. Its cost thus does not depend on how many transactions share a lock. A probe
+// of that lock; see lock/deadlock.go. Its cost thus does not depend on how many transactions share a lock. A probe
 // that returns to a transaction has found a cycle, and the transaction in it with the earliest lock timeout gets
 // the timeout at once. The last transaction in that order is never chosen, so one of every deadlock continues.
 
@@ -29,7 +29,7 @@ const (
 	steadyProbeCount    = 64
 	// A short wait is probed after a quarter of its remaining time, but not sooner than minProbeInterval.
 	minProbeInterval = 5 * time.Millisecond
-	// maxProbeLength limits the probes without an interval. deadlock_walk.go continues the others.
+	// maxProbeLength limits the probes without an interval. The others continue as walks.
 	maxProbeLength = 128
 
 	deadlockDetail = "the wait was part of a deadlock"

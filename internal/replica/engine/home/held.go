@@ -11,7 +11,7 @@ import (
 // A held transaction takes no step, but keeps its holds and records the answers to its pending operations. A migration,
 // also to its own deployment, executes it again.
 
-// failTransaction ends t for a cause that neither its program nor a client has chosen. It holds t if abort_rules.go
+// failTransaction ends t for a cause that neither its program nor a client has chosen. It holds t if abort.go
 // forbids the abort.
 func (s *State) failTransaction(t *Transaction, code, message string) {
 	if t.mustHoldOnFailure() {

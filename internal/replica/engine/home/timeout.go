@@ -14,7 +14,7 @@ import (
 )
 
 // The home group runs the timers of sleeps and fetches. The timeout of a wait is decided by the owners of its keys; see
-// wait.go. Its PendingOperation.TimeoutTime is only the time at which it would end without a delay.
+// package holds. Its PendingOperation.TimeoutTime is only the time at which it would end without a delay.
 
 // getLocalTimeout returns the timeout of a wait for a key of this group. Each owner converts a cutoff to its own clock.
 func (s *State) getLocalTimeout(pending *enginepb.PendingOperation) core.DueTime {

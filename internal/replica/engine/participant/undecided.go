@@ -12,7 +12,7 @@ import (
 // A transaction stays prepared while any of its participants is unreachable, but a read depends only on its home group.
 // A group therefore sends barriers to the home of a lasting prepare, after which no earlier read has to wait for it.
 //
-// A reservation that its outcome may cover still waits, because the transaction first gets the marks of undecided.go.
+// A reservation that its outcome may cover still waits, because the transaction first gets the marks of package counter.
 
 // prepareRow is a prepared transaction. Its queue is its home, plus markedQueueOffset once its marks exist.
 type prepareRow struct {
