@@ -189,7 +189,7 @@ func (d *dispatcher) createEntryComponents(c DispatcherConfig, history admission
 		Background: d.background, Configuration: d.configuration, Backups: d.backups,
 		HasRecoveringPeer: d.streams.HasRecoveringPeer, AppendAcknowledgments: d.streams.AppendAcknowledgments,
 		GetBusyTransactionCount: d.load.GetBusyTransactionCount, HasFetchBacklog: d.fetches.HasBacklog,
-		SelectFetchAttester: d.fetches.GetGate().SelectAttester,
+		SelectFetchAttester: d.fetches.GetGate().SelectAttester, DefersTimers: d.fetches.DefersTimers,
 	})
 }
 

@@ -14,7 +14,8 @@ package fetches
 //     entry up to a logged confirmation has revoked. RevocationTracker finds the inherited entries that none covers.
 //
 // Inherited fetches are not sent, and their claims are not ended, until the lease is exclusive. A claim therefore outlasts
-// each write of its attempt, and the outputs of new work wait only if something else ends an inherited fetch.
+// each write of its attempt. Timers wait with them, because under load a deadline would often end one. So the outputs of new
+// work are rarely delayed.
 
 import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -53,6 +54,11 @@ func (f *Scheduler) AwaitEarlierLeases() {
 	if !f.Lease.IsExclusive() {
 		f.Outputs.PauseConfirmations()
 	}
+}
+
+// DefersTimers reports whether inherited fetches wait for an earlier lease.
+func (f *Scheduler) DefersTimers() bool {
+	return !f.Lease.IsExclusive() && (f.deferredJobs.Len() > 0 || f.GetClaimantSlots() != 0)
 }
 
 // resumeAfterEarlierLeases reports whether the lease is exclusive, and then starts what has waited for that.

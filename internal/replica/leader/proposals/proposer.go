@@ -28,6 +28,7 @@ const (
 type ProposerConfig struct {
 	Loop          platform.Loop
 	Propose       func(data []byte) error
+	DefersTimers  func() bool
 	Clock         *groupclock.Clock
 	State         *stateview.Summary
 	Proposals     *Queue
@@ -87,7 +88,7 @@ func (p *Proposer) requestBackgroundEntry() {
 
 // hasDueTimer reports whether an entry that is proposed now would fire a timer.
 func (p *Proposer) hasDueTimer() bool {
-	return p.State.HasDueTimer(p.Clock.GetTime(), p.getElapsedTime(p.Loop.Now()))
+	return !p.DefersTimers() && p.State.HasDueTimer(p.Clock.GetTime(), p.getElapsedTime(p.Loop.Now()))
 }
 
 // getElapsedTime returns Entry.ElapsedTime for an entry that is proposed at now. The intervals of successive leaders
@@ -113,6 +114,9 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	p.Backups.addCut(entry) // A cut overrides Audit and FullAudit.
 	entry.FetchAttesters = p.SelectFetchAttester()
 	p.Configuration.fillEntry(entry)
+	if p.DefersTimers() {
+		entry.TimerBudget = 0
+	}
 	entry.Acknowledgments = p.AppendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]
 	for len(entry.RandomSeed) < 32 {

@@ -49,6 +49,8 @@ type groupLog struct {
 	// lastProposal belongs to the last entry, and time is that entry's.
 	lastProposal proposal
 	time         logTime
+	// termStartTime is the true time of the first proposal in the term of lastProposal.
+	termStartTime int64
 
 	openTransactions []*transaction
 	// outcomes is in order of the history, and blockEnds[n] is their number after the block with sequence n.
@@ -232,12 +234,17 @@ func (g *groupLog) checkElapsedTime(entry *enginepb.Entry, proposed proposal) {
 	var minimum int64
 	if proposed.term == g.lastProposal.term {
 		minimum = interval - interval/maxDriftDivisor - roundingMicroseconds
+	} else {
+		g.termStartTime = proposed.trueTime
 	}
 	if entry.ElapsedTime < minimum || entry.ElapsedTime > interval {
 		Fail(CheckTime, "index %d of group %d has an elapsed time of %d µs, expected %d to %d", g.lastIndex, g.group, entry.ElapsedTime, minimum, interval)
 	}
 	g.lastProposal = proposed
 }
+
+// maxLeaseWait is the longest time for which a new leader may defer timers, while an earlier one has a lease.
+const maxLeaseWait = 1650 * time.Millisecond
 
 // applyEntry passes a committed entry to the state machine and to the models.
 func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
@@ -322,5 +329,5 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	for _, t := range g.outcomes[outcomeCount:] {
 		c.checkOutcome(t, g.time)
 	}
-	c.checkDeadlines(g)
+	c.checkDeadlines(g, entry)
 }

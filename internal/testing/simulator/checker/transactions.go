@@ -221,9 +221,10 @@ func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 	c.updateDisabledCancellation(t)
 }
 
-func (c *Checker) checkDeadlines(g *groupLog) {
+func (c *Checker) checkDeadlines(g *groupLog, entry *enginepb.Entry) {
 	g.openTransactions = slices.DeleteFunc(g.openTransactions, func(t *transaction) bool { return t.outcome != nil })
-	if c.config.HasExhaustedWorkBudget(g.state) {
+	awaitsLease := entry.TimerBudget == 0 && g.lastProposal.trueTime-g.termStartTime <= maxLeaseWait.Microseconds()
+	if awaitsLease || c.config.HasExhaustedWorkBudget(g.state) {
 		return
 	}
 	for _, t := range g.openTransactions {

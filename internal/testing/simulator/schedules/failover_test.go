@@ -31,8 +31,12 @@ func TestNewWorkCommitsBeforeTheLeaseOfACrashedLeaderEnds(t *testing.T) {
 	for _, endpoint := range []string{script.ReadOnlyEndpoint, script.OneShotEndpoint} {
 		runSchedule(t, endpoint, simulator.Options{GroupCount: 2}, func(s *scenario) {
 			leader, fetch := s.waitForSettledLeader(), script.Instruction{Kind: script.KindFetch, Key: endpoint}
-			inheritedID := s.startScript(0, fetch)
+			s.FetchFaults.ReplyDelay = time.Second
+			inheritedID, overdueID := s.startScript(0, fetch), s.newName("overdue", 0)
 			s.waitForFetchStage(simulator.FetchServed)
+			overdue := newStart(overdueID, 30*time.Millisecond, script.Instruction{Kind: script.KindFetch, Key: script.ReadOnlyEndpoint})
+			s.waitForResults(s.submitOnce(leader, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{overdue}}))
+			s.FetchFaults.ReplyDelay = 0
 			crashTime := s.World.Now()
 			leader.HoldDown(time.Minute)
 			leader.Crash()
@@ -47,6 +51,7 @@ func TestNewWorkCommitsBeforeTheLeaseOfACrashedLeaderEnds(t *testing.T) {
 			}
 			s.require(s.World.Now()-crashTime < 400*time.Millisecond, "the commit took %v, expected less than 400ms", s.World.Now()-crashTime)
 			s.requireOutcome(inheritedID, committed)
+			s.requireOutcome(overdueID, abortcode.Deadline)
 		})
 	}
 }
