@@ -212,7 +212,6 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		tuneGarbageCollector,
 		heap.prefaultPages,
 		n.relaxMonitorThread,
-		n.reportStealTime,
 	} {
 		group.Go(func() error {
 			runTask(groupContext)

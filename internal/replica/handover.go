@@ -1,21 +1,18 @@
 package replica
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// journal/scale-out.md and journal/slow-leader.md have the measurements behind these values.
+// journal/slow-leader.md and journal/distant-leader.md have the measurements behind these values.
 const (
 	// A machine is slower than another if a delay is at least its minimum, and delayFactor times the other's.
-	minStealPercent  = 10
 	minWriteDuration = 20 * time.Millisecond
 	delayFactor      = 3
-	// minMajorityRoundTrip is below the round trip at which a lease expires before its renewal arrives.
+	// minMajorityRoundTrip is well below the round trip at which a lease expires before its renewal arrives.
 	minMajorityRoundTrip = 500 * time.Millisecond
 	// minSlowerPeriod exceeds the age of a peer's values. Replicas on one machine measure the same delays at
 	// different times, and must not hand over to each other.
@@ -27,7 +24,6 @@ const (
 
 // machineDelays are the delays that do not depend on whether a replica leads.
 type machineDelays struct {
-	stealPercent uint32
 	// A disk is slower only if its fastest recent write is slower than the other's latest writes. Equal statistics
 	// would often differ by chance, because an idle group writes once per second. Both are zero until measured.
 	shortestWriteDuration, latestWriteDuration time.Duration
@@ -37,13 +33,9 @@ type machineDelays struct {
 
 func newMachineDelays(status *peerpb.Status) machineDelays {
 	return machineDelays{
-		status.StealPercent, time.Duration(status.ShortestWriteDuration), time.Duration(status.LatestWriteDuration),
+		time.Duration(status.ShortestWriteDuration), time.Duration(status.LatestWriteDuration),
 		time.Duration(status.MajorityRoundTrip),
 	}
-}
-
-func (d machineDelays) hasMoreStealTime(other machineDelays) bool {
-	return d.stealPercent >= max(minStealPercent, delayFactor*other.stealPercent)
 }
 
 func (d machineDelays) hasSlowerDisk(other machineDelays) bool {
@@ -55,10 +47,6 @@ func (d machineDelays) hasSlowerNetwork(other machineDelays) bool {
 	return other.majorityRoundTrip > 0 && d.majorityRoundTrip >= max(minMajorityRoundTrip, other.majorityRoundTrip*3/2)
 }
 
-func (d machineDelays) isSlower(other machineDelays) bool {
-	return d.hasMoreStealTime(other) || d.hasSlowerDisk(other) || d.hasSlowerNetwork(other)
-}
-
 // handoverPolicy moves leadership away from a slow machine. Such a leader delays every transaction that involves
 // its group, whereas a majority outruns such a follower.
 type handoverPolicy struct {
@@ -68,9 +56,6 @@ type handoverPolicy struct {
 	leadership *leadership
 	shutdown   shutdownCoordinator
 
-	stealPercent uint32
-	// isStealMeasured is false until the first SetStealPercent, a few seconds after the start.
-	isStealMeasured bool
 	// lastAdequateTime is when this replica last knew no faster peer.
 	lastAdequateTime, lastOfferTime time.Duration
 }
@@ -90,27 +75,17 @@ func newHandoverPolicy(
 	}
 }
 
-func (h *handoverPolicy) setStealPercent(percent uint32) {
-	h.stealPercent, h.isStealMeasured = percent, true
-}
-
 func (h *handoverPolicy) getOwnDelays() machineDelays {
 	shortest, latest := h.consensus.GetWriteDurations()
-	return machineDelays{h.stealPercent, shortest, latest, h.statuses.getMajorityRoundTrip()}
+	return machineDelays{shortest, latest, h.statuses.getMajorityRoundTrip()}
 }
 
-// fillStatus reports a steal time of 100% before the first measurement, so that a replica that has just restarted
-// is not offered leadership.
 func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 	own := h.getOwnDelays()
-	status.StealPercent = own.stealPercent
 	status.ShortestWriteDuration = int64(own.shortestWriteDuration)
 	status.LatestWriteDuration = int64(own.latestWriteDuration)
 	status.MajorityRoundTrip = int64(own.majorityRoundTrip)
 	h.shutdown.fillStatus(status)
-	if !h.isStealMeasured {
-		status.StealPercent = 100
-	}
 }
 
 func (h *handoverPolicy) handleTick() {
@@ -129,9 +104,9 @@ func (h *handoverPolicy) offerLeadership(own machineDelays, peers []peerDelays) 
 	// A peer whose disk is stalled or full still reports its earlier writes, but cannot lead.
 	for _, peer := range peers {
 		if h.consensus.OfferLeadership(peer.slot) {
-			h.logger.Info("offering leadership to a node on a faster machine", "steal_percent", own.stealPercent,
-				"write_duration", own.shortestWriteDuration, "to_slot", peer.slot,
-				"to_steal_percent", peer.stealPercent, "to_write_duration", peer.latestWriteDuration)
+			h.logger.Info("offering leadership to a node on a faster machine", "to_slot", peer.slot,
+				"write_duration", own.shortestWriteDuration, "to_write_duration", peer.latestWriteDuration,
+				"round_trip", own.majorityRoundTrip, "to_round_trip", peer.majorityRoundTrip)
 			return
 		}
 	}
@@ -142,7 +117,7 @@ type peerDelays struct {
 	machineDelays
 }
 
-// listFasterPeers returns the peers that are faster in one respect and slower in none, by ascending steal time.
+// listFasterPeers returns the peers with a faster network, or with a faster disk and no slower network.
 func (h *handoverPolicy) listFasterPeers(own machineDelays) (peers []peerDelays) {
 	for slot := range platform.GroupSize {
 		status := h.statuses.getStatus(slot)
@@ -151,10 +126,9 @@ func (h *handoverPolicy) listFasterPeers(own machineDelays) (peers []peerDelays)
 		}
 		// A slow network outweighs the other delays, because a leader without a lease sends no request at all.
 		delays := newMachineDelays(status)
-		if own.hasSlowerNetwork(delays) || own.isSlower(delays) && !delays.isSlower(own) {
+		if own.hasSlowerNetwork(delays) || own.hasSlowerDisk(delays) && !delays.hasSlowerNetwork(own) {
 			peers = append(peers, peerDelays{slot, delays})
 		}
 	}
-	slices.SortStableFunc(peers, func(a, b peerDelays) int { return cmp.Compare(a.stealPercent, b.stealPercent) })
 	return peers
 }
