@@ -159,6 +159,9 @@ func (n *Node) applyEntry(committed *raftpb.Entry) {
 		// for MaxUnappliedBytes, because it still counts that one as pending.
 		n.changeTerm = 0
 	}
+	if data != nil {
+		n.notifyProposer(n.applied)
+	}
 	n.deliverEntry(entry{n.applied, data})
 }
 

@@ -40,14 +40,16 @@ func (c *Client) NewProposer(stage platform.Stage) *Proposer {
 }
 
 // Propose is Proposer.Propose on the state stage.
-func (c *Client) Propose(data []byte) error { return c.NewProposer(c.stage).Propose(data) }
+func (c *Client) Propose(data []byte) error { return c.NewProposer(c.stage).Propose(data, nil) }
 
 // GetLease returns the lease of the Proposer's term.
 func (p *Proposer) GetLease() *platform.Lease { return p.lease }
 
 // Propose appends data, which it copies, to the log. A nil error does not promise a commit, but the
 // accepted proposals are applied in order and without gaps: if one is lost, all later ones are lost.
-func (p *Proposer) Propose(data []byte) error {
+//
+// onCommit, unless nil, runs on the scheduling stage if the entry commits in this term. It does not wait for Apply.
+func (p *Proposer) Propose(data []byte, onCommit func(index uint64)) error {
 	switch {
 	case len(data) == 0 || len(data) > MaxEntryBytes:
 		return fmt.Errorf("the proposal has %d bytes, expected 1 to %d", len(data), MaxEntryBytes)
@@ -63,6 +65,7 @@ func (p *Proposer) Propose(data []byte) error {
 	p.stage.PostTo(platform.StageLog, func() {
 		if p.queue.gate == p.gate {
 			p.queue.buffers = append(p.queue.buffers, buffer)
+			p.queue.commitCallbacks = append(p.queue.commitCallbacks, onCommit)
 		}
 	})
 	return nil
@@ -75,6 +78,8 @@ type proposalQueue struct {
 	gate       *proposalGate
 	buffers    []*bytes.Buffer
 	compressor entryCompressor
+	// commitCallbacks has an element, which may be nil, for each proposal that has not committed.
+	commitCallbacks []func(index uint64)
 }
 
 // replaceProposalGate is called when the term or the leader changes.
@@ -106,4 +111,16 @@ func (n *Node) submitProposal(data []byte) (isAppended bool) {
 	// Raft copies the data. It cannot lead a later term than the gate's, because a candidacy takes a Ready.
 	n.callRaft(func(r *raft.RawNode) { isAppended = r.Propose(n.proposals.compressor.compressData(data)) == nil })
 	return isAppended
+}
+
+// notifyProposer is called for each committed entry with a payload. Those of the gate's term are its proposals.
+func (n *Node) notifyProposer(committed logPosition) {
+	q := &n.proposals
+	if q.gate == nil || q.gate.term != committed.term {
+		return
+	}
+	if onCommit := q.commitCallbacks[0]; onCommit != nil {
+		n.stage.PostTo(platform.StageScheduling, func() { onCommit(committed.index) })
+	}
+	q.commitCallbacks = q.commitCallbacks[1:]
 }

@@ -25,8 +25,6 @@ const maxOutcomeBatchBytes = 4 << 20
 type outcomeWatch struct {
 	instance *instance
 	notified chan struct{}
-	// encodedBlock may be read once notified is closed.
-	encodedBlock []byte
 	// cancel is confined to the loop.
 	cancel func()
 }
@@ -35,10 +33,7 @@ func (b backend) watchOutcome(id string) *outcomeWatch {
 	watch := &outcomeWatch{instance: b.instance.Load(), notified: make(chan struct{})}
 	if watch.instance != nil {
 		watch.instance.loop.Post(func() {
-			watch.cancel = watch.instance.replica.Outcomes.WatchOutcome(id, func(encodedBlock []byte) {
-				watch.encodedBlock = encodedBlock
-				close(watch.notified)
-			})
+			watch.cancel = watch.instance.replica.Outcomes.WatchOutcome(id, func() { close(watch.notified) })
 		})
 	}
 	return watch
@@ -57,24 +52,6 @@ func (w *outcomeWatch) waitForChange(ctx context.Context, deadline time.Time) {
 	case <-w.instance.loop.Done():
 	case <-ctx.Done():
 	}
-}
-
-// getBlock returns the block of the notification if it follows sequence. Reading the history instead would
-// take two further loop events.
-func (w *outcomeWatch) getBlock(sequence uint64, includeAudit bool) []*historypb.Block {
-	select {
-	case <-w.notified:
-	default:
-		return nil
-	}
-	block := &historypb.Block{}
-	if w.encodedBlock == nil || block.UnmarshalVTUnsafe(w.encodedBlock) != nil || block.Sequence != sequence+1 {
-		return nil
-	}
-	if !includeAudit && !replica.NeedsAudits(block) {
-		block.Audits = nil
-	}
-	return []*historypb.Block{block}
 }
 
 func (w *outcomeWatch) cancelWatch() {
@@ -113,11 +90,11 @@ func (b backend) StreamOutcomes(
 	position, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[outcomecursor.Position]) {
 		r.Outcomes.OpenOutcomeStream(request.Cursor, request.FromLatest, replicaapi.ConvertError(done))
 	})
-	batch := &outcomeBatch{end: position}
+	batch, stream := &outcomeBatch{end: position}, &outcomeStream{backend: b}
 	for err == nil {
 		err = send(&reprisev1.OutcomeBatch{Transactions: batch.transactions, Cursor: batch.end.GetCursor()})
 		if err == nil {
-			batch, err = b.readOutcomeBatch(ctx, batch.end, request.IncludeAudit)
+			batch, err = stream.readOutcomeBatch(ctx, batch.end, request.IncludeAudit)
 		}
 	}
 	return err
@@ -129,11 +106,17 @@ type outcomeBatch struct {
 	end          outcomecursor.Position
 }
 
+// outcomeStream takes its blocks from a subscription while it is current, and otherwise from the history.
+type outcomeStream struct {
+	backend      backend
+	subscription *blockSubscription
+}
+
 // readOutcomeBatch returns once it has an outcome, or a heartbeat is due.
-func (b backend) readOutcomeBatch(ctx context.Context, start outcomecursor.Position, includeAudit bool) (*outcomeBatch, error) {
+func (s *outcomeStream) readOutcomeBatch(ctx context.Context, start outcomecursor.Position, includeAudit bool) (*outcomeBatch, error) {
 	deadline := time.Now().Add(streamHeartbeatInterval)
 	for {
-		batch, err := b.waitForBlocks(ctx, start, includeAudit, deadline)
+		batch, err := s.waitForBlocks(ctx, start, includeAudit, deadline)
 		if err != nil || len(batch.transactions) > 0 || !time.Now().Before(deadline) {
 			return batch, err
 		}
@@ -142,28 +125,34 @@ func (b backend) readOutcomeBatch(ctx context.Context, start outcomecursor.Posit
 }
 
 // waitForBlocks returns the batch of the blocks that follow start. It may have none, at the latest at deadline.
-func (b backend) waitForBlocks(
+func (s *outcomeStream) waitForBlocks(
 	ctx context.Context, start outcomecursor.Position, includeAudit bool, deadline time.Time,
-) (*outcomeBatch, error) {
-	// The watch precedes the read, so no block falls between them.
-	watch := b.watchOutcome(replica.AnyTransaction)
-	defer watch.cancelWatch()
-	sequence := outcomecursor.GetSequence(start.BlockCursor)
+) (batch *outcomeBatch, err error) {
+	b, sequence := s.backend, outcomecursor.GetSequence(start.BlockCursor)
+	if s.subscription == nil || s.subscription.hasEnded {
+		s.subscription, err = b.subscribeBlocks(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if blocks := s.subscription.waitForBlocks(sequence, deadline); len(blocks) > 0 {
+		for _, block := range blocks {
+			if !includeAudit && !replica.NeedsAudits(block) {
+				block.Audits = nil
+			}
+		}
+		return b.convertBlocks(start, blocks, includeAudit)
+	}
 	readBlocks := func(r *replica.Replica, done replicaapi.Callback[[]*historypb.Block]) {
 		r.Outcomes.ReadOutcomes(sequence, includeAudit, replicaapi.ConvertError(done))
 	}
-	batch, err := server.RunLongPollQuery(ctx, func() (*outcomeBatch, error) {
+	return server.RunLongPollQuery(ctx, func() (*outcomeBatch, error) {
 		blocks, err := callReplica(ctx, b.node, notLeader, readBlocks)
-		if err != nil || len(blocks) == 0 {
+		if err != nil {
 			return nil, err
 		}
 		return b.convertBlocks(start, blocks, includeAudit)
 	})
-	if err != nil || batch != nil {
-		return batch, err
-	}
-	watch.waitForChange(ctx, deadline)
-	return b.convertBlocks(start, watch.getBlock(sequence, includeAudit), includeAudit)
 }
 
 // convertBlocks returns the batch that begins at start, in the first of blocks. It ends before the first further part

@@ -22,10 +22,11 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 		return
 	}
 	r.appliedIndex = index
-	if attestation.IsConfirmationEntry(data) {
-		r.applyConfirmation(index, attestation.DecodeConfirmationEntry(data))
-		data = nil
-	} else if isBridgeEntry(data) && !r.machine.isNewGroup() {
+	confirmation, data := attestation.SplitEntry(data)
+	if !r.checkConfirmation(index, confirmation) {
+		return
+	}
+	if isBridgeEntry(data) && !r.machine.isNewGroup() {
 		data = nil
 	}
 	if r.config.Observer != nil {
@@ -66,20 +67,19 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 	}
 }
 
-// applyConfirmation handles the confirmation entry at index. A replica with another hash may have damaged memory, so it
-// is rebuilt or reloaded as after a panic in Apply.
-func (r *Replica) applyConfirmation(index uint64, confirmation attestation.Confirmation) {
-	if r.divergence.isDiverged {
-		return
+// checkConfirmation reports whether the replica may apply the entry at index, which has confirmation. A replica with
+// another hash may have damaged memory, so it is rebuilt or reloaded as after a panic in Apply.
+func (r *Replica) checkConfirmation(index uint64, confirmation attestation.Confirmation) (mayApply bool) {
+	if confirmation.Index == 0 || r.divergence.isDiverged {
+		return true
 	}
-	switch err := r.replayCheck.checkLoggedHash(indexedHash(confirmation)); {
-	case errors.Is(err, platform.ErrIrreproducibleState):
+	err := r.replayCheck.checkLoggedHash(indexedHash(confirmation))
+	if errors.Is(err, platform.ErrIrreproducibleState) {
 		r.stopForReplacement(err)
-	case err != nil:
+	} else if err != nil {
 		r.divergence.recordApplyFailure(index, err)
-	case r.IsLeading() && r.replayCheck.confirmed == indexedHash(confirmation):
-		r.leadership.leader.HandleConfirmationEntry(confirmation.Index)
 	}
+	return err == nil
 }
 
 // isBridgeEntry recognizes the entries that follow the snapshot of a converted state, and that the sealed bridge has

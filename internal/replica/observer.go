@@ -15,7 +15,7 @@ type Observer interface {
 	// ObserveProposal is called on the scheduling stage when consensus has accepted an entry of this leader.
 	ObserveProposal(data []byte)
 	// ObserveEntry is called before a committed entry is applied. data is empty for Raft's own entries and for
-	// confirmation entries, which ObserveProposal omits.
+	// those with only a confirmation, which ObserveProposal omits. Neither method gets an entry's confirmation.
 	ObserveEntry(index uint64, data []byte)
 	// ObserveApplied is called when the state includes the entry at index, before anything acts on it.
 	ObserveApplied(index uint64)
@@ -34,10 +34,10 @@ type observedLog struct {
 	observer Observer
 }
 
-func (l observedLog) Propose(data []byte) error {
-	err := l.Log.Propose(data)
-	if err == nil && !attestation.IsConfirmationEntry(data) {
-		l.observer.ObserveProposal(data)
+func (l observedLog) Propose(data []byte, onCommit func(index uint64)) error {
+	err := l.Log.Propose(data, onCommit)
+	if _, commands := attestation.SplitEntry(data); err == nil && len(commands) > 0 {
+		l.observer.ObserveProposal(commands)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
 )
 
 const (
@@ -18,8 +19,7 @@ const (
 	// a confirmedState in little-endian order inside disk.EncodeChecksummed, at the start of its own disk block.
 	confirmedStateRecordCount = 2
 	confirmedStateBlockBytes  = 4 << 10
-	// recentHashCount is the number of entries by which a peer may lag and still confirm a hash.
-	recentHashCount = 1024
+	recentHashCount           = attestation.MaxConfirmationAge
 )
 
 // indexedHash is the attested state hash after the log entry at Index.

@@ -152,11 +152,9 @@ func (r *Replica) checkStoredLog() error {
 	payloads, _ := r.consensus.ReadLogPrefix(checkedLogBytes)
 	state := engine.New(r.config.Self.Group, r.config.GroupCount)
 	for _, payload := range payloads {
-		if attestation.IsConfirmationEntry(payload) {
-			continue
-		}
+		_, commands := attestation.SplitEntry(payload)
 		entry := &enginepb.Entry{}
-		if err := entry.UnmarshalVTUnsafe(payload); err != nil {
+		if err := entry.UnmarshalVTUnsafe(commands); err != nil {
 			break
 		}
 		if err := state.CheckOwnership(entry); err != nil {

@@ -36,10 +36,18 @@ func newOutcomeService(
 }
 
 // WatchOutcome calls notify once, when this leader ends a transaction with the given id or stops leading.
-// notify gets the block with the outcome, which it must not modify, or nil.
 // cancel removes the watch, and is called on the loop.
-func (s *OutcomeService) WatchOutcome(id string, notify func(encodedBlock []byte)) (cancel func()) {
+func (s *OutcomeService) WatchOutcome(id string, notify func()) (cancel func()) {
 	return s.watchers.addWatcher(id, notify)
+}
+
+// SubscribeBlocks is leader.Leader.SubscribeBlocks. done may run on the scheduling stage.
+func (s *OutcomeService) SubscribeBlocks(subscriber leader.BlockSubscriber, done func(lastSequence uint64, err *request.Error)) {
+	if err := s.leadership.checkServing(); err != nil {
+		done(0, err)
+		return
+	}
+	s.leadership.leader.SubscribeBlocks(subscriber, func(lastSequence uint64) { done(lastSequence, nil) })
 }
 
 // OpenOutcomeStream returns the position at which a stream begins, or refuses a cursor that is not in this group's history.

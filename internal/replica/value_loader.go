@@ -39,7 +39,8 @@ func (l *valueLoader) needsPreload() bool {
 // preloadEntry implements consensus.Config.Preload. The entry need not be committed.
 func (l *valueLoader) preloadEntry(index uint64, data []byte) {
 	l.followStore()
-	if l.needsPreload() && len(l.loads) < maxPreloadedEntries && !attestation.IsConfirmationEntry(data) {
+	_, data = attestation.SplitEntry(data)
+	if l.needsPreload() && len(l.loads) < maxPreloadedEntries && len(data) > 0 {
 		l.findOrStartLoad(index, data)
 	}
 }
@@ -54,7 +55,8 @@ func (l *valueLoader) prepareEntry(index uint64, data []byte, resume func()) (is
 		}
 		return load.index < index
 	})
-	if !l.needsPreload() || attestation.IsConfirmationEntry(data) {
+	_, data = attestation.SplitEntry(data)
+	if !l.needsPreload() || len(data) == 0 {
 		return true
 	}
 	load := l.findOrStartLoad(index, data)

@@ -13,6 +13,7 @@ import (
 // suffices, because two replicas are damaged only independently, and then differently.
 //
 // After RequireLoggedConfirmations, the log must also have that hash, so that every later replay is compared with it.
+// Only a read-only request leaves without that, because nothing depends on it until its reply is logged.
 type OutputGate struct {
 	getDataHash func() uint64
 	// maxBufferedCount covers every follower at every unapplied entry.
@@ -26,7 +27,10 @@ type OutputGate struct {
 	// dataHash is the hash of the data store at appliedIndex.
 	dataHash uint64
 	waiters  fifo.Queue[outputWaiter]
-	// unlogged is the latest confirmation that ProposeConfirmation has not passed on, or zero.
+	// matchedIndex is the last entry after which a peer has had the same hash. It may be ahead of confirmedIndex.
+	matchedIndex uint64
+	requests     []requestWaiter
+	// unlogged is the latest confirmation that has not been proposed, or zero.
 	unlogged    Confirmation
 	requiresLog bool
 	// deferred is the latest confirmation that has matched while isPaused was set.
@@ -41,6 +45,12 @@ type indexedHash struct {
 type outputWaiter struct {
 	index uint64
 	done  func(isConfirmed bool)
+}
+
+type requestWaiter struct {
+	index      uint64
+	isReadOnly bool
+	send       func()
 }
 
 // NewOutputGate returns the gate for one term of a leader that proposes at most maxUnappliedEntries ahead.
@@ -68,10 +78,20 @@ func (g *OutputGate) AwaitConfirmation(done func(isConfirmed bool)) {
 	}
 }
 
-// IsConfirmed reports whether a peer has confirmed the state after the entry at index, or a later one. The index zero
-// stands for the inherited state.
-func (g *OutputGate) IsConfirmed(index uint64) bool {
-	return g.confirmedIndex >= max(index, 1)
+// ReleaseRequest calls send once a request that follows from the entry at index may leave, unless the term ends first.
+// It waits for no later entry. The index zero stands for the inherited state. send must not call the gate.
+func (g *OutputGate) ReleaseRequest(index uint64, isReadOnly bool, send func()) {
+	if waiter := (requestWaiter{max(index, 1), isReadOnly, send}); !g.trySendRequest(waiter) && !g.isClosed {
+		g.requests = append(g.requests, waiter)
+	}
+}
+
+func (g *OutputGate) trySendRequest(waiter requestWaiter) (isSent bool) {
+	isSent = waiter.index <= g.confirmedIndex || waiter.isReadOnly && waiter.index <= g.matchedIndex
+	if isSent {
+		waiter.send()
+	}
+	return isSent
 }
 
 // RunIfConfirmed is AwaitConfirmation for an output that the next leader produces again.
@@ -117,9 +137,10 @@ func (g *OutputGate) addConfirmation(confirmation indexedHash) {
 	}
 	g.unconfirmed = slices.Delete(g.unconfirmed, 0, position+1)
 	if g.requiresLog {
-		g.unlogged = Confirmation{confirmation.index, confirmation.hash}
+		g.unlogged, g.matchedIndex = Confirmation{confirmation.index, confirmation.hash}, confirmation.index
+		g.requests = slices.DeleteFunc(g.requests, g.trySendRequest)
 	} else {
-		g.ReleaseOutputs(confirmation.index)
+		g.releaseOutputs(confirmation.index)
 	}
 }
 
@@ -134,20 +155,26 @@ func (g *OutputGate) ResumeConfirmations() {
 	}
 }
 
-// RequireLoggedConfirmations makes the caller responsible for ProposeConfirmation, and for ReleaseOutputs at each
-// applied confirmation entry.
+// RequireLoggedConfirmations makes the caller responsible for logging GetUnloggedConfirmation.
 func (g *OutputGate) RequireLoggedConfirmations() { g.requiresLog = true }
 
-// ProposeConfirmation passes the entry of a new confirmation to propose. After an error, the next call tries again.
-func (g *OutputGate) ProposeConfirmation(propose func(data []byte) error) {
-	if g.unlogged.Index != 0 && propose(g.unlogged.EncodeEntry()) == nil {
-		g.unlogged = Confirmation{}
+// GetUnloggedConfirmation returns the confirmation that the next log entry must carry, or zero.
+func (g *OutputGate) GetUnloggedConfirmation() Confirmation { return g.unlogged }
+
+// HandleProposed is called when the log has accepted GetUnloggedConfirmation.
+func (g *OutputGate) HandleProposed() { g.unlogged = Confirmation{} }
+
+// HandleCommitted is called when the entry at index has committed. It carries confirmation, which may be zero.
+func (g *OutputGate) HandleCommitted(confirmation Confirmation, index uint64) {
+	if confirmation.Index != 0 && index-confirmation.Index < MaxConfirmationAge && !g.isClosed {
+		g.releaseOutputs(confirmation.Index)
 	}
 }
 
-// ReleaseOutputs marks the state after the entry at index as confirmed.
-func (g *OutputGate) ReleaseOutputs(index uint64) {
+// releaseOutputs marks the state after the entry at index as confirmed.
+func (g *OutputGate) releaseOutputs(index uint64) {
 	g.confirmedIndex = index
+	g.requests = slices.DeleteFunc(g.requests, g.trySendRequest)
 	for g.waiters.Len() > 0 && g.waiters.Peek().index <= index {
 		g.waiters.Pop().done(true)
 	}
@@ -155,7 +182,7 @@ func (g *OutputGate) ReleaseOutputs(index uint64) {
 
 // Close refuses the outputs that wait, and all later ones whose state is not yet confirmed.
 func (g *OutputGate) Close() {
-	g.isClosed = true
+	g.isClosed, g.requests = true, nil
 	for g.waiters.Len() > 0 {
 		g.waiters.Pop().done(false)
 	}

@@ -41,6 +41,7 @@ type initialState struct {
 	// unloggedShardMap is nil if the log has the shard map.
 	unloggedShardMap *enginepb.ShardMap
 	summary          stateview.Summary
+	historySequence  uint64
 	work             scheduler.InheritedWork
 	status           GroupStatus
 	clock            *groupclock.Clock
@@ -85,6 +86,7 @@ type dispatcher struct {
 	resumer       *scheduler.Resumer
 	proposer      *proposals.Proposer
 	monitors      []*progressMonitor
+	blocks        blockPublisher
 }
 
 func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialState) *dispatcher {
@@ -104,6 +106,8 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	})
 	// No output of this stage is derived from the data store.
 	d.outputs = attestation.NewOutputGate(proposals.MaxUnappliedEntries, func() uint64 { return 0 })
+	d.outputs.RequireLoggedConfirmations()
+	d.blocks.lastSequence = initial.historySequence
 	d.configuration = proposals.NewConfigurationWriter(d.state, d.proposals, initial.unloggedShardMap)
 	d.backups = proposals.NewBackupManager(d.proposals, d.state.BackupEpoch, func() int { return d.status.BackupSlot })
 	d.congestion = streams.NewCongestionControl(d.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
@@ -185,7 +189,7 @@ func (d *dispatcher) createEntryComponents(c DispatcherConfig, history admission
 		GetHeldFetchCount: func() int { return d.fetches.GetGate().GetHeldCount() },
 	})
 	d.proposer = proposals.NewProposer(proposals.ProposerConfig{
-		Loop: d.stage, Propose: c.Log.Propose, Clock: d.clock, State: d.state, Proposals: d.proposals,
+		Loop: d.stage, Propose: c.Log.Propose, Outputs: d.outputs, Clock: d.clock, State: d.state, Proposals: d.proposals,
 		Background: d.background, Configuration: d.configuration, Backups: d.backups,
 		HasRecoveringPeer: d.streams.HasRecoveringPeer, AppendAcknowledgments: d.streams.AppendAcknowledgments,
 		GetBusyTransactionCount: d.load.GetBusyTransactionCount, HasFetchBacklog: d.fetches.HasBacklog,
@@ -260,7 +264,6 @@ func (d *dispatcher) flushOutputs() {
 	d.fetches.StartQueuedFetches()
 	d.tasks.Flush()
 	d.streams.FlushStreams()
-	d.outputs.ProposeConfirmation(d.log.Propose)
 	d.proposer.ProposeEntries()
 	d.peers.Flush()
 }
@@ -274,7 +277,6 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	d.clock.ObserveEntry(d.state.Time)
 	// The fetches are revoked before any answer can tell that they have ended.
 	d.fetches.EndOperations(applied)
-	d.outputs.RequireLoggedConfirmations()
 	// The gate is next, so that the outputs of the other components wait for the confirmation of this entry.
 	d.outputs.HandleApplied(index, stateHash)
 	d.outputs.RunIfConfirmed(func() {
@@ -346,6 +348,7 @@ func (d *dispatcher) endTerm() {
 	d.fetches.EndTerm()
 	// The gate is closed before the answers below pass it, because no further confirmation arrives.
 	d.outputs.Close()
+	d.blocks.endSubscriptions()
 	d.tasks.Close()
 	d.admission.FailRequests()
 	d.proposals.FailProposals()

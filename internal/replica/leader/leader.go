@@ -28,7 +28,8 @@ import (
 // Log is the scheduling stage's side of consensus, for one term.
 type Log interface {
 	// Propose appends a copy of data. Accepted entries are applied in order and without gaps, or the term ends.
-	Propose(data []byte) error
+	// onCommit, unless nil, runs when the entry has committed.
+	Propose(data []byte, onCommit func(index uint64)) error
 	// GetLease returns the lease of the term.
 	GetLease() *platform.Lease
 }
@@ -142,6 +143,7 @@ func (l *Leader) startScheduler() {
 		work: scheduler.CopyInheritedWork(l.copier), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
 		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
 	}
+	initial.historySequence, _ = c.State.GetHistoryPosition()
 	if !c.State.IsShardMapReplicated() {
 		initial.unloggedShardMap = c.State.EncodeShardMap()
 	}
@@ -185,6 +187,9 @@ func (l *Leader) HandleApplied(
 		d.storeBacklog = storeBacklog
 		d.handleApplied(applied)
 	})
+	if result.EncodedBlock != nil {
+		l.publishBlock(result.Block.Sequence, result.EncodedBlock)
+	}
 	if result.DeploymentsChanged || entry.Configuration != nil || entry.Exclusion != nil {
 		l.UpdateGroupStatus()
 	}
@@ -249,9 +254,4 @@ func (l *Leader) Close() {
 	// Until here, an answer from confirmed state still passes the gate. A query that is still running may see later
 	// entries, which nobody confirms to this Leader.
 	l.outputs.StopTracking()
-}
-
-// HandleConfirmationEntry releases the outputs of the entries up to confirmedIndex.
-func (l *Leader) HandleConfirmationEntry(confirmedIndex uint64) {
-	l.postToDispatcher(func(d *dispatcher) { d.outputs.ReleaseOutputs(confirmedIndex) })
 }

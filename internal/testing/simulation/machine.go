@@ -39,6 +39,7 @@ type Machine struct {
 	clockOffset   time.Duration
 	isDiskStalled bool
 	diskDelay     time.Duration
+	logDelay      time.Duration
 
 	factory Factory
 	process *process // Nil if none is running.
@@ -165,6 +166,9 @@ func (m *Machine) IsPaused() bool { return m.process != nil && m.process.isPause
 
 // SetDiskDelay adds delay to each job of every queue.
 func (m *Machine) SetDiskDelay(delay time.Duration) { m.diskDelay = delay }
+
+// SetLogDelay adds delay to each job of platform.QueueLog.
+func (m *Machine) SetLogDelay(delay time.Duration) { m.logDelay = delay }
 
 // SetDiskStalled stops or continues the jobs of all queues. File operations on the loop do not stall.
 func (m *Machine) SetDiskStalled(isStalled bool) {

@@ -88,7 +88,11 @@ func (p *process) scheduleJob(q *jobQueue) {
 		return
 	}
 	q.isJobScheduled = true
-	p.scheduleCallback(p.machine.diskDelay+p.world.drawSkewedDelay(p.world.timing.MaxJobDelay), func() { p.runJob(q) })
+	delay := p.machine.diskDelay + p.world.drawSkewedDelay(p.world.timing.MaxJobDelay)
+	if q == &p.queues[platform.QueueLog] {
+		delay += p.machine.logDelay
+	}
+	p.scheduleCallback(delay, func() { p.runJob(q) })
 }
 
 func (p *process) runJob(q *jobQueue) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
@@ -232,19 +233,11 @@ func (c *Cluster) followOutcomes(group int, cursor uint64) {
 			// A client shares no memory with the replica.
 			reply(proto.CloneOf(batch), refusal)
 		}
-		// Like a node, readBatch prefers the block of a notification to a read of the history.
-		readBatch := func(notifiedBlock []byte) {
-			block := &historypb.Block{}
-			if block.UnmarshalVT(notifiedBlock) == nil && block.Sequence == cursor+1 {
-				handleBlocks([]*historypb.Block{block}, nil)
-			} else {
-				r.Outcomes.ReadOutcomes(cursor, true, replicaapi.ConvertError(handleBlocks))
-			}
-		}
+		// Like a node, a current stream takes its next block from a subscription.
 		if r.IsServing() && r.Outcomes.GetOutcomeCursor() <= cursor {
-			r.Outcomes.WatchOutcome(replica.AnyTransaction, readBatch)
+			r.Outcomes.SubscribeBlocks(&nextBlockSubscriber{cursor: cursor, done: handleBlocks}, func(uint64, *request.Error) {})
 		} else {
-			readBatch(nil)
+			r.Outcomes.ReadOutcomes(cursor, true, replicaapi.ConvertError(handleBlocks))
 		}
 	}, func(batch *reprisev1.OutcomeBatch, err *reprisev1.Error) {
 		if err != nil {
@@ -261,4 +254,29 @@ func (c *Cluster) followOutcomes(group int, cursor uint64) {
 		}
 		c.followOutcomes(group, batch.Cursor)
 	})
+}
+
+// nextBlockSubscriber is a leader.BlockSubscriber for the one block that follows cursor.
+type nextBlockSubscriber struct {
+	cursor uint64
+	done   func([]*historypb.Block, *reprisev1.Error)
+	block  *historypb.Block
+}
+
+func (s *nextBlockSubscriber) IsActive() bool { return s.block.GetSequence() <= s.cursor }
+
+func (s *nextBlockSubscriber) ReceiveBlock(encodedBlock []byte) bool {
+	s.block = &historypb.Block{}
+	if err := s.block.UnmarshalVT(encodedBlock); err != nil {
+		checker.Fail(checker.CheckReply, "a published block does not decode: %v", err)
+	}
+	return s.IsActive()
+}
+
+func (s *nextBlockSubscriber) EndSubscription() {
+	if s.IsActive() {
+		s.done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER, "the subscription has ended"))
+	} else {
+		s.done([]*historypb.Block{s.block}, nil)
+	}
 }

@@ -180,6 +180,7 @@ func (o observer) ObserveEntry(index uint64, data []byte) {
 	if isFirst := c.Checker.ObserveEntry(o.ID, index, data); isFirst && len(data) > 0 {
 		o.runEntryHook(c.Hooks.OnCommit, data)
 	}
+	o.alterStateBeforeEntry(data)
 }
 
 func (o observer) ObserveApplied(index uint64) {

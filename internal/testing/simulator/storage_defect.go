@@ -15,6 +15,8 @@ type StorageDefect struct {
 	AltersLoadedCheckpoints bool
 	// LostAccount, unless empty, is deleted after a snapshot has been loaded and verified, so the log replays differently.
 	LostAccount string
+	// AccountLostAtDecision, unless empty, is deleted before each entry with a decision, so all earlier entries replay alike.
+	AccountLostAtDecision string
 }
 
 // surplusKey has the format of the data store's keys, and belongs to no address.
@@ -44,6 +46,13 @@ func (n *Node) alterLoadedCheckpoint(database kv.Database, err error) (kv.Databa
 
 func (n *Node) alterLoadedState() {
 	if account := n.StorageDefect.LostAccount; account != "" {
+		n.loss.alteration = alteredState
+		n.data.Put(newAccountAddress(account), nil)
+	}
+}
+
+func (n *Node) alterStateBeforeEntry(data []byte) {
+	if account := n.StorageDefect.AccountLostAtDecision; account != "" && len(decodeEntry(data).Decisions) > 0 {
 		n.loss.alteration = alteredState
 		n.data.Put(newAccountAddress(account), nil)
 	}

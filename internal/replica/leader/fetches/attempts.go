@@ -61,11 +61,8 @@ func (f *Scheduler) sendAttempt(job *Job, endpoint *platform.Endpoint) {
 	job.queue.usedSlotCount++
 	attempt.request = f.newRequest(job)
 	attempt.request.MaySend, attempt.request.NeedsOwnConnection = attempt.maySend, job.needsOwnConnection
-	if f.Outputs.IsConfirmed(max(job.index, f.configurationIndex)) {
-		f.beginAttempt(attempt)
-	} else {
-		f.Outputs.RunIfConfirmed(func() { f.beginAttempt(attempt) })
-	}
+	isReadOnly := endpoint.ReadOnly && !job.ownsClaim
+	f.Outputs.ReleaseRequest(max(job.index, f.configurationIndex), isReadOnly, func() { f.beginAttempt(attempt) })
 }
 
 func (f *Scheduler) beginAttempt(attempt *fetchAttempt) {

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -27,8 +28,9 @@ const (
 // ProposerConfig holds the dependencies of a Proposer.
 type ProposerConfig struct {
 	Loop          platform.Loop
-	Propose       func(data []byte) error
 	DefersTimers  func() bool
+	Propose       func(data []byte, onCommit func(index uint64)) error
+	Outputs       *attestation.OutputGate
 	Clock         *groupclock.Clock
 	State         *stateview.Summary
 	Proposals     *Queue
@@ -97,8 +99,28 @@ func (p *Proposer) getElapsedTime(now time.Duration) int64 {
 	return groupclock.GetMinimumElapsedTime(p.GetIdleTime(now))
 }
 
-// ProposeEntries appends the entries that are due to the log.
-func (p *Proposer) ProposeEntries() { p.Proposals.FlushEntries(p.tryProposeEntry) }
+// ProposeEntries appends the entries that are due to the log. A confirmation gets an entry of its own only if no command
+// waits for one.
+func (p *Proposer) ProposeEntries() {
+	p.Proposals.FlushEntries(p.tryProposeEntry)
+	if p.Outputs.GetUnloggedConfirmation().Index != 0 && p.Proposals.tryAcquireEmptyEntry() {
+		_ = p.appendToLog(nil) // The next call tries again.
+	}
+}
+
+// appendToLog proposes entry, which may be nil, behind the latest confirmation that the log lacks.
+func (p *Proposer) appendToLog(entry *enginepb.Entry) error {
+	confirmation := p.Outputs.GetUnloggedConfirmation()
+	p.encoded = confirmation.AppendTo(p.encoded[:0])
+	if entry != nil {
+		p.encoded = wire.Append(p.encoded, entry)
+	}
+	err := p.Propose(p.encoded, func(index uint64) { p.Outputs.HandleCommitted(confirmation, index) })
+	if err == nil {
+		p.Outputs.HandleProposed()
+	}
+	return err
+}
 
 // tryProposeEntry fails while leadership is being handed over.
 func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now time.Duration) bool {
@@ -122,8 +144,7 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	for len(entry.RandomSeed) < 32 {
 		entry.RandomSeed = binary.LittleEndian.AppendUint64(entry.RandomSeed, p.Loop.Random().Uint64())
 	}
-	p.encoded = wire.Append(p.encoded[:0], entry)
-	if err := p.Propose(p.encoded); err != nil {
+	if err := p.appendToLog(entry); err != nil {
 		return false
 	}
 	p.Configuration.handleProposed()

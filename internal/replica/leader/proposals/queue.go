@@ -104,7 +104,12 @@ func (q *Queue) FlushEntries(tryPropose func(entry *enginepb.Entry, commandCount
 	}
 }
 
-// HandleApplied runs the callbacks of the oldest proposed entry, and returns that entry as ReserveEntry returned it.
+// tryAcquireEmptyEntry reports whether an entry without commands may be proposed now.
+func (q *Queue) tryAcquireEmptyEntry() bool {
+	return q.open == nil && q.sealed.Len() == 0 && q.pacer.TryAcquire(1, false)
+}
+
+// handleApplied runs the callbacks of the oldest proposed entry, and returns that entry as ReserveEntry returned it.
 // appliedSeed is the RandomSeed of the entry that was applied.
 func (q *Queue) handleApplied(appliedSeed []byte) (proposed *enginepb.Entry) {
 	oldest := q.unapplied.Pop()
