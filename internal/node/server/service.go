@@ -22,6 +22,7 @@ import (
 // service implements the handlers of RepriseService and AdminService. proto/reprise/v1/api.proto
 // documents the methods.
 type service struct {
+	refusals refusalDelayer
 	// The embedded Submit is never called; see newHandler.
 	reprisev1connect.UnimplementedRepriseServiceHandler
 	backend  routing.Node

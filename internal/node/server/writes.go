@@ -76,6 +76,9 @@ func (s *service) performWrite(ctx context.Context, write request.Write) (*repri
 	}
 	result := results[0]
 	if result.Error != nil {
+		if result.Error.Scope != request.ScopeWrite {
+			s.refusals.delayRefusal(ctx)
+		}
 		return nil, EncodeError(result.Error)
 	}
 	return rpc.FillWriteResult(&reprisev1.WriteResult{}, result), nil
