@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -18,9 +19,10 @@ const (
 	// The trace that measures the capacity is that of capacityDuration, with all times divided by timeCompression.
 	capacityDuration = 10 * time.Second
 	timeCompression  = 20
-	// outstandingPerGroup keeps a group busy in a closed loop.
-	outstandingPerGroup = 8192
 )
+
+// outstandingLimits are those of the closed loops, per group. A high one causes refusals, and a low one small batches.
+var outstandingLimits = []int{8192, 2048, 1024}
 
 // CaseResult has the figures of a case.
 type CaseResult struct {
@@ -74,12 +76,26 @@ func (b *benchmark) runCaseTrial(ctx context.Context, definition benchmarkCase, 
 	return b.runTrial(ctx, run.workload, trial)
 }
 
-// measureCapacity runs a trial in a closed loop. The result's Rate is its throughput.
-func (b *benchmark) measureCapacity(ctx context.Context, usesJSON bool) (Result, error) {
-	workload, trial, capacity := b.Workload.GetLoadOptions(), b.newRunConfig("capacity"), 0
+// measureCapacity returns the closed loop with the highest throughput.
+func (b *benchmark) measureCapacity(ctx context.Context, usesJSON bool) (best Result, err error) {
+	for _, limit := range outstandingLimits {
+		result, err := b.runClosedLoop(ctx, limit*b.environment.GetGroupCount(), usesJSON)
+		if err != nil {
+			return Result{}, err
+		}
+		if result.Rate >= best.Rate {
+			best = result
+		}
+	}
+	return best, nil
+}
+
+// runClosedLoop returns a result whose Rate is the throughput.
+func (b *benchmark) runClosedLoop(ctx context.Context, maxOutstanding int, usesJSON bool) (Result, error) {
+	workload, trial, capacity := b.Workload.GetLoadOptions(), b.newRunConfig(fmt.Sprintf("capacity-%d", maxOutstanding)), 0
 	workload.Rate *= timeCompression
 	workload.Duration, workload.ProofDelay = capacityDuration/timeCompression, max(workload.ProofDelay/timeCompression, time.Millisecond)
-	trial.MaxOutstanding, trial.UsesJSON = outstandingPerGroup*b.environment.GetGroupCount(), usesJSON
+	trial.MaxOutstanding, trial.UsesJSON = maxOutstanding, usesJSON
 	trial.OnChecked = func(_ *summary.Summary, timeline summary.Timeline) { capacity = int(timeline.MeasureStartRate()) }
 	result, err := b.runTrial(ctx, workload, trial)
 	if err == nil && !result.CheckPassed {
@@ -87,7 +103,7 @@ func (b *benchmark) measureCapacity(ctx context.Context, usesJSON bool) (Result,
 	}
 	// A closed loop does not keep the scheduled times, from which latencies count.
 	result.Rate, result.SettledRate, result.P50, result.P99, result.ReadP99 = capacity, 0, trace.Never, trace.Never, trace.Never
-	b.Environment.Logf("capacity: %d contracts/s", capacity)
+	b.Environment.Logf("closed loop with %d outstanding: %d contracts/s", maxOutstanding, capacity)
 	return result, err
 }
 
