@@ -22,7 +22,8 @@ const (
 )
 
 // outstandingLimits are those of the closed loops, per group. A high one causes refusals, and a low one small batches.
-var outstandingLimits = []int{8192, 2048, 1024}
+// The first loop also warms the cluster up.
+var outstandingLimits = []int{2048, 8192, 16384}
 
 // CaseResult has the figures of a case.
 type CaseResult struct {
