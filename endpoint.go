@@ -119,6 +119,7 @@ func (p *Endpoint[Request, Reply]) readReply(e *execution.Execution, choice *pro
 	err := p.decodeReply(e.GetStringArena(), choice, &reply)
 	execution.RecordReading(e, execution.ReplyValue, p.name, choice.Value, reply, err)
 	if err != nil {
+		e.NoteUndecodableReply(choice.Operation)
 		return zero, fmt.Errorf("%s: %w: %w", p.name, ErrUndecodableReply, err)
 	}
 	return reply, nil

@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
@@ -141,11 +145,36 @@ func (c *Client) ResolveAll(ctx context.Context, resolutions []Resolution) []err
 					failures[index] = newError(response.Results[position].Error, nil)
 				}
 			}
+			acceptRecordedResolutions(request, failures, indexes, func(id string) ([]Transaction, error) { return c.LookupWithAudit(ctx, id) })
 			indexes = indexes[len(request.Resolutions):]
 		}
 		return nil
 	})
 	return failures
+}
+
+// acceptRecordedResolutions clears each ErrNotFound that an earlier attempt of request has caused, by ending the
+// transaction. The error of the resolution at a position is failures[indexes[position]].
+func acceptRecordedResolutions(
+	request *reprisev1.ResolveRequestsRequest, failures []error, indexes []int, lookupAudit func(id string) ([]Transaction, error),
+) {
+	for position, resolution := range request.Resolutions {
+		failure := &failures[indexes[position]]
+		if !errors.Is(*failure, ErrNotFound) {
+			continue
+		}
+		var record programpb.Record
+		transactions, err := lookupAudit(resolution.TransactionId)
+		if err == nil {
+			err = record.UnmarshalVTUnsafe(transactions[0].Audit.GetRecord())
+		}
+		id := validation.DeriveResolutionID(request.CallId, position)
+		if err != nil {
+			*failure = fmt.Errorf("%w; this call may have ended it, but its record cannot be read: %v", *failure, err)
+		} else if slices.ContainsFunc(record.Choices, func(choice *programpb.Choice) bool { return choice.ResolutionId == id }) {
+			*failure = nil
+		}
+	}
 }
 
 // Validate returns the ErrInvalidArgument with which Resolve would refuse r before any call, or nil.

@@ -34,16 +34,17 @@ type Cluster struct {
 	// runtimes holds the runtime of deployment number n at index n-1.
 	runtimes []unlockedRuntime
 	// time is in microseconds since the Unix epoch.
-	time           int64
-	seed           uint64
-	replayCount    int
-	isBatching     bool
-	transactions   map[string]*Transaction
-	startOrder     []*Transaction
-	receipts       map[string]*messageReceipt
-	endpoints      map[string]mockHandler
-	declarations   map[string]*enginepb.EndpointDeclaration
-	delayedReplies []delayedReply
+	time            int64
+	seed            uint64
+	replayCount     int
+	isBatching      bool
+	transactions    map[string]*Transaction
+	startOrder      []*Transaction
+	receipts        map[string]*messageReceipt
+	endpoints       map[string]mockHandler
+	declarations    map[string]*enginepb.EndpointDeclaration
+	resolutionCount uint64
+	delayedReplies  []delayedReply
 	// setupFunction is the body of the program of setupDeployment, and setupCount numbers its runs.
 	setupFunction func(*reprise.Tx) error
 	setupCount    int

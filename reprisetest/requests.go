@@ -24,7 +24,6 @@ type UnresolvedRequest struct {
 
 	cluster       *Cluster
 	transactionID string
-	callID        uint64
 }
 
 // ListUnresolvedRequests returns the requests of the transaction that "reprise tx requests" would list.
@@ -41,7 +40,7 @@ func (x *Transaction) ListUnresolvedRequests() (requests []UnresolvedRequest) {
 			requests = append(requests, UnresolvedRequest{
 				Endpoint: pending.Endpoint, Key: state.GetIdempotencyKey(t, pending),
 				Method: chosen.GetMethod(), Path: chosen.Path, Body: string(chosen.Body),
-				Cause: pending.Fetch.Hold.GetDetail(), cluster: x.cluster, transactionID: x.id, callID: uint64(pending.Fetch.ClaimCount),
+				Cause: pending.Fetch.Hold.GetDetail(), cluster: x.cluster, transactionID: x.id,
 			})
 		}
 	}
@@ -87,7 +86,8 @@ func (r UnresolvedRequest) Send() {
 func (r UnresolvedRequest) applyResolution(resolution *enginepb.FetchResolution) {
 	c, home := r.cluster, r.cluster.getHome(r.transactionID)
 	c.t.Helper()
-	resolution.TransactionId, resolution.IdempotencyKey, resolution.CallId = r.transactionID, r.Key, r.callID
+	c.resolutionCount++
+	resolution.TransactionId, resolution.IdempotencyKey, resolution.CallId = r.transactionID, r.Key, c.resolutionCount
 	if check := home.state.NewResolutionCheck(resolution); check.Task != nil {
 		if fault := c.checkReply(check); fault != "" {
 			c.t.Fatalf("reprisetest: transaction %q: %s", r.transactionID, fault)

@@ -2,6 +2,8 @@ package reprisetest_test
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/gendry-freight/reprise"
@@ -65,4 +67,22 @@ func TestReplyIsCheckedAsTheTypeOfItsOwnFetch(t *testing.T) {
 	}
 	requests[0].Resolve(7, nil)
 	transaction.RequireCommit(7)
+}
+
+func TestCommitListsTheRequestWhoseReplyWasUndecodable(t *testing.T) {
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (bool, error) {
+		tx.AllowAbort()
+		_, firstErr := apiWithJSON.WithPath(`"paid"`).Fetch(tx, 1)
+		_, secondErr := apiWithJSON.WithPath("7").Fetch(tx, 1)
+		return errors.Is(secondErr, reprise.ErrUndecodableReply), firstErr
+	})
+	mock := reprisetest.MockService(c, "api", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, request.URL.Path[1:])
+	}))
+	transaction := c.Start("x", "p", nil)
+	transaction.RequireCommit(true)
+	sent := transaction.Wait().SentRequests
+	if len(sent) != 1 || sent[0].HasReply || sent[0].IdempotencyKey != mock.Requests[1].Header.Get("Idempotency-Key") {
+		t.Errorf("the commit lists %+v, expected the second request without a reply", sent)
+	}
 }

@@ -38,6 +38,8 @@ type fetchSet struct {
 	newTimes  []int64
 	// legacyDigests maps an operation ID to the digest of its request with the legacy body.
 	legacyDigests map[uint32]uint64
+	// undecodableReplies is that field of the Completion.
+	undecodableReplies []uint32
 	// logged and issuedCount are Task.LoggedFetches and Task.IssuedOperationCount of the present step.
 	issuedCount int
 	logged      []*programpb.LoggedFetch
@@ -129,6 +131,11 @@ func (e *Execution) AwaitFetch(request *programpb.Operation, requestID string, l
 		e.addUnprocessedFetch(request, requestID)
 	}
 	return choice
+}
+
+// NoteUndecodableReply makes a commit list the request of operation, whose result the program has not learned.
+func (e *Execution) NoteUndecodableReply(operation uint32) {
+	e.fetches.undecodableReplies = append(e.fetches.undecodableReplies, operation)
 }
 
 // replaceBody returns a copy of a FETCH request with body.

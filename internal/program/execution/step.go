@@ -125,7 +125,7 @@ func (e *Execution) encodeCompletion() []byte {
 	w := e.workspace
 	if e.state == stateCommitted {
 		effects, err := e.listEffects()
-		w.completion = (programpb.Completion{Result: e.result, Effects: effects})
+		w.completion = (programpb.Completion{Result: e.result, Effects: effects, UndecodableReplies: e.fetches.undecodableReplies})
 		if err != nil {
 			e.abortWithError(err)
 		}

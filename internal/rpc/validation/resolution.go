@@ -83,9 +83,15 @@ func ParseResolutions(request *reprisev1.ResolveRequestsRequest, operator string
 		if err != nil {
 			return nil, err
 		}
-		command.Operator, command.CallId = operator, request.CallId
+		command.Operator, command.CallId = operator, DeriveResolutionID(request.CallId, len(commands))
 		commands, byteCount = append(commands, command), byteCount+resolution.SizeVT()
 	}
 	return commands, cmp.Or(checkCount("resolutions", len(commands), "items", MaxResolutionCount),
 		checkCount("resolutions", byteCount, "bytes", MaxResolutionBytes))
+}
+
+// DeriveResolutionID returns the ID under which the log and the record have the resolution at index of a call.
+func DeriveResolutionID(callID uint64, index int) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15 // It separates the IDs of consecutive call IDs.
+	return max(1, callID+uint64(index)*multiplier)
 }

@@ -616,7 +616,9 @@ type Choice struct {
 	// From format version 4.
 	FetchId uint64 `protobuf:"fixed64,14,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// FETCH: the idempotency key also derives from digest, and so from the body.
-	KeyHasDigest  bool `protobuf:"varint,43,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
+	KeyHasDigest bool `protobuf:"varint,43,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
+	// FETCH: the FetchResolution.call_id with which an operator has given this answer, or has last sent the request.
+	ResolutionId  uint64 `protobuf:"fixed64,44,opt,name=resolution_id,json=resolutionId,proto3" json:"resolution_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +784,13 @@ func (x *Choice) GetKeyHasDigest() bool {
 		return x.KeyHasDigest
 	}
 	return false
+}
+
+func (x *Choice) GetResolutionId() uint64 {
+	if x != nil {
+		return x.ResolutionId
+	}
+	return 0
 }
 
 // Rejection states that the message that answered a SELECT is not valid for the program. The message becomes
@@ -1179,9 +1188,11 @@ type Completion struct {
 	ErrorMessage string `protobuf:"bytes,2,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	Result       []byte `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	// In canonical order. Empty if error_code is set.
-	Effects       []*Effect `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Effects []*Effect `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
+	// The fetches for which the program has got ErrUndecodableReply. Empty if error_code is set. Earlier SDKs omit them.
+	UndecodableReplies []uint32 `protobuf:"varint,15,rep,name=undecodable_replies,json=undecodableReplies,proto3" json:"undecodable_replies,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Completion) Reset() {
@@ -1238,6 +1249,13 @@ func (x *Completion) GetResult() []byte {
 func (x *Completion) GetEffects() []*Effect {
 	if x != nil {
 		return x.Effects
+	}
+	return nil
+}
+
+func (x *Completion) GetUndecodableReplies() []uint32 {
+	if x != nil {
+		return x.UndecodableReplies
 	}
 	return nil
 }
@@ -2144,7 +2162,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xc4\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xe9\x05\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2171,7 +2189,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"strictBody\x12;\n" +
 	"\trejection\x18\x0f \x01(\v2\x1d.reprise.program.v1.RejectionR\trejection\x12\x19\n" +
 	"\bfetch_id\x18\x0e \x01(\x06R\afetchId\x12$\n" +
-	"\x0ekey_has_digest\x18+ \x01(\bR\fkeyHasDigest\"A\n" +
+	"\x0ekey_has_digest\x18+ \x01(\bR\fkeyHasDigest\x12#\n" +
+	"\rresolution_id\x18, \x01(\x06R\fresolutionId\"A\n" +
 	"\tRejection\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +
@@ -2205,14 +2224,15 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\tconsumers\x18\t \x01(\rR\tconsumers\x12\x18\n" +
 	"\aprogram\x18\n" +
 	" \x01(\tR\aprogram\x121\n" +
-	"\x14fallback_deployments\x18\x0f \x03(\fR\x13fallbackDeployments\"\x9e\x01\n" +
+	"\x14fallback_deployments\x18\x0f \x03(\fR\x13fallbackDeployments\"\xd3\x01\n" +
 	"\n" +
 	"Completion\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x124\n" +
-	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\xfd\x03\n" +
+	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\x123\n" +
+	"\x13undecodable_replies\x18\x0f \x03(\rB\x02\x10\x00R\x12undecodableReplies\"\xfd\x03\n" +
 	"\x04Task\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.reprise.program.v1.TaskKindR\x04kind\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x12\n" +

@@ -222,6 +222,11 @@ func (s *State) encodeSideEffects(t *Transaction) []byte {
 	}
 	requests := s.ListSentRequests(t)
 	if t.Phase != phaseAborting {
+		undecodable := slices.Sorted(slices.Values(progress.ListUndecodableReplies(t.Ending.Completion)))
+		for _, request := range requests {
+			_, isUndecodable := slices.BinarySearch(undecodable, request.Operation)
+			request.HasReply = request.HasReply && !isUndecodable
+		}
 		requests = slices.DeleteFunc(requests, (*programpb.SentRequest).GetHasReply)
 	}
 	if len(requests) == 0 && t.FollowUp.GetId() == "" {

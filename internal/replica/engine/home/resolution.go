@@ -64,7 +64,7 @@ func (s *State) findFetchByKey(t *Transaction, key string) *enginepb.PendingOper
 func (s *State) resolveFetch(t *Transaction, pending *enginepb.PendingOperation, resolution *enginepb.FetchResolution) ResolutionStatus {
 	isSend := resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_SEND
 	switch {
-	case pending == nil && !isSend && s.hasRecordedResolution(t, resolution), pending != nil && isSend && pending.Fetch.SendCallId == resolution.CallId:
+	case pending == nil && s.hasRecordedResolution(t, resolution), pending != nil && isSend && pending.Fetch.SendCallId == resolution.CallId:
 	case pending == nil:
 		return ResolutionNotPending
 	case pending.Claimed:
@@ -84,10 +84,13 @@ func (s *State) resolveFetch(t *Transaction, pending *enginepb.PendingOperation,
 
 // hasRecordedResolution reports whether resolution repeats an earlier one.
 func (s *State) hasRecordedResolution(t *Transaction, resolution *enginepb.FetchResolution) bool {
-	expected := newOperatorChoice(0, resolution)
+	expected, isSend := newOperatorChoice(0, resolution), resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_SEND
 	for reader := wire.NewReader(t.Record); reader.Next(); {
 		choice := progress.DecodeChoice(&reader)
-		if choice.IsFromOperator && GetChoiceKey(s.catalog.GetClusterID(), t.Id, choice) == resolution.IdempotencyKey {
+		if choice.ResolutionId != 0 && choice.ResolutionId == resolution.CallId {
+			return true
+		}
+		if !isSend && choice.IsFromOperator && GetChoiceKey(s.catalog.GetClusterID(), t.Id, choice) == resolution.IdempotencyKey {
 			return choice.Status == expected.Status && choice.Number == expected.Number && bytes.Equal(choice.Value, expected.Value) &&
 				slices.Equal(httprequest.FromAttributes(choice.Attributes), resolution.Headers)
 		}
@@ -115,6 +118,7 @@ func (s *State) resendRequest(t *Transaction, pending *enginepb.PendingOperation
 func newOperatorChoice(operationID uint32, resolution *enginepb.FetchResolution) *programpb.Choice {
 	choice := &programpb.Choice{
 		Operation: operationID, Number: int64(resolution.HttpStatus), Value: resolution.Reply,
+		ResolutionId:   resolution.CallId,
 		IsFromOperator: true, Sender: resolution.Operator, Attributes: httprequest.Headers(resolution.Headers).ToAttributes(),
 	}
 	switch resolution.Action {

@@ -1,6 +1,8 @@
 package progress
 
 import (
+	"cmp"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -14,6 +16,7 @@ const recordChoicesField = 1
 func AppendAnswer(record []byte, operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {
 	choice.Kind, choice.Digest, choice.FetchId = operation.Kind, operation.Digest, operation.FetchId
 	choice.KeyHasDigest = operation.Fetch.GetKeyHasDigest()
+	choice.ResolutionId = cmp.Or(choice.ResolutionId, operation.Fetch.GetSendCallId())
 	requestID := choice.Operation
 	choice.Operation = GetOperationID(requestID)
 	record = AppendChoice(record, choice)

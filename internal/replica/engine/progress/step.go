@@ -30,6 +30,7 @@ const (
 	completionErrorCodeTag    = 1*wire.TagStride + wire.BytesTag
 	completionErrorMessageTag = 2*wire.TagStride + wire.BytesTag
 	completionResultTag       = 3*wire.TagStride + wire.BytesTag
+	completionUndecodableTag  = 15*wire.TagStride + wire.VarintTag
 	completionEffectsTag      = 4*wire.TagStride + wire.BytesTag
 )
 
@@ -226,4 +227,14 @@ func FindResult(completion []byte) (result []byte) {
 		}
 	}
 	return result
+}
+
+// ListUndecodableReplies returns that field of an encoded programpb.Completion.
+func ListUndecodableReplies(completion []byte) (operations []uint32) {
+	for reader := wire.NewReader(completion); reader.Next(); {
+		if reader.Tag == completionUndecodableTag {
+			operations = append(operations, uint32(reader.Number))
+		}
+	}
+	return operations
 }

@@ -43,7 +43,7 @@ func convertDecodedStep(view *Step) (*programpb.Step, *programpb.Completion) {
 		step.Operations = append(step.Operations, converted)
 	}
 	completion := &programpb.Completion{ErrorCode: string(view.ErrorCode), ErrorMessage: string(view.ErrorMessage),
-		Result: view.Result}
+		Result: view.Result, UndecodableReplies: ListUndecodableReplies(view.Completion)}
 	for _, e := range view.Effects {
 		details := e.DecodeDetails()
 		details.Kind, details.Address, details.Delta = e.Kind, e.Address, e.Delta

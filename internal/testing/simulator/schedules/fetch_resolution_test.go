@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -38,15 +40,19 @@ func (s *scenario) waitForUnresolvedRequest() (request *reprisev1.UnresolvedRequ
 }
 
 // resolveWithPrice returns the refusal of the resolution, or nil.
-func (s *scenario) resolveWithPrice(request *reprisev1.UnresolvedRequest, price int) (refusal *reprisev1.Error) {
-	isAnswered := false
-	s.Resolve(&enginepb.FetchResolution{
+func (s *scenario) resolveWithPrice(request *reprisev1.UnresolvedRequest, price int) *reprisev1.Error {
+	return s.submitResolution(&enginepb.FetchResolution{
 		TransactionId: request.TransactionId, IdempotencyKey: request.Key, Action: enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY,
 		HttpStatus: http.StatusOK, Reply: fmt.Appendf(nil, `{"price":%d}`, price),
-	}, func(err *reprisev1.Error) { refusal, isAnswered = err, true })
+	})
+}
+
+func (s *scenario) submitResolution(resolution *enginepb.FetchResolution) (refusal *reprisev1.Error) {
+	isAnswered := false
+	s.Resolve(resolution, func(err *reprisev1.Error) { refusal, isAnswered = err, true })
 	s.WaitUntil("the resolution is answered", func() bool { return isAnswered })
 	if refusal.GetCode() == rpc.NotLeader {
-		return s.resolveWithPrice(request, price)
+		return s.submitResolution(resolution)
 	}
 	return refusal
 }
@@ -93,5 +99,22 @@ func TestResolutionIsRefusedDuringAnAttemptAndStopsLaterOnes(t *testing.T) {
 		s.World.RunFor(100 * time.Millisecond)
 		s.require(s.resolveWithPrice(request, 7) == nil, "a resolution between attempts is refused")
 		s.requireFetchStatus(id, fetchSucceeded)
+	})
+}
+
+func TestRepeatedSendSucceedsAfterItsReply(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.HTTPStatus = http.StatusBadGateway
+		id := s.startProtectedFetch(script.OneShotEndpoint)
+		send := &enginepb.FetchResolution{
+			TransactionId: id, IdempotencyKey: s.waitForUnresolvedRequest().Key, Action: enginepb.ResolutionAction_RESOLUTION_ACTION_SEND,
+		}
+		s.FetchFaults.HTTPStatus = 0
+		s.require(s.submitResolution(send) == nil, "the resolution is refused")
+		s.runUntil("the reply is recorded", func() bool { return len(s.findOpen(0, id).SentRequests) == 1 })
+		s.require(s.submitResolution(send) == nil, "its repetition is refused")
+		send = proto.CloneOf(send)
+		send.CallId++
+		s.require(s.submitResolution(send).GetCode() == rpc.FailedPrecondition, "another call is accepted")
 	})
 }
