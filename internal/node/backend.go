@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 )
 
 // backend implements routing.Node by posting calls to the loop of the present replica instance.
@@ -74,21 +75,11 @@ const (
 )
 
 func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
-	refuseStarts := func(startCount int) *request.Error {
-		// After an error, admission alone checks the load.
-		refusal, _ := callStage(ctx, b.node, platform.StageScheduling, notLeader,
-			func(r *replica.Replica, done func(*request.Error, *reprisev1.Error)) {
-				done(r.Writes.RefuseStarts(startCount), nil)
-			})
-		return refusal
+	var refusals *admission.Refusals
+	if current := b.instance.Load(); current != nil {
+		refusals = current.replica.Writes.GetRefusals()
 	}
-	return submitUnrefusedWrites(writes, refuseStarts, func(writes []request.Write) ([]request.WriteResult, error) {
-		return b.submitToReplica(ctx, writes)
-	})
-}
-
-func (b backend) submitToReplica(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
-	submitWrites := replicaapi.PrepareWrites(writes)
+	submitWrites := replicaapi.PrepareWrites(writes, refusals)
 	b.writes.beginWrite()
 	defer b.writes.endWrite()
 	return callStage(ctx, b.node, platform.StageScheduling, outcomeUnknown, submitWrites)

@@ -42,8 +42,9 @@ type Report struct {
 	// AuditHashes are the latest ones that the replicas compare. The caller must not modify them.
 	AuditHashes []*peerpb.StateHash
 
-	// The backlogs and SkippedReplicas are set only by a leader.
+	// The backlogs, Queues and SkippedReplicas are set only by a leader.
 	WriteBacklog, TransactionBacklog int
+	Queues                           []leader.QueueReport
 	SkippedReplicas                  []attestation.SkippedReplica
 }
 
@@ -70,7 +71,7 @@ func (r *Replica) GetReport() *Report {
 	if serving := r.leadership.leader; serving != nil {
 		scheduler := serving.GetReport()
 		report.WriteBacklog, report.TransactionBacklog = scheduler.WriteBacklog, scheduler.TransactionBacklog
-		report.SkippedReplicas = scheduler.SkippedReplicas
+		report.Queues, report.SkippedReplicas = scheduler.Queues, scheduler.SkippedReplicas
 	}
 	return report
 }

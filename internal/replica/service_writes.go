@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -48,12 +47,5 @@ func (s *WriteService) SubmitWrites(batch *admission.Request, done func([]reques
 	})
 }
 
-// RefuseStarts returns nil unless the load refuses starts now. Otherwise it counts startCount refusals, and returns
-// their error.
-func (s *WriteService) RefuseStarts(startCount int) *request.Error {
-	refusal := s.scheduling.CheckStartLoad()
-	if refusal != nil {
-		s.statistics.recordWriteErrors(slices.Repeat([]request.WriteResult{{Error: refusal}}, startCount))
-	}
-	return refusal
-}
+// GetRefusals returns the argument for admission.NewRequest. It may be called on any goroutine.
+func (s *WriteService) GetRefusals() *admission.Refusals { return s.scheduling.GetRefusals() }

@@ -86,7 +86,7 @@ func TestLeaderAcceptsOnlyItsOwnIDsAndKeys(t *testing.T) {
 			{Kind: request.Send, Name: "n", Key: []string{key}},
 			{Kind: request.Publication, Name: "n", Key: []string{key}},
 		} {
-			err := admission.NewRequest([]request.Write{write}).CheckOwnership(shardMap, group)
+			err := admission.NewRequest([]request.Write{write}, nil).CheckOwnership(shardMap, group)
 			if (err == nil) != isOwner {
 				t.Errorf("group %d has the error %v for %v", group, err, write)
 			}

@@ -75,6 +75,11 @@ func (w metricWriter) writeSizes(state *reprisev1.ReplicaState) {
 	w.writeGauge("reprise_outbox_bytes", "Size of the unacknowledged messages to other groups. Every replica reports it.", float64(state.OutboxBytes))
 	w.writeGauge("reprise_backlog_writes", "Writes that the leader has not answered.", float64(state.WriteBacklog))
 	w.writeGauge("reprise_backlog_transactions", "Transactions that wait for a step or a verdict on the leader.", float64(state.TransactionBacklog))
+	for _, queue := range state.SchedulerQueues {
+		w.writeGauge("reprise_queue_length", "Items that wait for the leader's scheduler.", float64(queue.Length), "class", queue.Class)
+		w.writeGauge("reprise_queue_wait_seconds", "Longest expected wait for the leader's scheduler.", float64(queue.WaitMicros)/1e6, "class", queue.Class)
+		w.writeCounter("reprise_queue_refusals_total", "Writes that the leader has refused as overloaded in its term.", queue.RefusalCount, "class", queue.Class)
+	}
 	if disk := state.Disk; disk != nil {
 		w.writeGauge("reprise_data_directory_bytes", "Disk space that the data directory uses.", float64(disk.DataDirectoryBytes))
 		w.writeGauge("reprise_disk_size_bytes", "Size of the data directory's file system.", float64(disk.SizeBytes))

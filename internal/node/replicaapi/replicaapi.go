@@ -35,9 +35,9 @@ func convertAnswer[Answer, Response any](
 }
 
 // PrepareWrites hashes validated writes on the calling goroutine, and returns the function that submits them on the
-// scheduling stage.
-func PrepareWrites(writes []request.Write) func(*replica.Replica, Callback[[]request.WriteResult]) {
-	batch := admission.NewRequest(writes)
+// scheduling stage. refusals may be nil.
+func PrepareWrites(writes []request.Write, refusals *admission.Refusals) func(*replica.Replica, Callback[[]request.WriteResult]) {
+	batch := admission.NewRequest(writes, refusals)
 	return func(r *replica.Replica, done Callback[[]request.WriteResult]) {
 		r.Writes.SubmitWrites(batch, ConvertError(done))
 	}

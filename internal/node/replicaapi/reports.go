@@ -38,6 +38,12 @@ func NewNodeReport(report *replica.Report) *reprisev1.NodeReport {
 		BufferedMessageBytes: uint64(usage.MessageBytes), OutboxBytes: uint64(usage.OutboxBytes),
 		WriteBacklog: uint64(report.WriteBacklog), TransactionBacklog: uint64(report.TransactionBacklog),
 	}
+	for _, queue := range report.Queues {
+		state.SchedulerQueues = append(state.SchedulerQueues, &reprisev1.SchedulerQueue{
+			Class: queue.Class.String(), Length: uint64(queue.Length), WaitMicros: uint64(queue.Wait.Microseconds()),
+			RefusalCount: queue.RefusalCount,
+		})
+	}
 	if report.ReadinessError != nil {
 		state.UnreadyCause = report.ReadinessError.Error()
 	}

@@ -26,7 +26,7 @@ type batch struct {
 	finished     bool
 	// endsSingleTasks is set for a call of ExecuteTasks. withdrawn is nil until one of its tasks is withdrawn.
 	endsSingleTasks bool
-	withdrawn       []bool
+	withdrawn       []withdrawal
 }
 
 // job is a part of a batch that one worker executes in one exchange.
@@ -40,15 +40,24 @@ type job struct {
 	// answeredCount is the number of leading tasks that have their result.
 	answeredCount int
 	unbuffered    bool
-	isolated      bool
+	tier          tier
 	attemptCount  int
 	queuedAt      time.Time
 	// first is the first task. It is nil in the initial job of a batch.
 	first *programpb.Task
 }
 
-// isSingleTask reports whether a failure of the job proves its task to be the cause.
-func (j *job) isSingleTask() bool { return j.isolated && j.taskCount == 1 }
+// tier is a kind of worker. Each has its own queue and its own limit, so a task never waits for one that is known to be slow.
+type tier uint8
+
+const (
+	tierShared tier = iota
+	// tierTrial has the time limit of tierShared, for the untried tasks of a program whose other tasks were slow.
+	tierTrial
+	// tierSuspect runs one task with the full CPU limit, so that a failure proves this task to be the cause.
+	tierSuspect
+	tierCount
+)
 
 func (j *job) getBatchIndex(jobIndex int) int {
 	if j.batchIndexes == nil {
@@ -82,7 +91,7 @@ func (j *job) addResult(result *programpb.TaskResult) {
 	}
 	j.answeredCount++
 	b.pendingCount--
-	if !j.isolated {
+	if j.tier == tierShared {
 		b.sharedCount--
 	}
 }

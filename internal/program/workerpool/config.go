@@ -32,8 +32,8 @@ type Config struct {
 	// MaxSharedWorkers bounds the workers that execute ordinary batches, except that every executable
 	// may have one. The default is the number of cores, and at least 2.
 	MaxSharedWorkers int
-	// MaxIsolatedWorkers bounds the workers that execute suspected tasks. The default is half the
-	// number of cores, from 1 to 8.
+	// MaxIsolatedWorkers bounds the workers that execute suspected tasks, and separately those that try the rest of
+	// their batches. The default is half the number of cores, from 1 to 8.
 	MaxIsolatedWorkers int
 	// MaxBatches bounds the batches in progress. Further ones fail. The default is 4,096.
 	MaxBatches int

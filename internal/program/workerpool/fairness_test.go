@@ -14,7 +14,7 @@ import (
 )
 
 // submitWithdrawable is submitTasks for ExecuteTasks.
-func (h *harness) submitWithdrawable(tasks ...*programpb.Task) (call *pendingCall, withdraw func(index int)) {
+func (h *harness) submitWithdrawable(tasks ...*programpb.Task) (call *pendingCall, withdraw func(index int, onlyIfSlow bool)) {
 	call = &pendingCall{results: make([]*programpb.TaskResult, len(tasks))}
 	return call, h.ExecuteTasks(faultyPath, encodeBatch(tasks...), func(results []*programpb.TaskResult, err error) {
 		for i, result := range results {
@@ -35,7 +35,7 @@ func TestLoopsDelayNoOtherProgramAndCanBeWithdrawn(t *testing.T) {
 	h.waitUntil("a loop has failed", func() bool { return call.results[0] != nil })
 	h.requireOutcomes(h.submitTasks(h.newTask("compute", faultyInput{Text: "100ms"})), "100ms")
 	for index := range loopCount {
-		withdraw(index)
+		withdraw(index, false)
 	}
 	outcomes := h.waitForOutcomes(call)
 	if outcomes[0] != "cpu_limit" || outcomes[loopCount-1] != platform.CodeWithdrawn || outcomes[loopCount] != "0s" {
@@ -79,8 +79,34 @@ func TestWithdrawnTaskEndsWhileIsolatedWorkersAreBusy(t *testing.T) {
 	h.mutex.Lock()
 	h.config.MaxIsolatedWorkers = 0 // No further job leaves the queue.
 	h.mutex.Unlock()
-	withdraw(len(loops) - 1)
+	withdraw(len(loops)-1, false)
 	h.waitUntil("the task is withdrawn", func() bool {
 		return call.results[len(loops)-1].GetFailureCode() == platform.CodeWithdrawn
 	})
+}
+
+// A new leader puts the slow and the fast runnable steps of a program into the same batches.
+func TestFastStepWaitsForNoSuspectOfItsBatch(t *testing.T) {
+	t.Parallel()
+	const loopCount = 8
+	h := newHarness(t, Config{CPULimit: 500 * time.Millisecond, MaxIsolatedWorkers: 1})
+	h.mutex.Lock()
+	h.workerCounts[tierSuspect]++ // No suspect gets a worker.
+	h.mutex.Unlock()
+	loop, fast := h.newTask("delay", faultyInput{Text: "1h"}), h.newTask("delay", faultyInput{Text: "0s"})
+	call, withdraw := h.submitWithdrawable(append(slices.Repeat([]*programpb.Task{loop}, loopCount), fast)...)
+	for index := range loopCount + 1 {
+		withdraw(index, true)
+	}
+	h.requireOutcomes(call, append(slices.Repeat([]string{platform.CodeWithdrawn}, loopCount), "0s")...)
+}
+
+func TestResultHasTheWorkersTime(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, stableConfig)
+	call := h.submitTasks(h.newTask("compute", faultyInput{Text: "100ms"}))
+	h.requireOutcomes(call, "100ms")
+	if workerTime := time.Duration(call.results[0].WorkerTime) * time.Microsecond; workerTime < minMeasuredTime {
+		t.Errorf("the worker's time is %v, expected about 100ms", workerTime)
+	}
 }

@@ -206,7 +206,7 @@ func (h *harness) getWorkerID() int {
 func (h *harness) getSharedWorkerCount() int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.sharedWorkerCount
+	return h.workerCounts[tierShared]
 }
 
 // waitForRun returns the ID of the process in which the task with markerPath started for the

@@ -23,18 +23,18 @@ type unansweredTask struct {
 
 // recoverJobLocked continues a job whose worker has ended.
 func (p *Pool) recoverJobLocked(j *job, exit exitReport) {
-	if j.isSingleTask() {
+	if j.tier == tierSuspect {
 		p.classifyIsolatedExitLocked(j, exit)
 		return
 	}
 	tasks := j.listUnansweredTasks()
 	if !j.unbuffered && !exit.reportedByWorker {
 		// The worker took finished results with it, so the interrupted task is unknown.
-		p.requeueTasksLocked(j, tasks, j.isolated)
+		p.requeueTasksLocked(j, tasks, j.tier)
 		return
 	}
 	suspect, rest := tasks[0], tasks[1:]
-	p.requeueTasksLocked(j, tasks[:1], true)
+	p.requeueTasksLocked(j, tasks[:1], tierSuspect)
 
 	// From its second suspect on, a batch's further tasks of the same program are isolated as a group.
 	// Otherwise each of many looping tasks would end a shared worker.
@@ -47,8 +47,8 @@ func (p *Pool) recoverJobLocked(j *job, exit exitReport) {
 			others = append(others, task)
 		}
 	}
-	p.requeueTasksLocked(j, similar, true)
-	p.requeueTasksLocked(j, others, j.isolated)
+	p.requeueTasksLocked(j, similar, tierTrial)
+	p.requeueTasksLocked(j, others, j.tier)
 	p.deliverResultsLocked(j.batch)
 }
 
@@ -69,7 +69,7 @@ func (p *Pool) classifyIsolatedExitLocked(j *job, exit exitReport) {
 			j.attemptCount, exit.description))
 		return
 	}
-	p.isolationQueue.addJob(j, true)
+	p.isolationQueues[j.tier].addJob(j, true)
 }
 
 // failIsolatedJobLocked ends j, or its whole batch, with a machine fault. The shared workers may still be working.
@@ -102,26 +102,26 @@ func (j *job) listUnansweredTasks() []unansweredTask {
 }
 
 // requeueTasksLocked queues tasks of an interrupted job as a new, unbuffered job.
-func (p *Pool) requeueTasksLocked(interrupted *job, tasks []unansweredTask, isolated bool) {
+func (p *Pool) requeueTasksLocked(interrupted *job, tasks []unansweredTask, tier tier) {
 	if len(tasks) == 0 {
 		return
 	}
-	e, j := interrupted.executable, interrupted.selectTasks(tasks, isolated)
-	if isolated && !interrupted.isolated {
+	e, j := interrupted.executable, interrupted.selectTasks(tasks, tier)
+	if tier != tierShared && interrupted.tier == tierShared {
 		j.batch.sharedCount -= len(tasks)
 	}
-	if isolated {
-		p.isolationQueue.addJob(j, false)
+	if tier != tierShared {
+		p.isolationQueues[j.tier].addJob(j, false)
 	} else {
 		e.queue = slices.Insert(e.queue, 0, j)
 	}
 }
 
 // selectTasks returns a new, unbuffered job with some of the tasks of j. tasks must not be empty.
-func (j *job) selectTasks(tasks []unansweredTask, isolated bool) *job {
+func (j *job) selectTasks(tasks []unansweredTask, tier tier) *job {
 	part := &job{
 		executable: j.executable, batch: j.batch, frame: protocol.BeginFrame(nil, protocol.KindUnbufferedBatch),
-		taskCount: len(tasks), unbuffered: true, isolated: isolated, queuedAt: time.Now(), first: &programpb.Task{},
+		taskCount: len(tasks), unbuffered: true, tier: tier, queuedAt: time.Now(), first: &programpb.Task{},
 	}
 	for _, task := range tasks {
 		part.frame = append(protocol.AppendElementHeader(part.frame, len(task.encoded)), task.encoded...)

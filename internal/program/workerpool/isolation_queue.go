@@ -15,16 +15,14 @@ type programQueue struct {
 	jobs []*job
 }
 
-// programKey keeps a program's groups, which may consist of ordinary tasks, apart from its single suspects.
 type programKey struct {
-	executable   *executable
-	name         string
-	isSingleTask bool
+	executable *executable
+	name       string
 }
 
 // addJob queues j behind the jobs of its program, or before them if isNext is set.
 func (q *isolationQueue) addJob(j *job, isNext bool) {
-	key := programKey{j.executable, strings.Clone(j.first.Name), j.isSingleTask()}
+	key := programKey{j.executable, strings.Clone(j.first.Name)}
 	switch index := slices.IndexFunc(q.queues, func(queue *programQueue) bool { return queue.key == key }); {
 	case index < 0:
 		q.queues = append(q.queues, &programQueue{key, []*job{j}})

@@ -34,13 +34,12 @@ type Pool struct {
 	// mutex guards the fields below, and every executable, worker, batch and job.
 	mutex       sync.Mutex
 	executables map[string]*executable
-	// isolationQueue holds the jobs that wait for an isolated worker.
-	isolationQueue isolationQueue
+	// isolationQueues holds the jobs that wait for an isolated worker. That of tierShared is empty.
+	isolationQueues [tierCount]isolationQueue
 	// retainedWorkers holds the idle isolated workers, the least recently used first.
-	retainedWorkers     []*worker
-	sharedWorkerCount   int
-	isolatedWorkerCount int
-	batchCount          int
+	retainedWorkers []*worker
+	workerCounts    [tierCount]int
+	batchCount      int
 	// callbacks are posted once mutex has been released.
 	callbacks        []callback
 	maintenanceTimer *time.Timer
@@ -200,7 +199,7 @@ func (p *Pool) getExecutableLocked(path string) *executable {
 func (p *Pool) releaseLocked(e *executable, cause error) {
 	delete(p.executables, e.path)
 	p.failWaitingCallsLocked(e, cause)
-	for _, j := range p.isolationQueue.listJobs() {
+	for _, j := range slices.Concat(p.isolationQueues[tierTrial].listJobs(), p.isolationQueues[tierSuspect].listJobs()) {
 		if j.executable == e {
 			p.finishBatchLocked(j.batch, cause)
 		}

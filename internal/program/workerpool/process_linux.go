@@ -43,3 +43,14 @@ func getProcessAttributes() *syscall.SysProcAttr {
 func enlargePipe(descriptor uintptr) {
 	_, _ = unix.FcntlInt(descriptor, unix.F_SETPIPE_SZ, requestPipeBytes)
 }
+
+// measuresCPUTime tells whether getUsedTime stands still while the process is idle.
+const measuresCPUTime = true
+
+// getUsedTime returns the CPU time of the process, or zero once it has exited.
+func (p *process) getUsedTime() time.Duration {
+	const schedulerClock = 2 // The clock's ID is that of clock_getcpuclockid(3).
+	var value unix.Timespec
+	_ = unix.ClockGettime(int32(^p.command.Process.Pid<<3|schedulerClock), &value)
+	return time.Duration(value.Nano())
+}

@@ -5,6 +5,7 @@ package workerpool
 import (
 	"os/exec"
 	"syscall"
+	"time"
 )
 
 func startCommand(command *exec.Cmd) error { return command.Start() }
@@ -15,3 +16,11 @@ func getProcessAttributes() *syscall.SysProcAttr { return nil }
 
 // enlargePipe does nothing, because only Linux can resize a pipe.
 func enlargePipe(uintptr) {}
+
+// measuresCPUTime tells whether getUsedTime stands still while the process is idle.
+const measuresCPUTime = false
+
+var startTime = time.Now()
+
+// getUsedTime returns elapsed time, because only Linux has a clock for the CPU time of another process.
+func (*process) getUsedTime() time.Duration { return time.Since(startTime) }

@@ -17,7 +17,7 @@ const maxRetainedWorkers = 32
 // retainWorkerLocked keeps an isolated worker that has finished j, if it may have cached the execution.
 func (p *Pool) retainWorkerLocked(w *worker, j *job, result *programpb.TaskResult) (isRetained bool) {
 	var step programpb.Step
-	if !j.isSingleTask() || !execution.UsesCache(j.first) || step.UnmarshalVTUnsafe(result.Step) != nil ||
+	if j.tier != tierSuspect || !execution.UsesCache(j.first) || step.UnmarshalVTUnsafe(result.Step) != nil ||
 		len(step.Completion) > 0 {
 		return false
 	}
@@ -58,7 +58,7 @@ func (p *Pool) divertLongTasksLocked(j *job) *job {
 	others := slices.DeleteFunc(j.listUnansweredTasks(), func(task unansweredTask) bool {
 		hasWorker := p.findRetainedLocked(j.executable, task.header) >= 0
 		if hasWorker {
-			p.requeueTasksLocked(j, []unansweredTask{task}, true)
+			p.requeueTasksLocked(j, []unansweredTask{task}, tierSuspect)
 		}
 		return hasWorker
 	})
@@ -70,13 +70,13 @@ func (p *Pool) divertLongTasksLocked(j *job) *job {
 	if len(others) == 0 {
 		return nil
 	}
-	return j.selectTasks(others, false)
+	return j.selectTasks(others, tierShared)
 }
 
 // reuseRetainedLocked gives an isolated job to the retained worker of its transaction, if there is one.
 func (p *Pool) reuseRetainedLocked(j *job) (isReused bool) {
 	index := p.findRetainedLocked(j.executable, j.first)
-	if index < 0 || !j.isSingleTask() {
+	if index < 0 || j.tier != tierSuspect {
 		return false
 	}
 	w := p.retainedWorkers[index]

@@ -66,21 +66,23 @@ func (p *Pool) growWorkers(e *executable) {
 	isOverdue := func(j *job) bool { return time.Since(j.queuedAt) >= p.getGrowthDelay(e) }
 	isStarting := func(w *worker) bool { return !w.isReady() }
 	if slices.ContainsFunc(e.queue, isOverdue) && !slices.ContainsFunc(e.sharedWorkers, isStarting) &&
-		p.sharedWorkerCount < p.config.MaxSharedWorkers && time.Since(e.lastStartFailure) >= growthBackoff {
+		p.workerCounts[tierShared] < p.config.MaxSharedWorkers && time.Since(e.lastStartFailure) >= growthBackoff {
 		p.startWorkerLocked(e, nil)
 	}
 	p.dispatchSharedLocked(e)
 }
 
-// dispatchIsolatedLocked starts a new worker for each isolated job, up to the limit.
+// dispatchIsolatedLocked starts a new worker for each isolated job, up to the limit of its tier.
 func (p *Pool) dispatchIsolatedLocked() {
-	for p.isolatedWorkerCount < p.config.MaxIsolatedWorkers {
-		j := p.isolationQueue.takeJob(p.dropWithdrawnLocked)
-		if j == nil {
-			return
-		}
-		if !p.reuseRetainedLocked(j) {
-			p.startWorkerLocked(j.executable, j)
+	for tier := tierTrial; tier < tierCount; tier++ {
+		for p.workerCounts[tier] < p.config.MaxIsolatedWorkers {
+			j := p.isolationQueues[tier].takeJob(p.dropWithdrawnLocked)
+			if j == nil {
+				break
+			}
+			if !p.reuseRetainedLocked(j) {
+				p.startWorkerLocked(j.executable, j)
+			}
 		}
 	}
 }
@@ -96,7 +98,9 @@ func (p *Pool) maintainWorkers() {
 		return
 	}
 	p.maintenanceTimer.Reset(maintenanceInterval)
-	p.isolationQueue.filterJobs(p.dropWithdrawnLocked)
+	for tier := range tierCount {
+		p.isolationQueues[tier].filterJobs(p.dropWithdrawnLocked)
+	}
 	p.stopRetainedLocked(func(w *worker) bool {
 		w.silentTime += maintenanceInterval
 		return w.silentTime > p.config.IdleTimeout
@@ -122,7 +126,7 @@ func (p *Pool) maintainWorkers() {
 
 // getHeartbeatTimeout lets a task that runs alone exceed the CPU limit even if it starves the watchdog.
 func (p *Pool) getHeartbeatTimeout(j *job) time.Duration {
-	if j.isSingleTask() {
+	if j.tier == tierSuspect {
 		return p.config.HeartbeatTimeout + 2*p.config.CPULimit
 	}
 	return p.config.HeartbeatTimeout

@@ -12,28 +12,44 @@ var _, _ platform.TaskExecutor = (*Pool)(nil), boundPool{}
 // ExecuteTasks implements platform.TaskExecutor.
 func (p *Pool) ExecuteTasks(
 	path string, tasks []byte, deliver func([]*programpb.TaskResult, error),
-) (withdraw func(index int)) {
+) (withdraw func(index int, onlyIfSlow bool)) {
 	return boundPool{p, p.config.Post}.ExecuteTasks(path, tasks, deliver)
 }
 
 func (bound boundPool) ExecuteTasks(
 	path string, tasks []byte, deliver func([]*programpb.TaskResult, error),
-) (withdraw func(index int)) {
+) (withdraw func(index int, onlyIfSlow bool)) {
 	p, b := bound.pool, &batch{post: bound.post, deliver: deliver, endsSingleTasks: true}
 	p.addBatch(path, tasks, b)
-	return func(index int) {
+	return func(index int, onlyIfSlow bool) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if b.withdrawn == nil {
-			b.withdrawn = make([]bool, len(b.results))
+			b.withdrawn = make([]withdrawal, len(b.results))
 		}
-		b.withdrawn[index] = true
+		level := withdrawnAlways
+		if onlyIfSlow {
+			level = withdrawnIfSlow
+		}
+		b.withdrawn[index] = max(b.withdrawn[index], level)
 	}
+}
+
+type withdrawal uint8
+
+const (
+	withdrawnIfSlow withdrawal = iota + 1
+	withdrawnAlways
+)
+
+func (j *job) isWithdrawn(batchIndex int) bool {
+	level := j.batch.withdrawn[batchIndex]
+	return level == withdrawnAlways || level == withdrawnIfSlow && j.tier == tierSuspect
 }
 
 func (j *job) hasWithdrawnTask() bool {
 	for index := j.answeredCount; j.batch.withdrawn != nil && index < j.taskCount; index++ {
-		if j.batch.withdrawn[j.getBatchIndex(index)] {
+		if j.isWithdrawn(j.getBatchIndex(index)) {
 			return true
 		}
 	}
@@ -50,17 +66,17 @@ func (p *Pool) dropWithdrawnLocked(j *job) *job {
 	if !j.hasWithdrawnTask() {
 		return j
 	}
-	dropped := &job{batch: b, isolated: j.isolated}
+	dropped := &job{batch: b, tier: j.tier}
 	needed := slices.DeleteFunc(j.listUnansweredTasks(), func(task unansweredTask) bool {
-		if b.withdrawn[task.batchIndex] {
+		if j.isWithdrawn(task.batchIndex) {
 			dropped.batchIndexes = append(dropped.batchIndexes, task.batchIndex)
 			dropped.addResult(&programpb.TaskResult{FailureCode: platform.CodeWithdrawn})
 		}
-		return b.withdrawn[task.batchIndex]
+		return j.isWithdrawn(task.batchIndex)
 	})
 	p.deliverResultsLocked(b)
 	if len(needed) == 0 {
 		return nil
 	}
-	return j.selectTasks(needed, j.isolated)
+	return j.selectTasks(needed, j.tier)
 }

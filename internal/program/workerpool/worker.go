@@ -25,7 +25,7 @@ var errRemoved = errors.New("the pool stopped it")
 // frames and reports its end.
 type worker struct {
 	executable *executable
-	isolated   bool
+	tier       tier
 	settings   protocol.Settings
 	kill       context.CancelCauseFunc
 
@@ -37,6 +37,8 @@ type worker struct {
 	// transactionID is set once the worker has been retained, and isReused once it has had a further job.
 	transactionID string
 	isReused      bool
+	// usedTime is the result of process.getUsedTime at the last result.
+	usedTime time.Duration
 	// silentTime is the time since the last frame in either direction.
 	silentTime time.Duration
 	// removed means that the pool ignores all further events of the worker.
@@ -45,7 +47,26 @@ type worker struct {
 
 func (w *worker) isReady() bool { return w.process != nil }
 
+// minMeasuredTime exceeds the fixed cost of a batch, and that of a garbage collection.
+const minMeasuredTime = 4 * time.Millisecond
+
+// measureTaskTime returns programpb.TaskResult.WorkerTime for the resultCount results that have just arrived.
+func (w *worker) measureTaskTime(resultCount int) time.Duration {
+	if resultCount == 0 {
+		return 0
+	}
+	elapsed := w.process.getUsedTime() - w.usedTime
+	w.usedTime += elapsed
+	if elapsed < minMeasuredTime {
+		return 0
+	}
+	return elapsed / time.Duration(resultCount)
+}
+
 func (w *worker) sendJob() {
+	if !measuresCPUTime {
+		w.usedTime = w.process.getUsedTime()
+	}
 	w.silentTime = 0
 	frame := w.job.frame
 	if w.protocolVersion == 1 {
@@ -57,9 +78,12 @@ func (w *worker) sendJob() {
 // startWorkerLocked starts an isolated worker for isolatedJob, or a shared worker if it is nil.
 func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) {
 	ctx, kill := context.WithCancelCause(context.Background())
-	w := &worker{executable: e, isolated: isolatedJob != nil, job: isolatedJob, kill: kill}
-	w.settings = p.config.getSettings(w.isolated && isolatedJob.isSingleTask())
-	if w.isolated {
+	w := &worker{executable: e, job: isolatedJob, kill: kill}
+	if isolatedJob != nil {
+		w.tier = isolatedJob.tier
+	}
+	w.settings = p.config.getSettings(w.tier == tierSuspect)
+	if w.tier != tierShared {
 		w.settings.AddressSpaceCutBytes = int64(isolatedJob.attemptCount%2) * addressSpaceCutBytes
 	}
 	p.listWorkerLocked(w)
@@ -87,10 +111,10 @@ func (p *Pool) unlistWorkerLocked(w *worker) {
 
 // getWorkerListLocked returns the list that w belongs in, and the pool's count of such workers.
 func (p *Pool) getWorkerListLocked(w *worker) (*[]*worker, *int) {
-	if w.isolated {
-		return &w.executable.isolatedWorkers, &p.isolatedWorkerCount
+	if w.tier != tierShared {
+		return &w.executable.isolatedWorkers, &p.workerCounts[w.tier]
 	}
-	return &w.executable.sharedWorkers, &p.sharedWorkerCount
+	return &w.executable.sharedWorkers, &p.workerCounts[tierShared]
 }
 
 func (p *Pool) runWorker(ctx context.Context, w *worker) {
@@ -172,7 +196,7 @@ func (p *Pool) handleStartFailure(w *worker, err error) {
 	p.config.Logger.Warn("a worker did not start", "executable", e.path, "error", err)
 	p.removeWorkerLocked(w)
 	e.lastStartFailure = time.Now()
-	if w.isolated {
+	if w.tier != tierShared {
 		p.failIsolatedJobLocked(w.job, err)
 		p.dispatchIsolatedLocked()
 	} else if len(e.sharedWorkers) == 0 {
@@ -190,7 +214,8 @@ func (p *Pool) handleManifest(w *worker, child *process, manifest *programpb.Man
 		return
 	}
 	w.process, w.protocolVersion, w.silentTime = child, manifest.ProtocolVersion, 0
-	if w.isolated {
+	w.usedTime = child.getUsedTime()
+	if w.tier != tierShared {
 		w.sendJob()
 		return
 	}
@@ -210,7 +235,9 @@ func (p *Pool) handleResults(w *worker, results []programpb.TaskResult) error {
 		return errors.New("it wrote more results than it had tasks")
 	}
 	w.silentTime = 0
+	workerTime := w.measureTaskTime(len(results))
 	for index := range results {
+		results[index].WorkerTime = uint32(workerTime.Microseconds())
 		j.addResult(&results[index])
 	}
 	p.deliverResultsLocked(j.batch)
@@ -218,10 +245,10 @@ func (p *Pool) handleResults(w *worker, results []programpb.TaskResult) error {
 		return nil
 	}
 	w.job = nil
-	if !w.isolated && w.process.pendingWriteCount.Load() == 0 {
+	if w.tier == tierShared && w.process.pendingWriteCount.Load() == 0 {
 		p.frames.Put(new(j.frame))
 	}
-	if w.isolated {
+	if w.tier != tierShared {
 		if !p.retainWorkerLocked(w, j, &results[len(results)-1]) {
 			p.removeWorkerLocked(w)
 		}
@@ -245,10 +272,10 @@ func (p *Pool) handleExit(w *worker, exit exitReport) {
 	if exit.killedFromOutside {
 		level = slog.LevelWarn
 	}
-	p.config.Logger.Log(context.Background(), level, "a worker ended", "executable", w.executable.path, "isolated", w.isolated, "cause", exit.description)
+	p.config.Logger.Log(context.Background(), level, "a worker ended", "executable", w.executable.path, "isolated", w.tier != tierShared, "cause", exit.description)
 	p.removeWorkerLocked(w)
 	if w.isReused {
-		p.isolationQueue.addJob(w.job, true) // Only a new process can give a task a failure code.
+		p.isolationQueues[w.tier].addJob(w.job, true) // Only a new process can give a task a failure code.
 	} else if w.job != nil && !w.job.batch.finished {
 		p.recoverJobLocked(w.job, exit)
 	}

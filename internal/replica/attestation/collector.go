@@ -65,9 +65,9 @@ type Collector struct {
 	decisionCount        uint64
 	bufferedAttestations []bufferedAttestation
 	appliedIndex         uint64
-	// undecidedCount covers activeRounds.
-	undecidedCount int
-	attesters      attesterSet
+	// undecidedCount covers activeRounds, and firstRoundCount the first of its queues.
+	undecidedCount, firstRoundCount int
+	attesters                       attesterSet
 	// confirmationTimes holds the time of the last call of RecordConfirmation for each replica.
 	confirmationTimes [platform.GroupSize]time.Duration
 	// timedRounds lists the rounds whose wait has begun, until each replica has answered or timed out.
@@ -108,6 +108,16 @@ func (c *Collector) SetAttestationTimeout(timeout time.Duration) {
 
 // GetUndecidedCount returns the number of transactions that wait for attestations.
 func (c *Collector) GetUndecidedCount() int { return c.undecidedCount + len(c.requestedReplays) }
+
+// GetFirstRoundCount returns the number of undecided transactions whose replay has not been requested again.
+func (c *Collector) GetFirstRoundCount() int { return c.firstRoundCount }
+
+func (c *Collector) addUndecided(r *attestationRound, count int) {
+	c.undecidedCount += count
+	if r.retryCount == 0 {
+		c.firstRoundCount += count
+	}
+}
 
 // GetDecisionCount returns the number of decisions that the Collector has proposed.
 func (c *Collector) GetDecisionCount() uint64 { return c.decisionCount }
@@ -157,7 +167,7 @@ func (c *Collector) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 		c.rounds[index] = r
 		r.dueTime = now + replayRequestDelay<<r.retryCount
 		c.activeRounds[r.retryCount].Push(r)
-		c.undecidedCount += r.undecidedCount
+		c.addUndecided(r, r.undecidedCount)
 		if HasExecuted(entry) {
 			c.ReceiveAttestation(c.config.Self.Slot, own)
 		}
@@ -291,7 +301,7 @@ func (c *Collector) decideRound(r *attestationRound) {
 		c.decisionCount++
 		r.undecidedCount--
 		if !r.isRetried {
-			c.undecidedCount--
+			c.addUndecided(r, -1)
 		}
 		entry := c.config.ReserveEntry(len(decision.Mismatch))
 		entry.Decisions = append(entry.Decisions, decision)
@@ -336,7 +346,7 @@ func (c *Collector) retryRound(r *attestationRound) {
 		delete(c.rounds, r.index)
 		return
 	}
-	c.undecidedCount -= r.undecidedCount
+	c.addUndecided(r, -r.undecidedCount)
 	r.isRetried, r.dueTime = true, c.lastTickTime+roundTimeout
 	c.retriedRounds.Push(r)
 	for i := range r.candidates {

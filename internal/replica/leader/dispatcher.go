@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -42,10 +43,13 @@ type initialState struct {
 	unloggedShardMap *enginepb.ShardMap
 	summary          stateview.Summary
 	historySequence  uint64
-	work             scheduler.InheritedWork
-	status           GroupStatus
-	clock            *groupclock.Clock
-	peers            *peers.Directory
+	firstSlice       stateview.BacklogSlice
+	// startChecks and scheduledStarts hold sequences.
+	startChecks, scheduledStarts []uint64
+	refusals                     *atomic.Pointer[admission.Refusals]
+	status                       GroupStatus
+	clock                        *groupclock.Clock
+	peers                        *peers.Directory
 }
 
 // dispatcher passes the events of a term to its components. It is confined to the scheduling stage.
@@ -64,11 +68,15 @@ type dispatcher struct {
 	storeBacklog  int
 	acceptsWrites bool
 
+	// recentFetchCount counts the fetches of the backlog that have started since the last tick.
+	recentFetchCount int
+
 	// Each component depends only on components above it.
 	term          *term.Term
 	tasks         *taskqueue.Queue
 	proposals     *proposals.Queue
-	background    *scheduler.BackgroundBudget
+	scheduler     *scheduler.Scheduler
+	allowances    *proposals.Allowances
 	outputs       *attestation.OutputGate
 	configuration *proposals.ConfigurationWriter
 	backups       *proposals.BackupManager
@@ -79,11 +87,11 @@ type dispatcher struct {
 	collector     *attestation.Collector
 	failures      *attestation.FailureGate
 	fetches       *fetches.Scheduler
-	chunks        *streams.ChunkPacer
+	chunks        *streams.Inbox
+	fetchBacklog  *scheduler.Flow
 	streams       *streams.Manager
-	load          *admission.LoadMeter
 	admission     *admission.Controller
-	resumer       *scheduler.Resumer
+	resumer       *resumer
 	proposer      *proposals.Proposer
 	monitors      []*progressMonitor
 	blocks        blockPublisher
@@ -93,7 +101,7 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	d := &dispatcher{
 		self: c.Self, stage: stage, link: initial.link, confirmOutputs: initial.confirmOutputs, peers: initial.peers,
 		log: c.Log, state: new(initial.summary), clock: initial.clock, status: initial.status,
-		term: term.New(stage), background: scheduler.NewBackgroundBudget(stage.Now()),
+		term: term.New(stage), scheduler: scheduler.New(stage.Now(), c.Settings.MaxBacklog),
 		proposals: proposals.NewQueue(stage, time.Duration(c.Settings.BatchInterval)),
 	}
 	d.tasks = taskqueue.New(taskqueue.Config{
@@ -114,13 +122,15 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	d.inspector = engine.NewStepInspector(initial.shardMap, c.Self.Group)
 	d.lookahead = steps.NewLookahead(d.link, d.inspector)
 	d.createExecutionComponents(c, initial.archive)
-	d.createEntryComponents(c, initial.history)
+	d.createEntryComponents(c, &initial)
 	d.monitors = d.newProgressMonitors()
 
 	if c.InheritsRevocation {
 		d.fetches.AwaitEarlierLeases()
 	}
-	d.resumer.TakeOverWork(&initial.work, stage.Now())
+	d.admission.AddChildStarts(initial.startChecks, initial.scheduledStarts)
+	d.resumer.restartScan()
+	d.resumer.handleSlice(d.resumer.scan, &initial.firstSlice)
 	d.handleTick()
 	return d
 }
@@ -129,7 +139,7 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetches.LedgerArchive) {
 	d.steps = steps.New(steps.Config{
 		State: d.state, Link: d.link, Tasks: d.tasks, Proposals: d.proposals, Congestion: d.congestion,
-		Lookahead: d.lookahead, MaxBacklog: c.Settings.MaxBacklog, PredictWakeBudget: d.predictWakeBudget,
+		Lookahead: d.lookahead, MaxBacklog: c.Settings.MaxBacklog, Scheduler: d.scheduler,
 	})
 	d.collector = attestation.NewCollector(attestation.CollectorConfig{
 		Self: c.Self, Loop: d.stage, Logger: c.Logger, State: d.state, RequestReplay: d.requestReplay,
@@ -143,16 +153,18 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 	d.fetches = fetches.New(fetches.Config{
 		ClusterID: c.ClusterID, Term: d.term, Loop: d.stage, Logger: c.Logger, Clock: d.clock, Lease: c.Log.GetLease(),
 		Fetcher: c.Fetcher, State: d.state, Outputs: d.outputs, Proposals: d.proposals,
-		GetBacklogBudget: d.background.GetFetchBudget, Self: c.Self, Archive: archive,
+		Self: c.Self, Archive: archive,
 		PredictStep: func(t *stateview.Transaction) { d.steps.PredictStep(t, true) },
 		Tasks:       d.tasks, Link: d.link, SendFrame: d.peers.Send,
 	}, attestation.FetchGateConfig[*fetches.Job]{
 		Collector: d.collector, Outputs: d.outputs, Peers: d.peers,
 	})
-	d.chunks = streams.NewChunkPacer(streams.ChunkPacerConfig{
-		MaxBacklog: c.Settings.MaxBacklog, Proposals: d.proposals, PredictAnswers: d.steps.PredictAnswers,
-		GetFreeCapacity: func() int { return d.load.GetFreeCapacity() },
-	}, c.GroupCount)
+	d.fetchBacklog = d.scheduler.NewFlow(scheduler.ClassBacklog, func(limit int) int {
+		startedCount := d.fetches.StartBacklog(limit)
+		d.recentFetchCount += startedCount
+		return startedCount
+	})
+	d.chunks = streams.NewInbox(d.proposals, c.GroupCount, d.steps.PredictAnswers)
 	d.streams = streams.New(streams.Config{
 		GroupCount: c.GroupCount, Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
 		Chunks: d.chunks,
@@ -160,58 +172,31 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 }
 
 // createEntryComponents creates the components that decide, by the load, what else enters the log.
-func (d *dispatcher) createEntryComponents(c DispatcherConfig, history admission.HistoryReader) {
-	d.load = admission.NewLoadMeter(admission.LoadConfig{
+func (d *dispatcher) createEntryComponents(c DispatcherConfig, initial *initialState) {
+	load := admission.NewLoadMeter(admission.LoadConfig{
 		Group: c.Self.Group, State: d.state, Proposals: d.proposals, Congestion: d.congestion,
 		MaxBacklog: c.Settings.MaxBacklog, MaxOpenTransactions: c.Settings.MaxOpenTransactions,
-		Steps: d.steps, GetUndecidedCount: d.collector.GetUndecidedCount,
-		GetStoreBacklog: func() int { return d.storeBacklog },
-		GetPacedCount:   func() int { return d.chunks.GetQueuedCount() + d.resumer.GetWaitingStartCount() },
-		GetStartGauge:   func() (int, int) { return d.resumer.GetStartGauge(d.stage.Now()) },
-		GetFetchCount:   d.fetches.GetJobCount, Memory: admission.NewMemoryLimits(c.MemoryBytes),
+		GetUndecidedCount: d.collector.GetUndecidedCount, GetStoreBacklog: func() int { return d.storeBacklog },
+		GetFetchCount: d.fetches.GetJobCount, Memory: admission.NewMemoryLimits(c.MemoryBytes),
 	})
 	d.admission = admission.New(admission.Config{
-		Self: c.Self, Term: d.term, Loop: d.stage, State: d.state, Link: d.link, History: history, Tasks: d.tasks,
+		Self: c.Self, Term: d.term, Loop: d.stage, State: d.state, Link: d.link, History: initial.history, Tasks: d.tasks,
 		Outputs: d.outputs, Proposals: d.proposals, Steps: d.steps, Lookahead: d.lookahead,
-		GetTime: d.clock.GetTime, PredictWakeBudget: d.predictWakeBudget,
-		MeasureLoad: d.load.MeasureLoad, CheckCongestion: d.congestion.CheckStart,
+		Scheduler: d.scheduler, MaxBacklog: c.Settings.MaxBacklog, Refusals: initial.refusals,
+		GetTime: d.clock.GetTime, PredictWakeBudget: d.steps.PredictWakeBudget,
+		MeasureLoad: load.MeasureLoad, CheckCongestion: d.congestion.CheckStart,
 	})
-	d.resumer = scheduler.NewResumer(scheduler.ResumerConfig{
-		Link: d.link, StartSlice: d.startSlice, AdmitChildStarts: d.admission.AdmitChildStarts,
-		GetChildCapacity: func() int {
-			// The children of a slow program must not use up the capacity of all others.
-			admittedCount := max(0, d.admission.GetChildStartCount()-d.tasks.GetSlowCount())
-			return min(scheduler.MaxAdmittedChildStarts, 1+c.Settings.MaxBacklog/2, d.load.GetFreeCapacity()) - admittedCount
-		},
-		GetBusyCount: func() int {
-			return d.load.GetBusyTransactionCount() + d.admission.GetBacklog().StartCount
-		},
-		GetHeldFetchCount: func() int { return d.fetches.GetGate().GetHeldCount() },
-	})
+	d.resumer = &resumer{link: d.link, startSlice: d.startSlice, slots: d.scheduler.NewAllowance(scheduler.ClassBacklog)}
+	d.allowances = proposals.NewAllowances(d.scheduler)
 	d.proposer = proposals.NewProposer(proposals.ProposerConfig{
 		Loop: d.stage, Propose: c.Log.Propose, Outputs: d.outputs, Clock: d.clock, State: d.state, Proposals: d.proposals,
-		Background: d.background, Configuration: d.configuration, Backups: d.backups,
-		HasRecoveringPeer: d.streams.HasRecoveringPeer, AppendAcknowledgments: d.streams.AppendAcknowledgments,
-		GetBusyTransactionCount: d.load.GetBusyTransactionCount, HasFetchBacklog: d.fetches.HasBacklog,
-		SelectFetchAttester: d.fetches.GetGate().SelectAttester, DefersTimers: d.fetches.DefersTimers,
+		Allowances: d.allowances, Configuration: d.configuration, Backups: d.backups,
+		AppendAcknowledgments: d.streams.AppendAcknowledgments, SelectFetchAttester: d.fetches.GetGate().SelectAttester,
+		DefersTimers: d.fetches.DefersTimers,
 	})
 }
 
-// PredictWakeBudget implements steps.Config.PredictWakeBudget. An unfinished wake-up would use a share of the budget.
-func (d *dispatcher) predictWakeBudget() int {
-	if d.state.HasWakeUps || d.streams.HasRecoveringPeer() {
-		return 0
-	}
-	return max(0, min(scheduler.MaxPredictedWakeItems, scheduler.WakeWindow-d.load.GetBusyTransactionCount()))
-}
-
-// startWork passes all of work except the fetches to the components.
-func (d *dispatcher) startWork(work *stateview.Work) {
-	d.resumer.AddChildStarts(work.StartChecks, work.ScheduledStarts)
-	d.steps.ScheduleSteps(work.Runnable)
-}
-
-// StartSlice implements dispatcher.ResumerConfig.StartSlice. The components may already have some of the work.
+// startSlice passes inherited work to the components. The components may already have some of the work.
 func (d *dispatcher) startSlice(slice *stateview.BacklogSlice) {
 	for _, number := range slice.Runnable {
 		d.steps.DeferStep(number)
@@ -255,8 +240,8 @@ func NewUnconfirmedError(code request.Code, node platform.NodeID) *request.Error
 
 // flushOutputs sends what the last batch of events has produced.
 func (d *dispatcher) flushOutputs() {
-	d.chunks.ProposeChunks(d.stage.Now())
-	d.resumer.AdmitStarts(d.stage.Now())
+	d.beginWaitingWork()
+	d.resumer.flushQueries()
 	d.admission.FlushLookups()
 	d.steps.FlushQueries()
 	d.lookahead.FlushQueries()
@@ -271,7 +256,7 @@ func (d *dispatcher) flushOutputs() {
 func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	index, stateHash := applied.Index, applied.StateHash
 	if d.state.IsQuiesced && !applied.Summary.IsQuiesced {
-		d.resumer.RestartScan()
+		d.resumer.restartScan()
 	}
 	*d.state = applied.Summary
 	d.clock.ObserveEntry(d.state.Time)
@@ -284,14 +269,15 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	})
 	// The outboxes are measured before the entry's callbacks and admission, which may propose a step.
 	d.congestion.HandleApplied()
-	// The proposer verifies that the entry is the oldest proposal before admission acknowledges its writes. It also
-	// adapts the background budget, from which fetches renews its credit.
+	// The proposer verifies that the entry is the oldest proposal before admission acknowledges its writes.
+	commitDelay := d.proposals.GetCommitDelay()
 	entry := d.proposer.HandleApplied(applied)
+	d.adaptWindow(entry, commitDelay)
 	d.admission.HandleApplied(entry, applied)
 	d.steps.HandleApplied(entry)
 	// Any order of the remaining calls is correct. It affects only which commands are queued first.
 	d.startWork(&applied.Work)
-	d.resumer.HandleApplied(entry)
+	d.resumer.handleApplied(entry)
 	d.chunks.HandleApplied(entry)
 	d.fetches.HandleApplied(entry, applied)
 	d.collector.HandleApplied(entry, applied)
@@ -326,17 +312,15 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 // HandleTick runs the timeouts of the components. Any order is correct.
 func (d *dispatcher) handleTick() {
 	now := d.stage.Now()
+	d.recentFetchCount = 0
 	d.proposer.HandleTick(now)
-	if d.proposer.GetIdleTime(now) >= tickInterval {
-		d.fetches.RenewCredit()
-	}
+	d.congestion.UpdateQueueDelays(d.streams.GetQueueDelay, d.scheduler.GetMaxWait(scheduler.ClassStart))
 	d.collector.HandleTick(now)
 	d.failures.HandleTick(now)
 	d.fetches.HandleTick(now)
 	d.streams.HandleTick(now)
 	d.steps.HandleTick()
 	d.admission.HandleTick()
-	d.resumer.HandleTick(now)
 	for _, monitor := range d.monitors {
 		monitor.handleTick()
 	}

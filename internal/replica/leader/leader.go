@@ -16,7 +16,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/replica/leader/migration"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
-	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/leader/term"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
 	"github.com/gendry-freight/reprise/internal/replica/read"
@@ -140,7 +139,9 @@ func (l *Leader) startScheduler() {
 	c := &l.config
 	initial := initialState{
 		link: l.link, archive: c.Scheduling.archive, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
-		work: scheduler.CopyInheritedWork(l.copier), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
+		firstSlice: l.copier.CopyBacklog(0, firstSliceLength), refusals: &c.Scheduling.refusals,
+		startChecks: c.State.ListStartChecks(), scheduledStarts: c.State.ListScheduledStarts(),
+		status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
 		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
 	}
 	initial.historySequence, _ = c.State.GetHistoryPosition()

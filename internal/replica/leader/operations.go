@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"time"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -8,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 	"github.com/gendry-freight/reprise/internal/replica/leader/migration"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 )
 
@@ -122,7 +125,15 @@ func (d *dispatcher) checkMigration(beginsScan bool, otherChunkCount int) *reque
 		return request.NewError(request.Unavailable,
 			"group %d still has starts in flight for the previous deployment", d.self.Group)
 	}
-	return d.load.CheckMigrationLoad(otherChunkCount)
+	if otherChunkCount >= migration.MaxConcurrentChunks {
+		return request.NewError(request.Overloaded, "group %d is overloaded: it has %d migration requests, and the limit is %d",
+			d.self.Group, otherChunkCount, migration.MaxConcurrentChunks)
+	}
+	// A migration yields before starts are refused.
+	if _, wait := d.scheduler.MeasureClass(scheduler.ClassStart); wait > d.scheduler.GetMaxWait(scheduler.ClassStart)/2 {
+		return request.NewError(request.Overloaded, "group %d is overloaded: its starts wait for about %v", d.self.Group, wait.Round(time.Millisecond))
+	}
+	return nil
 }
 
 func (l *Leader) proposeMigration(migration *enginepb.Migration, handleApplied func()) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -15,9 +16,11 @@ const ExecutorFailureTimeout = 2 * time.Second
 
 // Report is the status of the dispatcher.
 type Report struct {
-	// Settings.MaxBacklog limits both: the unfinished writes, and the transactions that wait for a step or a decision.
+	// These count the unfinished writes, and the transactions that wait for a step or a decision.
 	WriteBacklog, TransactionBacklog int
 	SkippedReplicas                  []attestation.SkippedReplica
+	// Queues has one element for each class of the scheduler.
+	Queues []QueueReport
 	// EndpointFaults has, for each fault, one text for each endpoint that has it.
 	EndpointFaults [fetches.EndpointFaultCount][]string
 	// HeldRequestCount counts the requests that a restore holds.
@@ -32,13 +35,26 @@ type Report struct {
 	LostReplyCount int
 }
 
+// QueueReport describes the waiting items of one class.
+type QueueReport struct {
+	Class        scheduler.Class
+	Length       int
+	Wait         time.Duration
+	RefusalCount uint64
+}
+
 func (d *dispatcher) newReport() Report {
 	report := Report{
-		WriteBacklog: d.admission.GetBacklog().WriteCount, TransactionBacklog: d.load.GetBusyTransactionCount(),
-		SkippedReplicas: d.collector.ListSkippedReplicas(), ExecutorFailure: d.tasks.GetFailure(ExecutorFailureTimeout),
+		WriteBacklog:       d.admission.GetBacklog().WriteCount,
+		TransactionBacklog: max(0, d.steps.GetActiveCount()-d.tasks.GetSlowCount()) + d.steps.GetWaitingCount() + d.collector.GetUndecidedCount(),
+		SkippedReplicas:    d.collector.ListSkippedReplicas(), ExecutorFailure: d.tasks.GetFailure(ExecutorFailureTimeout),
 		ClaimantSlots: d.fetches.GetClaimantSlots(),
 	}
 	report.HeldRequestCount, report.LostReplyCount = d.fetches.CountHeldRequests()
+	for class := range scheduler.ClassCount {
+		length, wait := d.scheduler.MeasureClass(class)
+		report.Queues = append(report.Queues, QueueReport{class, length, wait, d.admission.GetRefusalCount(class)})
+	}
 	for fault := range fetches.EndpointFaultCount {
 		report.EndpointFaults[fault] = d.fetches.DescribeFaults(fault)
 	}

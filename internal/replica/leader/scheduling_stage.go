@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"sync/atomic"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -15,6 +17,7 @@ type SchedulingStage struct {
 	// dispatcher is nil unless the replica has a Leader, as far as this stage has learned.
 	dispatcher *dispatcher
 	archive    *fetches.LedgerArchive
+	refusals   atomic.Pointer[admission.Refusals]
 }
 
 // NewSchedulingStage takes over the flush function of stage.
@@ -38,13 +41,8 @@ func (s *SchedulingStage) TrySubmit(r *admission.Request, done func([]request.Wr
 	return isServing
 }
 
-// CheckStartLoad returns the error with which the load refuses a start now, or nil.
-func (s *SchedulingStage) CheckStartLoad() *request.Error {
-	if s.dispatcher == nil || !s.dispatcher.acceptsWrites {
-		return nil
-	}
-	return s.dispatcher.admission.CheckStartLoad()
-}
+// GetRefusals returns the argument for admission.NewRequest. Unlike the other methods, it may be called on any goroutine.
+func (s *SchedulingStage) GetRefusals() *admission.Refusals { return s.refusals.Load() }
 
 // Receive handles a frame of platform.ChannelScheduling whose sender has this replica's shard map.
 func (s *SchedulingStage) Receive(from platform.NodeID, frame *peerpb.Frame) {

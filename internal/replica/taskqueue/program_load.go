@@ -2,12 +2,19 @@ package taskqueue
 
 import (
 	"strings"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 // MaxSlowTasks is the limit of slow tasks for each program and Class.
 const MaxSlowTasks = 256
+
+// An executor may isolate untried tasks together with slow ones. These limits apply to both, for each program and Class.
+const (
+	maxIsolatedTasks = 8192
+	maxIsolatedBytes = 256 << 20
+)
 
 // Class separates the loads of one program.
 type Class uint8
@@ -21,6 +28,18 @@ const (
 	// rest of a batch together with its slow tasks.
 	ClassSlowStep
 )
+
+// program describes the tasks of one deployment that have the same name.
+type program struct {
+	entries []*programEntry
+	// taskTime follows a longer task at once, and shorter ones gradually.
+	taskTime time.Duration
+	// isNew is set until the first result.
+	isNew bool
+	// lane is nil until the program has been expensive. separationEndTime is zero once it has passed.
+	lane              *lane
+	separationEndTime time.Duration
+}
 
 // programEntry has the load of one kind and class of the tasks with one name.
 type programEntry struct {
@@ -37,6 +56,7 @@ type ProgramLoad struct {
 	SlowCount int
 	// IsolatedCount covers only the tasks that outlast their batch.
 	IsolatedCount int
+	isolatedBytes int
 }
 
 // IsCongested reports whether the program has MaxSlowTasks slow tasks in this Class.
@@ -44,20 +64,47 @@ func (l ProgramLoad) IsCongested() bool { return l.SlowCount >= MaxSlowTasks }
 
 // GetProgramLoad returns the load of the tasks with the given kind, name and class.
 func (q *Queue) GetProgramLoad(deployment uint32, kind programpb.TaskKind, name string, class Class) ProgramLoad {
-	if d := q.findDeploymentQueue(deployment); d != nil {
-		if load := d.findProgram(kind, name, class); load != nil {
-			return *load
-		}
+	return q.findProgram(deployment, name).getLoad(kind, class)
+}
+
+// CountFreeTasks returns how many more tasks with the given kind, name and class may be added, and their limit. That is
+// half of window, or twice what the lane of an expensive program runs at once. Isolated tasks have limits of their own.
+func (q *Queue) CountFreeTasks(
+	deployment uint32, kind programpb.TaskKind, name string, class Class, window int,
+) (freeCount, maxCount int) {
+	p := q.findProgram(deployment, name)
+	load, maxCount := p.getLoad(kind, class), min(1+window/2, 2*maxExpensiveBatches*p.getBatchSize())
+	if load.IsolatedCount >= maxIsolatedTasks || load.isolatedBytes >= maxIsolatedBytes {
+		return 0, maxCount
 	}
-	return ProgramLoad{}
+	return maxCount - (load.TaskCount - load.IsolatedCount), maxCount
 }
 
 // GetSlowCount returns the sum of ProgramLoad.SlowCount.
 func (q *Queue) GetSlowCount() int { return q.slowCount }
 
-// findProgram runs for every task. A key with kind and class would lose the map's fast path for strings.
-func (d *deploymentQueue) findProgram(kind programpb.TaskKind, name string, class Class) *ProgramLoad {
-	for _, entry := range d.programs[name] {
+// newProgram stands for each program that has had no task. It is not modified.
+var newProgram = program{taskTime: initialTaskTime, isNew: true}
+
+func (q *Queue) findProgram(deployment uint32, name string) *program {
+	if d := q.findDeploymentQueue(deployment); d != nil {
+		if p := d.programs[name]; p != nil {
+			return p
+		}
+	}
+	return &newProgram
+}
+
+func (p *program) getLoad(kind programpb.TaskKind, class Class) ProgramLoad {
+	if load := p.findLoad(kind, class); load != nil {
+		return *load
+	}
+	return ProgramLoad{}
+}
+
+// findLoad runs for every task. A key with kind and class would lose the map's fast path for strings.
+func (p *program) findLoad(kind programpb.TaskKind, class Class) *ProgramLoad {
+	for _, entry := range p.entries {
 		if entry.kind == kind && entry.class == class {
 			return &entry.load
 		}
@@ -65,15 +112,24 @@ func (d *deploymentQueue) findProgram(kind programpb.TaskKind, name string, clas
 	return nil
 }
 
-func (d *deploymentQueue) ensureProgram(kind programpb.TaskKind, name string, class Class) *ProgramLoad {
-	if load := d.findProgram(kind, name, class); load != nil {
+func (d *deploymentQueue) ensureProgram(kind programpb.TaskKind, name string) *program {
+	p := d.programs[name]
+	if p == nil {
+		p = &program{}
+		if kind == programpb.TaskKind_TASK_KIND_STEP || kind == programpb.TaskKind_TASK_KIND_REPLAY {
+			*p = newProgram
+		}
+		d.programs[strings.Clone(name)] = p
+	}
+	return p
+}
+
+func (p *program) ensureLoad(kind programpb.TaskKind, class Class) *ProgramLoad {
+	if load := p.findLoad(kind, class); load != nil {
 		return load
 	}
-	if d.programs == nil {
-		d.programs = map[string][]*programEntry{}
-	}
 	entry := &programEntry{kind: kind, class: class}
-	d.programs[strings.Clone(name)] = append(d.programs[name], entry)
+	p.entries = append(p.entries, entry)
 	return &entry.load
 }
 
@@ -85,8 +141,10 @@ func (q *Queue) recordIsolation(b *batch, index int) {
 	}
 	q.setSlow(task, true)
 	task.program.IsolatedCount++
+	task.program.isolatedBytes += task.end - task.start
+	q.recordTaskTime(task.code, b.lane, isolatedTaskTime)
 	if task.options.Class == ClassStep && task.program.IsolatedCount > MaxSlowTasks && b.withdraw != nil {
-		b.withdraw(index)
+		b.withdraw(index, true)
 	}
 }
 

@@ -1,4 +1,5 @@
-// Package taskqueue collects tasks for user code into batches, one series per deployment.
+// Package taskqueue collects tasks for user code into batches, one series per deployment and one per
+// expensive program.
 package taskqueue
 
 import (
@@ -10,15 +11,13 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/fifo"
-	"github.com/gendry-freight/reprise/internal/replica/pacer"
 )
 
 const (
 	maxBatchTasks    = 512
 	maxBatchBytes    = 2 << 20
 	maxReusableBytes = 1 << 20
-	// maxRunningBatches applies to each deployment.
+	// maxRunningBatches applies to each lane.
 	maxRunningBatches = 16
 	// maxPacedBatches is the number of running batches below which Config.Interval alone delays a partial batch.
 	maxPacedBatches = 4
@@ -80,13 +79,14 @@ type Queue struct {
 }
 
 type batch struct {
+	lane         *lane
 	encoded      []byte
 	tasks        []queuedTask
 	hasDelivered bool
 	generation   uint64
 	// startTime and withdraw belong to the last call of ExecuteTasks.
 	startTime     time.Duration
-	withdraw      func(index int)
+	withdraw      func(index int, onlyIfSlow bool)
 	finishedCount int
 }
 
@@ -97,6 +97,8 @@ type queuedTask struct {
 	start, end int
 	retryCount int
 	options    Options
+	// code is the entry of the task's name.
+	code *program
 	// program counts the task, as one of its slow tasks if isSlow is set.
 	program *ProgramLoad
 	isSlow  bool
@@ -107,20 +109,11 @@ type deploymentQueue struct {
 	// failure is the last error, unless a batch has succeeded since. The first one was at failingSince.
 	failure      error
 	failingSince time.Duration
-
 	// programs is keyed by the name of a task.
-	programs map[string][]*programEntry
-
-	open batch
-	// reusable holds the buffers of finished batches.
-	reusable []batch
-	sealed   fifo.Queue[*batch]
-	pacer    *pacer.Pacer
-	// runningCount includes batches that wait for a retry.
-	runningCount  int
-	taskCount     int
-	lastStartTime time.Duration
-	timerIsSet    bool
+	programs map[string]*program
+	// lanes begins with the lane that the cheap programs share.
+	lanes     []*lane
+	taskCount int
 }
 
 // New returns an empty queue.
@@ -134,8 +127,10 @@ func (q *Queue) EnableDropping() { q.dropsAfterMachineFault = true }
 func (q *Queue) DropTasks() {
 	q.generation++
 	for _, d := range q.queues {
-		if len(d.open.tasks) > 0 {
-			d.sealBatch()
+		for _, l := range d.lanes {
+			if len(l.open.tasks) > 0 {
+				l.sealBatch()
+			}
 		}
 	}
 }
@@ -148,29 +143,31 @@ func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programp
 func (q *Queue) addTask(deployment uint32, task *programpb.Task, queued queuedTask) {
 	d := q.findDeploymentQueue(deployment)
 	if d == nil {
-		d = &deploymentQueue{deployment: deployment, pacer: pacer.New(q.config.Loop, q.config.Interval, 8)}
+		d = &deploymentQueue{deployment: deployment, programs: map[string]*program{}, lanes: []*lane{q.newLane(maxRunningBatches)}}
 		isObsolete := func(d *deploymentQueue) bool { return d.taskCount == 0 && q.config.IsRemoved(d.deployment) }
 		q.queues = append(slices.DeleteFunc(q.queues, isObsolete), d)
 	}
-	if open := d.open.tasks; len(open) > 0 && (open[0].options.Class == ClassSlowStep) != (queued.options.Class == ClassSlowStep) {
-		d.sealBatch()
+	queued.code = d.ensureProgram(task.Kind, task.Name)
+	l, maxTaskCount := q.selectLane(d, queued.code)
+	if open := l.open.tasks; len(open) > 0 && (open[0].options.Class == ClassSlowStep) != (queued.options.Class == ClassSlowStep) {
+		l.sealBatch()
 	}
 	d.taskCount++
-	queued.program, queued.isSlow = d.ensureProgram(task.Kind, task.Name, queued.options.Class), false
+	queued.program, queued.isSlow = queued.code.ensureLoad(task.Kind, queued.options.Class), false
 	queued.program.TaskCount++
-	previousSize := len(d.open.encoded)
+	previousSize := len(l.open.encoded)
 	// Unlike wire.AppendField, these direct calls let the caller's task stay on its stack.
 	size := task.SizeVT()
-	encoded := protowire.AppendTag(d.open.encoded, batchTasksField, protowire.BytesType)
+	encoded := protowire.AppendTag(l.open.encoded, batchTasksField, protowire.BytesType)
 	encoded = protowire.AppendVarint(encoded, uint64(size))
-	d.open.encoded = slices.Grow(encoded, size)[:len(encoded)+size]
-	_, _ = task.MarshalToSizedBufferVT(d.open.encoded[len(encoded):])
-	queued.start, queued.end = len(encoded), len(d.open.encoded)
-	d.open.tasks, d.open.generation = append(d.open.tasks, queued), q.generation
+	l.open.encoded = slices.Grow(encoded, size)[:len(encoded)+size]
+	_, _ = task.MarshalToSizedBufferVT(l.open.encoded[len(encoded):])
+	queued.start, queued.end = len(encoded), len(l.open.encoded)
+	l.open.tasks, l.open.generation = append(l.open.tasks, queued), q.generation
 	q.taskCount++
-	q.byteCount += len(d.open.encoded) - previousSize
-	if len(d.open.tasks) == maxBatchTasks || len(d.open.encoded) >= maxBatchBytes {
-		d.sealBatch()
+	q.byteCount += len(l.open.encoded) - previousSize
+	if len(l.open.tasks) >= maxTaskCount || len(l.open.encoded) >= maxBatchBytes {
+		l.sealBatch()
 	}
 }
 
@@ -189,15 +186,6 @@ func (q *Queue) HasTasks(deployment uint32) bool {
 	return d != nil && d.taskCount > 0
 }
 
-// sealBatch continues with the buffers of a finished batch, which are still in the processor's cache.
-func (d *deploymentQueue) sealBatch() {
-	d.sealed.Push(new(d.open))
-	d.open = batch{}
-	if last := len(d.reusable) - 1; last >= 0 {
-		d.open, d.reusable = d.reusable[last], d.reusable[:last]
-	}
-}
-
 // Flush starts the batches that are due.
 func (q *Queue) Flush() {
 	if q.taskCount == 0 {
@@ -205,27 +193,17 @@ func (q *Queue) Flush() {
 	}
 	q.withdrawTasks()
 	for _, d := range q.queues {
-		if len(d.open.tasks) > 0 && d.sealed.Len() == 0 && q.isPartialBatchDue(d) {
-			d.sealBatch()
+		for _, l := range d.lanes {
+			if len(l.open.tasks) > 0 && l.sealed.Len() == 0 && q.isPartialBatchDue(l) {
+				l.sealBatch()
+			}
+			for l.sealed.Len() > 0 && l.runningCount < l.maxRunningCount {
+				l.runningCount++
+				l.lastStartTime = q.config.Loop.Now()
+				q.runBatch(d, l.sealed.Pop())
+			}
 		}
-		for d.sealed.Len() > 0 && d.runningCount < maxRunningBatches {
-			d.runningCount++
-			d.lastStartTime = q.config.Loop.Now()
-			q.runBatch(d, d.sealed.Pop())
-		}
 	}
-}
-
-func (q *Queue) isPartialBatchDue(d *deploymentQueue) bool {
-	if d.runningCount < maxPacedBatches {
-		return d.pacer.TryAcquire(len(d.open.tasks), false)
-	}
-	delay := d.lastStartTime + overlapDelay - q.config.Loop.Now()
-	if delay > 0 && !d.timerIsSet {
-		d.timerIsSet = true
-		q.config.Loop.After(delay, func() { d.timerIsSet = false })
-	}
-	return delay <= 0
 }
 
 func (q *Queue) runBatch(d *deploymentQueue, b *batch) {
@@ -274,12 +252,13 @@ func (q *Queue) failTasks(d *deploymentQueue, b *batch, code, message string) {
 }
 
 func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programpb.TaskResult) {
+	l := b.lane
 	d.failure = nil
 	// The tasks that remain after the first delivery run apart from the other batches.
 	isFirstDelivery := !b.hasDelivered
 	if isFirstDelivery {
 		b.hasDelivered = true
-		d.runningCount--
+		l.runningCount--
 		q.byteCount -= len(b.encoded)
 	}
 	for i, result := range results {
@@ -293,6 +272,10 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 		}
 		if task.isSlow {
 			task.program.IsolatedCount--
+			task.program.isolatedBytes -= task.end - task.start
+		}
+		if result.FailureCode == "" {
+			q.recordTaskTime(task.code, l, time.Duration(result.WorkerTime)*time.Microsecond)
 		}
 		q.setSlow(&task, false)
 		b.tasks[i] = queuedTask{}
@@ -308,8 +291,8 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 		}
 	}
 	isReusable := isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxReusableBytes
-	if isReusable && len(d.reusable) < maxRunningBatches {
-		d.reusable = append(d.reusable, batch{encoded: b.encoded[:0], tasks: b.tasks[:0]})
+	if isReusable && len(l.reusable) < maxRunningBatches {
+		l.reusable = append(l.reusable, batch{encoded: b.encoded[:0], tasks: b.tasks[:0]})
 	}
 }
 

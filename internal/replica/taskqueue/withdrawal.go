@@ -61,7 +61,7 @@ func (q *Queue) withdrawTasks() {
 		}
 		for i := range b.tasks {
 			if task := &b.tasks[i]; !task.isNeeded(age) {
-				b.withdraw(i)
+				b.withdraw(i, false)
 			}
 		}
 	}
@@ -71,7 +71,7 @@ func (q *Queue) withdrawTasks() {
 func (q *Queue) withdrawAllTasks() {
 	for _, b := range q.started {
 		for i := range b.tasks {
-			b.withdraw(i)
+			b.withdraw(i, false)
 		}
 	}
 	q.started = nil

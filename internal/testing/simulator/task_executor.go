@@ -15,7 +15,7 @@ const queuePollInterval = 100 * time.Millisecond
 // ExecuteTasks implements platform.TaskExecutor.
 func (e *executor) ExecuteTasks(
 	path string, encoded []byte, deliver func([]*programpb.TaskResult, error),
-) (withdraw func(index int)) {
+) (withdraw func(index int, onlyIfSlow bool)) {
 	var batch programpb.TaskBatch
 	if err := batch.UnmarshalVTUnsafe(bytes.Clone(encoded)); err != nil {
 		panic(err)
@@ -46,5 +46,5 @@ func (e *executor) ExecuteTasks(
 		deliver(results, err)
 	}
 	e.Execute(path, encoded, deliverPart)
-	return func(index int) { isWithdrawn[index] = true }
+	return func(index int, _ bool) { isWithdrawn[index] = true }
 }

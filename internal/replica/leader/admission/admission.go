@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
@@ -18,6 +20,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
 	"github.com/gendry-freight/reprise/internal/replica/leader/term"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -38,6 +41,7 @@ type stepPredictor interface {
 	ConfirmRun(*steps.Run)
 	DiscardRun(*steps.Run)
 	HasSlowBacklog(deployment uint32, program string) bool
+	GetExpectedWait(deployment uint32, program string) time.Duration
 }
 
 // Config holds the dependencies of a Controller.
@@ -54,6 +58,11 @@ type Config struct {
 	Steps     stepPredictor
 	Lookahead *steps.Lookahead
 
+	Scheduler *scheduler.Scheduler
+	// MaxBacklog is the length at which a queue refuses writes.
+	MaxBacklog int
+	// Refusals gets the present refusals, for other goroutines.
+	Refusals *atomic.Pointer[Refusals]
 	// GetTime returns the group's time, and PredictWakeBudget is as in steps.Config.
 	GetTime           func() int64
 	PredictWakeBudget func() int
@@ -72,13 +81,19 @@ type Controller struct {
 	lastRequest uint64
 	// lastPublication is the last sequence that was predicted for a publication.
 	lastPublication uint64
-	// WriteCount and byteCount cover the unfinished writes.
-	writeCount, byteCount int
-	// childStartCount covers the starts of programs from AdmitChildStarts until they finish.
-	childStartCount int
-	aborts          abortWaiters
-	// congestedCount is the number of their tasks that wait for a congested program. They refuse no other write.
-	congestedCount int
+	// WriteCount and byteCount cover the unfinished writes, and childByteCount the starts of programs among them.
+	writeCount, byteCount, childByteCount int
+	// activeCount covers the writes with isActive.
+	activeCount int
+	queues      map[queueKey]*writeQueue
+	// queueList has the values of queues.
+	queueList []*writeQueue
+	// refusalCounts covers the whole term.
+	refusalCounts [scheduler.ClassCount]uint64
+	// startChecks and scheduledStarts wait for the scheduler. loadingChildCount counts those that a query is copying.
+	startChecks, scheduledStarts childQueue
+	loadingChildCount            int
+	aborts                       abortWaiters
 	// transactionLookups and messageLookups wait for the next call of FlushLookups.
 	transactionLookups, messageLookups []*write
 	// batches has one element for each unapplied entry with writes, in the order of the log. lastBatch is the newest.
@@ -95,13 +110,16 @@ type proposedWrites struct {
 
 // New returns a Controller without writes.
 func New(config Config) *Controller {
-	return &Controller{Config: config, requests: map[uint64]*Request{}}
+	a := &Controller{Config: config, requests: map[uint64]*Request{}, queues: map[queueKey]*writeQueue{}}
+	for _, queue := range []*childQueue{&a.startChecks, &a.scheduledStarts} {
+		queue.flow = a.Scheduler.NewFlow(scheduler.ClassBacklog, func(limit int) int { return a.grantChildStarts(queue, limit) })
+	}
+	return a
 }
 
 // GetBacklog counts the unfinished writes.
 func (a *Controller) GetBacklog() Backlog {
-	writeCount := max(0, a.writeCount-a.congestedCount-min(a.aborts.count, maxExemptAbortWaiters))
-	return Backlog{WriteCount: writeCount, byteCount: a.byteCount, StartCount: a.starts.Len()}
+	return Backlog{WriteCount: a.writeCount - a.aborts.count, byteCount: a.byteCount, startCount: a.starts.Len()}
 }
 
 // Stage 1: ownership and load check.
@@ -124,25 +142,13 @@ func (a *Controller) AdmitRequest(r *Request, done func([]request.WriteResult)) 
 	a.lastRequest++
 	r.number, r.done = a.lastRequest, done
 	a.requests[r.number] = r
-	overload := a.MeasureLoad(a.GetBacklog())
+	refusals := a.updateRefusals()
 	for i := range r.writes {
 		w := &r.writes[i]
-		w.checkLoad(&overload)
+		w.refusal, w.overload = refusals.checkWrite(w.source), &refusals.limits
 		a.addWrite(w)
 	}
 	a.completeRequestPart(r)
-}
-
-// CheckStartLoad returns the error with which the load refuses a start now, or nil.
-func (a *Controller) CheckStartLoad() *request.Error { return a.MeasureLoad(a.GetBacklog()).start }
-
-func (w *write) checkLoad(overload *OverloadStatus) {
-	switch {
-	case w.start != nil:
-		w.refusal = overload.start
-	default:
-		w.refusal, w.overload = overload.resumption, overload
-	}
 }
 
 // addWrite counts w as unfinished until finishWrite.
@@ -153,11 +159,18 @@ func (a *Controller) addWrite(w *write) {
 		w.byteCount = len(w.cancelledID) + len(w.start.GetId()) + len(w.start.GetInput())
 	}
 	a.writeCount++
-	a.byteCount += w.byteCount
+	a.addBytes(w, w.byteCount)
 	if w.refusal != nil {
 		a.finishWrite(w)
 	} else {
 		a.admitWrite(w)
+	}
+}
+
+func (a *Controller) addBytes(w *write, byteCount int) {
+	a.byteCount += byteCount
+	if w.request == nil {
+		a.childByteCount += byteCount
 	}
 }
 
@@ -174,7 +187,7 @@ func (a *Controller) admitWrite(w *write) {
 	}
 }
 
-// admitMessage lets w wait for an earlier write with the same ID, or makes it the ID's owner and begins its checks.
+// admitMessage lets w wait for an earlier write with the same ID, or makes it the ID's owner and queues it.
 func (a *Controller) admitMessage(w *write) {
 	if earlier := a.messages.Get(w.idHash, w.digest); earlier != nil {
 		earlier.successors = append(earlier.successors, w)
@@ -187,6 +200,11 @@ func (a *Controller) admitMessage(w *write) {
 		a.handleDuplicateMessage(w, w.original)
 		return
 	}
+	a.queueWrite(w)
+}
+
+// beginMessage is called when w gets its slot.
+func (a *Controller) beginMessage(w *write) {
 	if w.source.Kind == request.Publication {
 		// A sequence that follows the time is above those of earlier leaders, and leaves gaps for the publications of
 		// programs.
@@ -305,11 +323,12 @@ func (a *Controller) HandleApplied(proposed *enginepb.Entry, applied *stateview.
 // finishWrite answers a write, and admits the writes with the same ID that waited for it.
 func (a *Controller) finishWrite(w *write) {
 	a.writeCount--
-	a.byteCount -= w.byteCount
+	a.addBytes(w, -w.byteCount)
 	if w.isFinished || a.writeCount < 0 || a.byteCount < 0 || (a.writeCount == 0 && a.byteCount != 0) {
 		panic(fmt.Sprintf("leader: finishing %v leaves %d writes with %d bytes", w, a.writeCount, a.byteCount))
 	}
 	w.isFinished = true
+	a.releaseSlot(w)
 	if w.ownsID && w.start != nil {
 		freeID(&a.starts, w.start.Id, w)
 	} else if w.ownsID {
@@ -357,6 +376,7 @@ func (a *Controller) completeRequestPart(r *Request) {
 	r.unfinishedCount--
 	if r.unfinishedCount == 0 {
 		delete(a.requests, r.number)
+		a.countRefusals(r)
 		r.done(r.results)
 	}
 }
@@ -381,6 +401,7 @@ func (a *Controller) admitSuccessors(w *write) {
 
 // FailRequests answers the unfinished requests at the end of the term.
 func (a *Controller) FailRequests() {
+	a.Refusals.Store(nil)
 	refused := request.NewError(request.NotLeader, "node %v no longer leads its group", a.Self)
 	unknown := request.NewError(request.OutcomeUnknown,
 		"group %d lost its leader before the write was committed; retry with the same ID", a.Self.Group)
@@ -400,11 +421,7 @@ func (a *Controller) FailRequests() {
 // pinPayload makes a message that a worker of protocol 1 validates decode by that protocol's rules. Its receiver may
 // migrate to a rebuild first, which must accept what was acknowledged.
 func (a *Controller) pinPayload(w *write) {
-	kind := programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE
-	if w.source.Kind == request.Publication {
-		kind = programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION
-	}
-	if a.State.GetDeployment(a.State.FindRoute(kind, w.source.Name)).ProtocolVersion == 1 {
+	if a.State.GetDeployment(a.State.FindRoute(w.queue.kind, w.source.Name)).ProtocolVersion == 1 {
 		w.message.Content.Payload = payload.PinToProtocol1(w.message.Content.Payload)
 	}
 }

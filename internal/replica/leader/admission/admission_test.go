@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader/leadertest"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
 	"github.com/gendry-freight/reprise/internal/replica/leader/term"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -52,6 +54,8 @@ type fakePredictor struct {
 	isConfirmed, isDiscarded bool
 }
 
+func (*fakePredictor) GetExpectedWait(uint32, string) time.Duration { return 0 }
+
 func (*fakePredictor) HasSlowBacklog(uint32, string) bool { return false }
 
 func (p *fakePredictor) PredictStep(*stateview.Transaction, bool) *steps.Run { return &p.run }
@@ -62,6 +66,7 @@ func (p *fakePredictor) DiscardRun(run *steps.Run)                           { p
 type admissionFixture struct {
 	admission *Controller
 	proposals *proposals.Queue
+	scheduler *scheduler.Scheduler
 	history   fakeHistory
 	executor  fakeExecutor
 	predictor fakePredictor
@@ -105,16 +110,19 @@ func submitWrites(state *engine.State, overload OverloadStatus, writes []request
 		Loop: loop, Executor: &f.executor, IsRemoved: func(uint32) bool { return false },
 		FindExecutable: func(uint32) (string, bool) { return "", true },
 	})
+	f.scheduler = scheduler.New(0, 100)
 	f.admission = New(Config{
+		Scheduler: f.scheduler, MaxBacklog: 100, Refusals: new(atomic.Pointer[Refusals]),
 		Term: term.New(loop), State: new(copier.GetSummary()), Link: newDirectLink(copier),
 		History: &f.history, Tasks: tasks,
 		Proposals: f.proposals, Steps: &f.predictor,
 		GetTime: func() int64 { return 0 }, PredictWakeBudget: func() int { return 0 },
 		MeasureLoad: func(Backlog) OverloadStatus { return overload },
 	})
-	batch := NewRequest(writes)
+	batch := NewRequest(writes, nil)
 	batch.writes[0].prediction, f.contentDigest = &f.predictor.run, batch.writes[0].contentDigest
 	f.admission.AdmitRequest(batch, func(results []request.WriteResult) { f.results = results })
+	f.scheduler.Dispatch(0, 0)
 	f.admission.FlushLookups()
 	tasks.Flush()
 	return f

@@ -23,6 +23,11 @@ func (a *Controller) admitCancellation(w *write) {
 		start.successors = append(start.successors, w)
 		return
 	}
+	a.queueWrite(w)
+}
+
+// beginCancellation is called when w gets its slot.
+func (a *Controller) beginCancellation(w *write) {
 	if open := a.Proposals.GetOpenEntry(); len(open.GetCancellations())+len(open.GetTerminations()) >= maxEntryCancellations {
 		a.Proposals.SealEntry()
 	}
@@ -113,8 +118,6 @@ func (a *Controller) newPendingError(w *write) *request.Error {
 const (
 	// maxCancellationDelay bounds the time for which an applied cancellation delays the answer to its batch.
 	maxCancellationDelay = 500 * time.Millisecond
-	// maxExemptAbortWaiters is the number of waiters that do not count as unfinished writes in the load check.
-	maxExemptAbortWaiters = 1 << 18
 	// A query for more than maxUnthrottledWaiters delays the next by queryIntervalPerWaiter for each. Otherwise the
 	// cost of a bulk cancellation would be quadratic.
 	maxUnthrottledWaiters  = 256
@@ -150,6 +153,7 @@ type abortWaiter struct {
 
 func (a *Controller) awaitAbortReport(w *write) {
 	a.aborts.count++
+	a.releaseSlot(w)
 	waiter := abortWaiter{cancellation: w, deadline: a.Loop.Now() + maxCancellationDelay}
 	if w.cancelStatus == engine.CancelAccepted && len(w.request.writes) == 1 && a.aborts.extendedCount < maxExtendedAbortWaiters {
 		waiter.deadline, waiter.isExtended = a.Loop.Now()+extendedAbortWait, true
@@ -158,8 +162,9 @@ func (a *Controller) awaitAbortReport(w *write) {
 	a.aborts.waiters = append(a.aborts.waiters, waiter)
 }
 
-// HandleTick answers the cancellations whose wait has timed out.
+// HandleTick publishes the refusals, and answers the cancellations whose wait has timed out.
 func (a *Controller) HandleTick() {
+	a.updateRefusals()
 	earliest := a.aborts.waiters[:min(len(a.aborts.waiters), a.aborts.extendedCount+1)]
 	if a.aborts.isQueryDue || slices.ContainsFunc(earliest, func(w abortWaiter) bool { return a.Loop.Now() >= w.deadline }) {
 		a.queryAborts()

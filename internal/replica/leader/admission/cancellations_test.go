@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
@@ -8,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader/leadertest"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -30,7 +32,10 @@ func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
 		queryCount++
 		query(copier)
 	}
-	a := New(Config{Loop: loop, Link: link})
+	a := New(Config{
+		Loop: loop, Link: link, Scheduler: scheduler.New(0, 1), Refusals: new(atomic.Pointer[Refusals]),
+		MeasureLoad: func(Backlog) OverloadStatus { return OverloadStatus{} },
+	})
 	for range 100 {
 		for range maxEntryCancellations {
 			a.writeCount++

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/leader/term"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
@@ -19,10 +22,43 @@ import (
 // childRetryInterval is the time after which a refused child start is admitted again.
 const childRetryInterval = time.Second
 
-// AdmitChildStarts admits the unchecked and the scheduled starts with the given sequences.
-func (a *Controller) AdmitChildStarts(checkSequences, scheduledSequences []uint64) {
-	sequenceCount := len(checkSequences) + len(scheduledSequences)
-	a.childStartCount += sequenceCount
+// childQueue holds the sequences of starts whose inputs are still in the state.
+type childQueue struct {
+	sequences fifo.Queue[uint64]
+	flow      *scheduler.Flow
+	// granted waits for loadChildStarts.
+	granted []uint64
+}
+
+func (q *childQueue) addSequences(sequences []uint64) {
+	for _, sequence := range sequences {
+		q.sequences.Push(sequence)
+		q.flow.AddItem()
+	}
+}
+
+// AddChildStarts queues the unchecked and the scheduled starts with the given sequences.
+func (a *Controller) AddChildStarts(checkSequences, scheduledSequences []uint64) {
+	a.startChecks.addSequences(checkSequences)
+	a.scheduledStarts.addSequences(scheduledSequences)
+}
+
+// grantChildStarts leaves half of maxUnfinishedBytes to clients, even if every input has the largest size.
+func (a *Controller) grantChildStarts(queue *childQueue, limit int) int {
+	count := max(0, min(limit, (maxUnfinishedBytes/2-a.childByteCount)/limits.MaxPayloadBytes-a.loadingChildCount))
+	for range count {
+		queue.granted = append(queue.granted, queue.sequences.Pop())
+	}
+	a.loadingChildCount += count
+	return count
+}
+
+func (a *Controller) loadChildStarts() {
+	checkSequences, scheduledSequences := a.startChecks.granted, a.scheduledStarts.granted
+	if len(checkSequences)+len(scheduledSequences) == 0 {
+		return
+	}
+	a.startChecks.granted, a.scheduledStarts.granted = nil, nil
 	term.QueryState(a.Link, func(copier *stateview.Copier) (writes []*write) {
 		state := copier.GetState()
 		for _, sequence := range scheduledSequences {
@@ -35,8 +71,8 @@ func (a *Controller) AdmitChildStarts(checkSequences, scheduledSequences []uint6
 		}
 		return writes
 	}, func(writes []*write) {
-		a.childStartCount -= sequenceCount - len(writes)
 		a.Outputs.RunIfConfirmed(func() {
+			a.loadingChildCount -= len(checkSequences) + len(scheduledSequences)
 			for _, w := range writes {
 				w.start.Step = &enginepb.Step{}
 				w.setIDHash()
@@ -135,21 +171,16 @@ func (a *Controller) queueStartCheck(w *write) {
 }
 
 func (a *Controller) finishStartCheck(w *write) {
-	a.childStartCount--
 	if !w.isProposed {
-		a.Term.ScheduleCallback(childRetryInterval, func() { a.AdmitChildStarts([]uint64{w.checkSequence}, nil) })
+		a.Term.ScheduleCallback(childRetryInterval, func() { a.AddChildStarts([]uint64{w.checkSequence}, nil) })
 	}
 }
 
 func (a *Controller) finishScheduledStart(w *write) {
-	a.childStartCount--
 	if w.refusal != nil {
-		a.Term.ScheduleCallback(childRetryInterval, func() { a.AdmitChildStarts(nil, []uint64{w.scheduledSequence}) })
+		a.Term.ScheduleCallback(childRetryInterval, func() { a.AddChildStarts(nil, []uint64{w.scheduledSequence}) })
 		return
 	}
 	entry := a.Proposals.ReserveEntry(0)
 	entry.ResolvedScheduledStarts = append(entry.ResolvedScheduledStarts, w.scheduledSequence)
 }
-
-// GetChildStartCount returns the number of admitted child starts that have not finished.
-func (a *Controller) GetChildStartCount() int { return a.childStartCount }

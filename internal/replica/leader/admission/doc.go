@@ -1,7 +1,7 @@
 // Package admission decides which writes enter the log, and answers them. admission.go follows a message through the stages:
 //
 //  1. Ownership and load check
-//  2. Deduplication against the writes in flight
+//  2. Deduplication against the writes in flight, and the wait for the scheduler; see queues.go
 //  3. Look-up in the state and the history; see lookups.go
 //  4. Validation by a worker
 //  5. Prediction of the receiver's next step

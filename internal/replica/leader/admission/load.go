@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
-	"github.com/gendry-freight/reprise/internal/replica/leader/migration"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
-	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
 	"github.com/gendry-freight/reprise/internal/replica/leader/streams"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
@@ -23,10 +21,7 @@ const (
 	outboxFactor = 8
 )
 
-const (
-	busyTransactionsGauge = "transactions waiting for a step or a verdict"
-	messageBufferGauge    = "bytes of buffered messages"
-)
+const messageBufferGauge = "bytes of buffered messages"
 
 // OverloadStatus holds the reason for refusing each kind of write at one moment. A nil error admits.
 type OverloadStatus struct {
@@ -69,7 +64,7 @@ func (o *OverloadStatus) checkMessage(usage messageUsage) *request.Error {
 }
 
 // Backlog counts the writes that admission has not finished.
-type Backlog struct{ WriteCount, byteCount, StartCount int }
+type Backlog struct{ WriteCount, byteCount, startCount int }
 
 // gauge is a quantity with a limit.
 type gauge struct {
@@ -85,15 +80,11 @@ type LoadConfig struct {
 	State      *stateview.Summary
 	Proposals  *proposals.Queue
 	Congestion *streams.CongestionControl
-	Steps      *steps.Runner
 	// GetUndecidedCount returns the number of transactions that wait for attestations.
 	GetUndecidedCount func() int
 	// GetStoreBacklog returns the number of bytes that the history and the data store have not written.
 	GetStoreBacklog func() int
-	// GetPacedCount returns the number of child starts and messages of other groups that wait for free capacity.
-	GetPacedCount func() int
-	GetFetchCount func() int
-	GetStartGauge func() (value, limit int)
+	GetFetchCount   func() int
 }
 
 // LoadMeter compares the backlogs of the leader with their limits.
@@ -106,9 +97,7 @@ func NewLoadMeter(config LoadConfig) *LoadMeter { return &LoadMeter{config} }
 func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 	usage, commitDelayMs := m.State.Usage, int(m.Proposals.GetCommitDelay().Milliseconds())
 	queues := []gauge{
-		{"unfinished writes", backlog.WriteCount, m.MaxBacklog},
 		{"bytes of unfinished writes", backlog.byteCount, maxUnfinishedBytes},
-		{busyTransactionsGauge, m.GetBusyTransactionCount(), m.MaxBacklog},
 		{"bytes of uncommitted entries", m.Proposals.GetQueuedBytes(), maxQueuedEntryBytes},
 		{"bytes of unwritten history and data", m.GetStoreBacklog(), maxStoreBacklog},
 		{"milliseconds since the oldest uncommitted entry", commitDelayMs, int(maxCommitDelay.Milliseconds())},
@@ -128,12 +117,10 @@ func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 	status.subscribedPublication = m.checkGauges(1,
 		gauge{messageBufferGauge, usage.MessageBytes, m.Memory.messageBytes * 3 / 2})
 	if status.start == nil {
-		aheadCount, aheadLimit := m.GetStartGauge()
 		status.start = m.checkGauges(1,
-			gauge{"queued child starts and messages of other groups", m.GetPacedCount(), m.MaxBacklog},
-			gauge{"open transactions", usage.OpenTransactionCount + backlog.StartCount, m.MaxOpenTransactions},
+			gauge{"open transactions", usage.OpenTransactionCount + backlog.startCount, m.MaxOpenTransactions},
 			gauge{"bytes of state in memory", usage.RecordBytes + m.GetFetchCount()*fetchJobBytes, m.Memory.stateBytes},
-			gauge{"transactions ahead of inherited fetches", aheadCount, aheadLimit})
+			gauge{"transactions waiting for a verdict", m.GetUndecidedCount(), m.MaxBacklog})
 	}
 	return status
 }
@@ -143,34 +130,15 @@ func (m *LoadMeter) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter
 	return m.checkGauges(1, buffer), m.checkGauges(resumptionFactor, buffer)
 }
 
-// GetFreeCapacity returns how many more transactions paced work may make busy. The limit lies between those of starts
-// and of messages. While the paced work alone refuses starts, a lower limit keeps the latency of other work low.
-func (m *LoadMeter) GetFreeCapacity() int {
-	limit := m.MaxBacklog * 3 / 2
-	if m.GetPacedCount() >= m.MaxBacklog {
-		limit = 1 + m.MaxBacklog/4
-	}
-	return limit - m.GetBusyTransactionCount()
-}
-
-// CheckMigrationLoad makes a migration yield to other work before starts are refused. requestCount is the number of
-// migration requests in progress.
-func (m *LoadMeter) CheckMigrationLoad(requestCount int) *request.Error {
-	return m.checkGauges(1,
-		gauge{"migration requests", requestCount, migration.MaxConcurrentChunks},
-		gauge{busyTransactionsGauge, m.GetBusyTransactionCount(), max(1, m.MaxBacklog/2)})
-}
-
-// GetBusyTransactionCount counts the transactions that wait for this group rather than for an endpoint.
-func (m *LoadMeter) GetBusyTransactionCount() int {
-	return m.Steps.GetBacklog() + m.GetUndecidedCount()
-}
-
 // checkGauges returns an error for the first of gauges that has reached factor times its limit.
 func (m *LoadMeter) checkGauges(factor int, gauges ...gauge) *request.Error {
 	for _, g := range gauges {
 		if g.value >= g.limit*factor {
-			return request.NewError(request.Overloaded,
+			scope := request.ScopeClass
+			if g.name == messageBufferGauge {
+				scope = request.ScopeWrite
+			}
+			return request.NewOverloadError(scope, 0,
 				"group %d is overloaded: it has %d %s, and the limit is %d", m.Group, g.value, g.name, g.limit*factor)
 		}
 	}

@@ -49,6 +49,7 @@ type idUsage struct {
 
 // FlushLookups looks up the IDs of the writes that were admitted since the last call, in one query.
 func (a *Controller) FlushLookups() {
+	a.loadChildStarts()
 	if len(a.transactionLookups)+len(a.messageLookups) == 0 {
 		return
 	}
@@ -127,6 +128,7 @@ func (a *Controller) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) 
 	batch.usages = answer.usages
 	receivers := answer.receivers
 	for i, w := range batch.messages {
+		w.queue.lookupCount--
 		if w.overload.needsMessageUsage() {
 			w.refusal = w.overload.checkMessage(answer.messageUsages[i])
 		}

@@ -15,10 +15,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader/leadertest"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
-	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
 	"github.com/gendry-freight/reprise/internal/replica/leader/streams"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
-	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 // measureMemoryLoad returns the load of an idle leader with the given memory usage.
@@ -28,9 +26,8 @@ func measureMemoryLoad(limits MemoryLimits, usage engine.Usage, fetchCount int) 
 	return NewLoadMeter(LoadConfig{
 		MaxBacklog: 100, MaxOpenTransactions: 100, Memory: limits, State: state,
 		Proposals: proposals.NewQueue(loop, time.Millisecond), Congestion: streams.NewCongestionControl(state, nil, 0, 1),
-		Steps:             steps.New(steps.Config{Tasks: taskqueue.New(taskqueue.Config{Loop: loop})}),
-		GetUndecidedCount: getZero, GetStoreBacklog: getZero, GetPacedCount: getZero,
-		GetFetchCount: func() int { return fetchCount }, GetStartGauge: func() (int, int) { return 0, 1 },
+		GetUndecidedCount: getZero, GetStoreBacklog: getZero,
+		GetFetchCount: func() int { return fetchCount },
 	}).MeasureLoad(Backlog{})
 }
 

@@ -22,7 +22,6 @@ const (
 	maxPrecedingStepBytes = 4 << 10
 )
 
-// admitStart runs the look-up and the first step concurrently. The step validates the input.
 func (a *Controller) admitStart(w *write) {
 	start := w.start
 	if w.isAudited && w.request != nil {
@@ -43,6 +42,12 @@ func (a *Controller) admitStart(w *write) {
 		a.handleDuplicateStart(w, w.original)
 		return
 	}
+	a.queueWrite(w)
+}
+
+// beginStart is called when w gets its slot. It runs the look-up and the first step concurrently. The step validates the input.
+func (a *Controller) beginStart(w *write) {
+	start := w.start
 	a.transactionLookups = append(a.transactionLookups, w)
 	w.hasReservation = engine.HasReservation(start)
 	if !w.hasReservation {

@@ -22,8 +22,10 @@ type messageDigest = [16]byte
 
 // Request is a client's batch of writes. It is used once.
 type Request struct {
-	number  uint64
-	writes  []write
+	number uint64
+	writes []write
+	// sources and results are parallel. writes omits those that NewRequest has refused.
+	sources []request.Write
 	results []request.WriteResult
 	// unfinishedCount counts the unfinished writes, plus one while they are being admitted.
 	unfinishedCount int
@@ -61,6 +63,9 @@ type write struct {
 	// overload is the load at admission. The look-up decides whether it refuses the message.
 	overload *OverloadStatus
 
+	// queue is where the write waits for its slot, which it occupies while isActive is set.
+	queue    *writeQueue
+	isActive bool
 	// checkCount is the number of look-ups and tasks that the write still waits for.
 	checkCount int
 	// needsAudit is set while a conflict would rest on a copy of the original that no peer has confirmed, unless
@@ -94,20 +99,30 @@ type originalWrite struct {
 }
 
 // NewRequest prepares validated writes for Submit. It may run on any goroutine, which keeps the encoding and the
-// hashing off the loop. The caller must not modify writes afterwards.
-func NewRequest(writes []request.Write) *Request {
-	count, startCount := len(writes), 0
+// hashing off the loop. The caller must not modify writes afterwards. The writes that refusals names cost no further
+// work. refusals may be nil.
+func NewRequest(writes []request.Write, refusals *Refusals) *Request {
+	count, startCount, results := 0, 0, make([]request.WriteResult, len(writes))
 	for i := range writes {
+		results[i].Error = refusals.checkWrite(&writes[i])
+		if results[i].Error != nil {
+			continue
+		}
+		count++
 		if writes[i].Kind == request.Start {
 			startCount++
 		}
 	}
-	r := &Request{writes: make([]write, count), results: make([]request.WriteResult, count), unfinishedCount: count + 1}
+	r := &Request{writes: make([]write, 0, count), sources: writes, results: results, unfinishedCount: count + 1}
 	starts, steps := make([]enginepb.Start, startCount), make([]enginepb.Step, startCount)
 	messages := make([]enginepb.Message, count-startCount)
 	contents := make([]enginepb.MessageContent, count-startCount)
 	for i := range writes {
-		w, source := &r.writes[i], &writes[i]
+		if results[i].Error != nil {
+			continue
+		}
+		r.writes = r.writes[:len(r.writes)+1]
+		w, source := &r.writes[len(r.writes)-1], &writes[i]
 		w.request, w.source, w.result = r, source, &r.results[i]
 		switch source.Kind {
 		case request.Start:
@@ -185,19 +200,12 @@ func (a *Controller) runTask(w *write, deployment uint32, task *programpb.Task, 
 	if w.start != nil {
 		routeKind = programpb.TaskKind_TASK_KIND_STEP
 	}
-	route, isCongested := a.State.FindRoute(routeKind, name), false
+	route := a.State.FindRoute(routeKind, name)
 	options := taskqueue.Options{IsNeeded: func(age time.Duration) bool {
-		if !isCongested && a.Tasks.GetProgramLoad(deployment, kind, name, taskqueue.ClassDefault).IsCongested() {
-			isCongested = true
-			a.congestedCount++
-		}
 		isPaused := w.start != nil && w.request != nil && a.State.GetDeployment(deployment).IsPaused
 		return age < writeTaskTimeout && !w.isDuplicate && !isPaused && a.State.FindRoute(routeKind, name) == route
 	}}
 	a.Tasks.AddWithOptions(deployment, task, options, func(result *programpb.TaskResult) {
-		if isCongested {
-			a.congestedCount--
-		}
 		if result.FailureCode == taskqueue.CodeWithdrawn {
 			a.refuseSlowWrite(w, name)
 		} else {
@@ -207,7 +215,7 @@ func (a *Controller) runTask(w *write, deployment uint32, task *programpb.Task, 
 }
 
 func (a *Controller) refuseSlowWrite(w *write, name string) {
-	w.refusal = cmp.Or(w.refusal, request.NewError(request.Overloaded,
+	w.refusal = cmp.Or(w.refusal, request.NewOverloadError(request.ScopeProgram, taskqueue.WithdrawalInterval,
 		"group %d is overloaded: the code of %q is slow, and its tasks wait for workers", a.Self.Group, name))
 	a.completeCheck(w)
 }

@@ -50,7 +50,7 @@ func TestJobEntersBacklogOnlyAfterRetryAfter(t *testing.T) {
 	f, job, loop := newSchedulerWithJob()
 	f.ensureRetry(job).earliestTime = time.Minute
 	f.postponeJob(job)
-	for !f.HasBacklog() && loop.Time < time.Hour {
+	for f.CountBacklog() == 0 && loop.Time < time.Hour {
 		loop.fireTimer()
 	}
 	if loop.Time < time.Minute || loop.Time > time.Minute+maxRetryDelay {
@@ -64,7 +64,7 @@ func TestEndedJobDoesNotWaitForRetryAfter(t *testing.T) {
 	f.postponeJob(job)
 	job.isOperationEnded = true
 	loop.fireTimer()
-	if !f.HasBacklog() {
+	if f.CountBacklog() == 0 {
 		t.Errorf("the ended job is not in the backlog after %v", loop.Time)
 	}
 }

@@ -44,8 +44,6 @@ type Config struct {
 	State     *stateview.Summary
 	Outputs   *attestation.OutputGate
 	Proposals *proposals.Queue
-	// GetBacklogBudget returns how many jobs of an endpoint's backlog may start before the next entry or tick.
-	GetBacklogBudget func() int
 	// PredictStep executes the step on a record whose choices are all applied or queued for the log.
 	PredictStep func(*stateview.Transaction)
 }
@@ -55,6 +53,10 @@ type Scheduler struct {
 	Config
 	gate      *attestation.FetchGate[*Job]
 	endpoints []*endpointQueue
+	// backlogCredit is how many more jobs of the backlogs may start. It is zero except during StartBacklog.
+	backlogCredit int
+	// nextEndpoint indexes the endpoint whose backlog has the next turn.
+	nextEndpoint int
 	// claims is in the order of the log.
 	claims     fifo.Queue[*Job]
 	newClaims  allocator.Values[enginepb.FetchClaim]
@@ -92,13 +94,11 @@ type endpointQueue struct {
 	// blockingCount counts the jobs that have left the backlog until the update of blockJobs is applied.
 	blockingCount int
 	// fresh holds the requests since the last flush. backlog holds retries, and requests that found no free slot.
-	// The two take turns, and the backlog is paced like a mass wake-up, so that it does not delay new requests
+	// The two take turns, and the backlog waits for StartBacklog, so that it does not delay new requests
 	// when an endpoint recovers.
 	fresh         fifo.Queue[*Job]
 	backlog       jobBacklog
 	backlogIsNext bool
-	// backlogCredit is how many more jobs of the backlog may start before the next entry or tick.
-	backlogCredit int
 	// claimed holds the jobs whose claim is granted and that wait for a slot, after MaxConcurrency was lowered.
 	claimed            fifo.Queue[*Job]
 	proposedClaimCount int
@@ -310,7 +310,6 @@ func (f *Scheduler) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 	f.appliedIndex = applied.Index
 	// Apply has checked the entry's claims against the entry's configuration.
 	f.updateConfiguration()
-	f.RenewCredit()
 	f.gate.BeginEntry(applied.Index)
 	var previous *Job
 	for i := range applied.NewFetches {
@@ -343,16 +342,25 @@ func (f *Scheduler) HandleTick(now time.Duration) {
 	f.removeEndedJobs()
 }
 
-// RenewCredit is called for each applied entry, and for each tick without entries.
-func (f *Scheduler) RenewCredit() {
-	for _, queue := range f.endpoints {
-		queue.backlogCredit = f.GetBacklogBudget()
+// StartBacklog starts up to limit jobs of the backlogs, and returns their number. The endpoints take turns.
+func (f *Scheduler) StartBacklog(limit int) (startedCount int) {
+	f.backlogCredit = limit
+	for i := 0; i < len(f.endpoints) && f.backlogCredit > 0; i++ {
+		f.nextEndpoint = (f.nextEndpoint + 1) % len(f.endpoints)
+		if queue := f.endpoints[f.nextEndpoint]; queue.backlog.Len() > 0 && f.Lease.IsValid() {
+			f.startJobs(queue)
+		}
 	}
+	startedCount, f.backlogCredit = limit-f.backlogCredit, 0
+	return startedCount
 }
 
-// HasBacklog reports whether a retry, or a job that has found no free slot, waits.
-func (f *Scheduler) HasBacklog() bool {
-	return slices.ContainsFunc(f.endpoints, func(queue *endpointQueue) bool { return queue.backlog.Len() > 0 })
+// CountBacklog returns the number of jobs that wait for StartBacklog.
+func (f *Scheduler) CountBacklog() (jobCount int) {
+	for _, queue := range f.endpoints {
+		jobCount += queue.backlog.Len()
+	}
+	return jobCount
 }
 
 // StartQueuedFetches must be called after each batch of events.
@@ -383,8 +391,8 @@ func (f *Scheduler) startJobs(queue *endpointQueue) {
 		startedCount := queue.getStartedCount()
 		queue.backlogIsNext = !queue.backlogIsNext
 		switch {
-		case queue.backlog.Len() > 0 && queue.backlogCredit > 0 && (queue.backlogIsNext || queue.fresh.Len() == 0):
-			queue.backlogCredit--
+		case queue.backlog.Len() > 0 && f.backlogCredit > 0 && (queue.backlogIsNext || queue.fresh.Len() == 0):
+			f.backlogCredit--
 			f.startFetch(queue.backlog.Pop(), &endpoint)
 		case queue.fresh.Len() > 0:
 			f.startFetch(queue.fresh.Pop(), &endpoint)

@@ -10,7 +10,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
-	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -19,10 +18,6 @@ const (
 	idleEntryInterval = time.Second
 	auditInterval     = 100 * time.Millisecond
 	fullAuditInterval = 5 * time.Second
-	// Each deferred answer adds a large value to a record. With maxBusyCountForAnswers busy transactions, only one entry
-	// per minAnswerInterval delivers any.
-	maxBusyCountForAnswers = 512
-	minAnswerInterval      = 250 * time.Millisecond
 )
 
 // ProposerConfig holds the dependencies of a Proposer.
@@ -34,15 +29,12 @@ type ProposerConfig struct {
 	Clock         *groupclock.Clock
 	State         *stateview.Summary
 	Proposals     *Queue
-	Background    *scheduler.BackgroundBudget
+	Allowances    *Allowances
 	Configuration *ConfigurationWriter
 	Backups       *BackupManager
 
-	GetBusyTransactionCount func() int
-	HasFetchBacklog         func() bool
-	SelectFetchAttester     func() uint32
-	HasRecoveringPeer       func() bool
-	AppendAcknowledgments   func([]*enginepb.Acknowledgment) []*enginepb.Acknowledgment
+	SelectFetchAttester   func() uint32
+	AppendAcknowledgments func([]*enginepb.Acknowledgment) []*enginepb.Acknowledgment
 }
 
 // Proposer takes entries from the Queue, fills in the fields that are not commands, and appends them to the
@@ -50,8 +42,6 @@ type ProposerConfig struct {
 type Proposer struct {
 	ProposerConfig
 	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
-	// lastAnswerTime is when the last entry without PausesAnswers was proposed.
-	lastAnswerTime time.Duration
 	// encoded is reused for each entry.
 	encoded []byte
 }
@@ -70,20 +60,20 @@ func NewProposer(config ProposerConfig) *Proposer {
 // RequestFullAudit makes the next audit cover the records of the open transactions.
 func (p *Proposer) RequestFullAudit() { p.lastFullAuditTime = p.Loop.Now() - fullAuditInterval }
 
-// GetIdleTime returns the time from the last proposal to now.
-func (p *Proposer) GetIdleTime(now time.Duration) time.Duration { return now - p.lastProposeTime }
+// getIdleTime returns the time from the last proposal to now.
+func (p *Proposer) getIdleTime(now time.Duration) time.Duration { return now - p.lastProposeTime }
 
 // HandleTick requests an entry on an idle group.
 func (p *Proposer) HandleTick(now time.Duration) {
-	if !p.Proposals.hasUnappliedEntries() && p.GetIdleTime(now) >= idleEntryInterval {
+	if !p.Proposals.hasUnappliedEntries() && p.getIdleTime(now) >= idleEntryInterval {
 		p.Proposals.requestEntry()
 	}
-	p.requestBackgroundEntry()
+	p.requestTimerEntry()
 }
 
-// requestBackgroundEntry makes sure that due timers and wake-ups get an entry even without commands.
-func (p *Proposer) requestBackgroundEntry() {
-	if p.Proposals.IsEmpty() && (p.State.HasWakeUps || p.hasDueTimer()) {
+// requestTimerEntry makes sure that due timers get an entry even without commands.
+func (p *Proposer) requestTimerEntry() {
+	if p.Proposals.IsEmpty() && p.hasDueTimer() {
 		p.Proposals.requestEntry()
 	}
 }
@@ -96,12 +86,15 @@ func (p *Proposer) hasDueTimer() bool {
 // getElapsedTime returns Entry.ElapsedTime for an entry that is proposed at now. The intervals of successive leaders
 // do not overlap, because a Leader is created after it has applied its predecessors' entries.
 func (p *Proposer) getElapsedTime(now time.Duration) int64 {
-	return groupclock.GetMinimumElapsedTime(p.GetIdleTime(now))
+	return groupclock.GetMinimumElapsedTime(p.getIdleTime(now))
 }
 
 // ProposeEntries appends the entries that are due to the log. A confirmation gets an entry of its own only if no command
 // waits for one.
 func (p *Proposer) ProposeEntries() {
+	if p.Allowances.hasGrants() && p.Proposals.hasIdlePipeline() {
+		p.Proposals.requestEntry()
+	}
 	p.Proposals.FlushEntries(p.tryProposeEntry)
 	if p.Outputs.GetUnloggedConfirmation().Index != 0 && p.Proposals.tryAcquireEmptyEntry() {
 		_ = p.appendToLog(nil) // The next call tries again.
@@ -127,10 +120,7 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	entry.FormatVersion, entry.SchemaFingerprint = formatversion.Latest, formatversion.GetFingerprint()
 	entry.Time = p.Clock.GetTime()
 	entry.LatestTime, entry.ElapsedTime = p.Clock.GetLatestTime(entry.Time), p.getElapsedTime(now)
-	entry.TimerBudget = uint32(p.Background.GetTimerBudget(commandCount))
-	wakeBudget := p.Background.TakeWakeBudget(p.GetBusyTransactionCount(), p.HasRecoveringPeer())
-	entry.WakeBudget = max(entry.WakeBudget, uint32(wakeBudget))
-	entry.PausesAnswers = p.GetBusyTransactionCount() >= maxBusyCountForAnswers && now-p.lastAnswerTime < minAnswerInterval
+	p.Allowances.fillEntry(entry, commandCount)
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.Backups.addCut(entry) // A cut overrides Audit and FullAudit.
@@ -148,9 +138,7 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 		return false
 	}
 	p.Configuration.handleProposed()
-	if !entry.PausesAnswers {
-		p.lastAnswerTime = now
-	}
+	p.Allowances.handleProposed()
 	if entry.Audit {
 		p.lastAuditTime = now
 	}
@@ -163,10 +151,8 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 
 // HandleApplied returns the proposed entry that has been applied.
 func (p *Proposer) HandleApplied(applied *stateview.AppliedEntry) (proposed *enginepb.Entry) {
-	hasBacklog := p.State.HasDueTimer(p.State.Time, 0) || p.HasFetchBacklog()
-	// The commit delay is that of the applied entry only while the queue still has it.
-	p.Background.AdaptToDelay(p.Loop.Now(), p.Proposals.GetCommitDelay(), p.State.HasWakeUps, hasBacklog)
+	p.Allowances.handleApplied()
 	proposed = p.Proposals.handleApplied(applied.RandomSeed)
-	p.requestBackgroundEntry()
+	p.requestTimerEntry()
 	return proposed
 }

@@ -142,6 +142,11 @@ func (q *Queue) FailProposals() {
 // IsEmpty reports whether every entry is applied.
 func (q *Queue) IsEmpty() bool { return q.open == nil && q.sealed.Len()+q.unapplied.Len() == 0 }
 
+// hasIdlePipeline reports whether no entry waits for its proposal, and another one would not overlap.
+func (q *Queue) hasIdlePipeline() bool {
+	return q.open == nil && q.sealed.Len() == 0 && q.unapplied.Len() < pipelineDepth
+}
+
 func (q *Queue) hasUnappliedEntries() bool { return q.unapplied.Len() > 0 }
 
 // GetQueuedBytes returns the size of the entries that are not yet applied.

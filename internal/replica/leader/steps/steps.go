@@ -18,18 +18,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
-// Beyond these limits a runnable transaction waits as a number, without a copy of its record. maxQueuedTasks
-// applies to each program.
-const (
-	maxQueuedTasks     = 8192
-	maxQueuedTaskBytes = 32 << 20
-)
-
 const (
 	// blockedChecksPerTick is the number of blocked transactions that one tick checks.
 	blockedChecksPerTick = 256
-	// maxLoadedTransactions is the number of deferred transactions that one query copies.
-	maxLoadedTransactions = 1024
+	// The steps of up to maxPredictedWakeUps waiters of a new wake-up are executed ahead. Each adds one to the wake budget
+	// of its entry, and wakeBudgetOverhead pays for the turns themselves.
+	maxPredictedWakeUps = 512
+	wakeBudgetOverhead  = 32
 )
 
 // Config holds the dependencies of a Runner.
@@ -41,8 +36,7 @@ type Config struct {
 	Congestion *streams.CongestionControl
 	Lookahead  *Lookahead
 	MaxBacklog int
-	// PredictWakeBudget returns engine.Prediction.WakeBudget for one query.
-	PredictWakeBudget func() int
+	Scheduler  *scheduler.Scheduler
 }
 
 // Runner holds the runnable transactions of a term.
@@ -50,11 +44,13 @@ type Runner struct {
 	Config
 	// runs holds, by transaction, the latest step that is executing or proposed.
 	runs flatmap.Map[uint64, Run]
-	// deferred holds the transactions that may be runnable, and loadingCount counts those that a query is copying.
-	deferred     fifo.Queue[uint64]
-	loadingCount int
-	// programQueues holds the transactions whose program had no capacity. No queue is empty.
-	programQueues programQueueList
+	// directCount counts the runs with isDirect.
+	directCount int
+	queues      map[queueKey]*stepQueue
+	// waitingCount is the length of all queues. loadingCount counts the granted transactions that are not yet copied.
+	waitingCount, loadingCount int
+	// grants waits for the next call of FlushQueries.
+	grants []grant
 	// slowQueues holds the transactions whose slow step was withdrawn. slowNumbers omits those that were scheduled since.
 	slowQueues         programQueueList
 	slowNumbers        map[uint64]bool
@@ -87,6 +83,8 @@ type Run struct {
 	isConfirmed bool
 	// isLatest is set while Runner.runs has the run.
 	isLatest bool
+	// isDirect is set while a run that has not waited for the scheduler counts in Runner.directCount.
+	isDirect bool
 	// isOutdated is set if the record has changed, or the transaction has ended, during the execution.
 	isOutdated bool
 	// isSlow is set once the task is older than taskqueue.WithdrawalInterval.
@@ -105,7 +103,7 @@ type Run struct {
 
 // New returns a Runner without runs.
 func New(config Config) *Runner {
-	return &Runner{Config: config, blockedSteps: map[uint64]blockedStep{}, slowNumbers: map[uint64]bool{}}
+	return &Runner{Config: config, queues: map[queueKey]*stepQueue{}, blockedSteps: map[uint64]blockedStep{}, slowNumbers: map[uint64]bool{}}
 }
 
 func (s *Runner) findRun(transaction uint64) *Run {
@@ -114,40 +112,35 @@ func (s *Runner) findRun(transaction uint64) *Run {
 
 func (s *Runner) removeRun(run *Run) {
 	s.runs.Delete(flatmap.HashNumber(run.transaction), run.transaction)
-	run.isLatest = false
+	s.retireRun(run)
 }
 
-// scheduleStep makes sure that a step runs on the record of t, which is runnable in the present state.
-func (s *Runner) scheduleStep(t *stateview.Transaction, class taskqueue.Class) {
+func (s *Runner) retireRun(run *Run) {
+	if run.isDirect {
+		s.directCount--
+	}
+	run.isLatest, run.isDirect = false, false
+}
+
+// reconcileRun compares t, which is runnable in the present state, with its run, and reports whether it needs another.
+func (s *Runner) reconcileRun(t *stateview.Transaction) (needsRun bool) {
 	delete(s.slowNumbers, t.Number)
 	if s.isBlocked(t) || s.State.GetDeployment(t.Deployment).IsPaused || s.State.IsQuiesced {
-		return
+		return false
 	}
 	if run := s.findRun(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment && !t.IsPartial {
 		if hash := t.HashRecord(); hash == run.recordHash || hash == run.predecessorHash {
 			run.isOutdated = false
-			return
+			return false
 		}
 		if !run.hasEnded {
 			// Each answer to one of many branches would otherwise queue another execution.
 			run.isOutdated = true
-			return
+			return false
 		}
 	}
-	switch {
-	case class == taskqueue.ClassStep && s.getFreeTaskCount(t.Deployment, t.Program) <= 0:
-		s.programQueues.pushNumber(t.Deployment, t.Program, t.Number)
-	case s.hasFreeBytes() && !t.IsPartial:
-		s.executeStep(t, class, true).source = t
-	case class == taskqueue.ClassSlowStep:
-		s.pushSlowNumber(t.Deployment, t.Program, t.Number)
-	default:
-		s.DeferStep(t.Number)
-	}
+	return true
 }
-
-// DeferStep has scheduleStep called for the transaction with the given number, if that is runnable by then.
-func (s *Runner) DeferStep(number uint64) { s.deferred.Push(number) }
 
 // PredictStep runs a step on t, which has a predicted record, and returns nil if it does not.
 // An unconfirmed run must be passed to ConfirmRun or DiscardRun.
@@ -165,8 +158,8 @@ func (s *Runner) PredictAnswers(chunk *enginepb.Chunk) {
 
 // FlushQueries asks the state for the records of the deferred and the predicted steps.
 func (s *Runner) FlushQueries() {
-	if s.deferred.Len()+len(s.programQueues) > 0 && s.loadingCount == 0 && s.hasFreeBytes() {
-		s.loadDeferred()
+	if len(s.grants) > 0 {
+		s.loadGranted()
 	}
 	if len(s.slowQueues) > 0 && !s.isLoadingSlowSteps && s.hasFreeBytes() {
 		s.loadSlowSteps()
@@ -187,25 +180,12 @@ func popNumbers(queue *fifo.Queue[uint64], maxCount int) []uint64 {
 	return numbers
 }
 
-func (s *Runner) loadDeferred() {
-	numbers := append(s.popWaitingNumbers(), popNumbers(&s.deferred, maxLoadedTransactions)...)
-	if len(numbers) == 0 {
-		return
+// PredictWakeBudget returns engine.Prediction.WakeBudget for one query. An unfinished wake-up would use a share of it.
+func (s *Runner) PredictWakeBudget() int {
+	if s.State.HasWakeUps {
+		return 0
 	}
-	s.loadingCount = len(numbers)
-	term.QueryState(s.Link, func(copier *stateview.Copier) []stateview.Transaction {
-		return copier.CopyRunnable(numbers)
-	}, func(runnable []stateview.Transaction) {
-		s.loadingCount = 0
-		s.ScheduleSteps(runnable)
-	})
-}
-
-// ScheduleSteps makes sure that a step runs on each of runnable.
-func (s *Runner) ScheduleSteps(runnable []stateview.Transaction) {
-	for i := range runnable {
-		s.scheduleStep(&runnable[i], taskqueue.ClassStep)
-	}
+	return max(0, min(maxPredictedWakeUps, s.Scheduler.GetWindow()/2-s.runs.Len()))
 }
 
 func (s *Runner) queryAnswers() {
@@ -214,9 +194,9 @@ func (s *Runner) queryAnswers() {
 	term.QueryState(s.Link, func(copier *stateview.Copier) []stateview.Transaction {
 		return copier.PredictAnswers(contents, wakeBudget)
 	}, func(resumed []stateview.Transaction) {
-		for i := range resumed {
+		for i := 0; i < len(resumed) && s.getFreeDirectCount() > 0; i++ {
 			if run := s.PredictStep(&resumed[i], true); run != nil {
-				run.source = &resumed[i]
+				s.markDirect(run, &resumed[i])
 			}
 		}
 	})
@@ -246,7 +226,7 @@ func (s *Runner) executeStep(t *stateview.Transaction, class taskqueue.Class, is
 	run.step.InputHash = t.HashInput()
 	run.isLatest, run.needsWakeBudget = true, t.NeedsWakeBudget
 	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
-		replaced.isLatest = false
+		s.retireRun(replaced)
 	}
 	options := taskqueue.Options{Class: class, IsNeeded: func(time.Duration) bool { return s.checkSlowRun(run) }}
 	s.Tasks.AddWithOptions(t.Deployment, task, options, func(result *programpb.TaskResult) {
@@ -299,7 +279,7 @@ func (s *Runner) DiscardRun(run *Run) {
 func (s *Runner) abandonRun(run *Run) {
 	if run.isLatest {
 		s.removeRun(run)
-		s.DeferStep(run.transaction)
+		s.queueStep(queueKey{class: scheduler.ClassStep}, run.transaction)
 	}
 }
 
@@ -320,8 +300,7 @@ func (s *Runner) proposeIfReady(run *Run) {
 	entry := s.Proposals.ReserveEntry(len(run.step.Progress))
 	entry.Steps = append(entry.Steps, &run.step)
 	if run.needsWakeBudget {
-		// The minimum pays for the turns themselves.
-		entry.WakeBudget = max(entry.WakeBudget, scheduler.MinWakeItems) + 1
+		entry.WakeBudget = max(entry.WakeBudget, wakeBudgetOverhead) + 1
 	}
 	if run.source != nil {
 		s.predictSuccessor(run)

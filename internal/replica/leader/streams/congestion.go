@@ -1,6 +1,8 @@
 package streams
 
 import (
+	"time"
+
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -18,6 +20,8 @@ type CongestionControl struct {
 	group, maxOutboxBytes int
 	// largestGroup has the largest outbox.
 	largestGroup int
+	// startRefusals is nil, or has for each group the refusal that its queue delay causes.
+	startRefusals []*request.Error
 }
 
 // NewCongestionControl measures the outboxes of group.
@@ -52,7 +56,7 @@ func (c *CongestionControl) CheckOutbox(group, factor int) *request.Error {
 	if c.getOutboxBytes(group)/factor < c.maxOutboxBytes {
 		return nil
 	}
-	return request.NewError(request.Overloaded,
+	return newDestinationError(group, 0,
 		"group %d is overloaded: it has %d bytes of messages that group %d has not acknowledged, and the limit is %d",
 		c.group, c.getOutboxBytes(group), group, factor*c.maxOutboxBytes)
 }
@@ -75,10 +79,38 @@ func (c *CongestionControl) FindCongestedGroup(step *enginepb.Step) (group int, 
 	return 0, false
 }
 
+func newDestinationError(group int, retryAfter time.Duration, format string, arguments ...any) *request.Error {
+	err := request.NewOverloadError(request.ScopeDestination, retryAfter, format, arguments...)
+	err.DestinationGroup = group
+	return err
+}
+
+// UpdateQueueDelays makes CheckStart refuse the starts that name a group whose queue delay exceeds maxDelay.
+func (c *CongestionControl) UpdateQueueDelays(getQueueDelay func(group int) time.Duration, maxDelay time.Duration) {
+	c.startRefusals = nil
+	for group := range c.state.Streams {
+		if delay := getQueueDelay(group); delay > maxDelay {
+			if c.startRefusals == nil {
+				c.startRefusals = make([]*request.Error, len(c.state.Streams))
+			}
+			c.startRefusals[group] = newDestinationError(group, min(delay-maxDelay, maxDelay),
+				"group %d is overloaded: the messages of group %d wait there for %v, and the limit is %v",
+				group, c.group, delay.Round(time.Millisecond), maxDelay.Round(time.Millisecond))
+		}
+	}
+}
+
 // CheckStart returns the refusal of a start with the given first step, or nil.
 func (c *CongestionControl) CheckStart(step *enginepb.Step) *request.Error {
 	if group, exists := c.FindCongestedGroup(step); exists {
 		return c.CheckOutbox(group, 1)
+	}
+	if c.startRefusals != nil {
+		for _, group := range engine.ListInvolvedGroups(c.shardMap, step.Progress) {
+			if refusal := c.startRefusals[group]; refusal != nil {
+				return refusal
+			}
+		}
 	}
 	return nil
 }

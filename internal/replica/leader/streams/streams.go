@@ -28,7 +28,7 @@ type Config struct {
 	Link       term.StateLink
 	Peers      *peers.Directory
 	Outputs    *attestation.OutputGate
-	Chunks     *ChunkPacer
+	Chunks     *Inbox
 }
 
 // Manager holds the streams to and from all other groups.
@@ -38,8 +38,6 @@ type Manager struct {
 	streams []stream
 	// hasWork is set when a chunk may be ready to send.
 	hasWork bool
-	// isPeerRecovering is set while the recovery of any stream is active.
-	isPeerRecovering bool
 }
 
 type stream struct {
@@ -56,11 +54,12 @@ type stream struct {
 	sentSizes     fifo.Queue[int]
 	bytesInFlight int
 	progressTime  time.Duration
-	recovery      peerRecovery
+	// queueDelay is the last peerpb.Frame.QueueDelay of the other group, which arrived at queueDelayTime.
+	queueDelay, queueDelayTime time.Duration
 	// transmission is peerpb.Frame.Transmission.
 	transmission uint64
 
-	// lastProposed is the last incoming chunk that is applied or passed to the ChunkPacer. lastReported is the
+	// lastProposed is the last incoming chunk that is applied or passed to the Inbox. lastReported is the
 	// last one that the sender was told about, at reportTime.
 	lastProposed, lastReported uint64
 	reportTime                 time.Duration
@@ -74,14 +73,20 @@ func New(config Config) *Manager {
 		acknowledged := position.LastAcknowledged
 		m.streams[group] = stream{
 			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged, transmission: 1,
-			lastProposed: position.LastReceived, progressTime: now, recovery: peerRecovery{sampleTime: now},
+			lastProposed: position.LastReceived, progressTime: now,
 		}
 		m.Peers.ProbeGroup(group)
 	}
 	return m
 }
 
-func (m *Manager) HasRecoveringPeer() bool { return m.isPeerRecovering }
+// GetQueueDelay returns for how long the chunks for group wait in its Inbox, or zero if that group is silent.
+func (m *Manager) GetQueueDelay(group int) time.Duration {
+	if s := &m.streams[group]; s.queueDelay > 0 && m.Loop.Now()-s.queueDelayTime < retransmitTimeout {
+		return s.queueDelay
+	}
+	return 0
+}
 
 // HandleApplied queues the chunks of applied, and releases them once that entry is confirmed.
 func (m *Manager) HandleApplied(applied *stateview.AppliedEntry) {
@@ -162,6 +167,7 @@ func (m *Manager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	frame := &peerpb.Frame{
 		Chunks: chunks, AcknowledgedSequence: lastReceived,
 		BackupEpoch: m.State.BackupEpoch, Transmission: s.transmission,
+		QueueDelay: new(uint64(m.Chunks.getQueueDelay(group, s.reportTime).Microseconds())),
 	}
 	return m.Peers.SendToLeader(group, frame)
 }
@@ -181,11 +187,8 @@ func (m *Manager) rewindStream(s *stream) {
 
 // HandleTick sends delayed acknowledgments, and runs the timeouts.
 func (m *Manager) HandleTick(now time.Duration) {
-	m.isPeerRecovering = false
 	for group := range m.streams {
 		s, position := &m.streams[group], m.State.Streams[group]
-		s.recovery.handleTick(now, s.lastAcknowledged, position.LastSent)
-		m.isPeerRecovering = m.isPeerRecovering || s.recovery.isActive
 		if s.lastReported < s.confirmed.LastReceived && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
@@ -210,6 +213,9 @@ func (m *Manager) ReceiveFrame(from platform.NodeID, frame *peerpb.Frame, leader
 		s.setLastSent(max(s.lastSent, acknowledged))
 		s.lastAcknowledged, s.progressTime, m.hasWork = acknowledged, m.Loop.Now(), true
 	}
+	if frame.QueueDelay != nil {
+		s.queueDelay, s.queueDelayTime = time.Duration(*frame.QueueDelay)*time.Microsecond, m.Loop.Now()
+	}
 	// A leader probes when it starts to lead and when it misses acknowledgments.
 	isLeaderProbe := frame.Probe && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot
 	if leaderChanged || isLeaderProbe {
@@ -226,7 +232,7 @@ func (m *Manager) ReceiveFrame(from platform.NodeID, frame *peerpb.Frame, leader
 		} else if chunk.Sequence == s.lastProposed+1 {
 			s.lastProposed++
 			chunk.Group = uint32(from.Group)
-			m.Chunks.addChunk(chunk)
+			m.Chunks.addChunk(chunk, m.Loop.Now())
 		}
 	}
 	if frame.SentSequence > s.lastProposed {

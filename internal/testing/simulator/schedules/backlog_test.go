@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -175,19 +174,17 @@ func TestFullOutboxAffectsNoLocalWork(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReturningGroupRefusesLocalStarts(t *testing.T) {
+func TestReturningGroupRefusesNoLocalStart(t *testing.T) {
 	options := simulator.Options{GroupCount: 2, Settings: topology.Settings{MaxBacklog: 256}}
 	runSchedule(t, "", options, func(s *scenario) {
 		ids := s.queueRemoteAnswers()
 		s.releaseRemoteAnswers()
-		var violation error
 		start := newStart(s.newName("local", 0), 0)
-		if err := s.submitWrite(&reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{start}}); err != nil {
-			violation = fmt.Errorf("a start that involves no other group is refused: %s", err.Message)
-		}
-		for _, id := range ids {
+		err := s.submitWrite(&reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{start}})
+		s.require(err == nil, "a start that involves no other group is refused with {%v}", err)
+		s.require(s.Checker.GetOutcomeCount(0) < len(ids)/2, "the start has waited for half of the backlog")
+		for _, id := range append(ids, start.Id) {
 			s.requireOutcome(id, committed)
 		}
-		testkit.ExpectFailure(s.t, violation)
 	})
 }

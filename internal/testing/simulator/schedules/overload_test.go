@@ -18,6 +18,8 @@ import (
 
 const overloaded = reprisev1.ErrorCode_ERROR_CODE_OVERLOADED
 
+const leaderWork = "transactions that wait for the leader"
+
 // usageHistory holds samples of the quantities that must level off, by name.
 type usageHistory map[string][]int
 
@@ -32,7 +34,7 @@ func (s *scenario) sampleUsage(history usageHistory, group int) {
 		}
 	}
 	for name, value := range map[string]int{
-		"open transactions": usage.OpenTransactionCount, "transactions that wait for the leader": usage.LeaderWorkCount,
+		"open transactions": usage.OpenTransactionCount, leaderWork: usage.LeaderWorkCount,
 		"outbox bytes": usage.OutboxBytes, "state bytes": usage.RecordBytes, "bytes of log and snapshots": diskBytes,
 	} {
 		history[name] = append(history[name], value)
@@ -104,6 +106,10 @@ func TestTwiceTheSustainableRate(t *testing.T) {
 		s.t.Logf("%d starts refused, %d commits of %d possible", stream.refusalCount, commitCount, sustainableCount)
 		s.require(stream.refusalCount >= sustainableCount*9/10, "only %d starts are refused", stream.refusalCount)
 		s.require(commitCount >= sustainableCount*9/10, "%d transactions commit, but the workers can run %d", commitCount, sustainableCount)
+		// The window bounds this quantity at all times. Its peaks are too small for a ratio.
+		peakCount := slices.Max(history[leaderWork])
+		s.require(peakCount <= options.Settings.MaxBacklog, "there are %d %s", peakCount, leaderWork)
+		delete(history, leaderWork)
 		s.requireLevel(history)
 		s.World.RunFor(time.Second)
 		for _, id := range stream.acknowledged {

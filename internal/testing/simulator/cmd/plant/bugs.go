@@ -294,7 +294,7 @@ var bugs = []bug{
 	{"no-chunk-deduplication", "replica/leader/streams/streams.go", "if chunk.Sequence <= position.LastReceived {",
 		"if chunk.Sequence <= position.LastReceived {\ns.lastProposed++\n" +
 			"chunk.Sequence, chunk.Group = s.lastProposed, uint32(from.Group)\n" +
-			"m.Chunks.addChunk(chunk)"},
+			"m.Chunks.addChunk(chunk, m.Loop.Now())"},
 	{"new-leader-forgets-fetches", "replica/leader/dispatcher.go", "d.fetches.TakeOverFetches(slice.Fetches)",
 		""},
 	{"trust-local-clock", "replica/groupclock/groupclock.go",

@@ -39,44 +39,8 @@ func (l *programQueueList) pushNumber(deployment uint32, program string, number 
 	queue.numbers.Push(number)
 }
 
-// GetBacklog returns the number of transactions that wait for a step. It omits slow steps, for which admission refuses
-// only the starts of their program.
-func (s *Runner) GetBacklog() int {
-	count := max(0, s.runs.Len()-s.Tasks.GetSlowCount()) + s.deferred.Len() + s.loadingCount
-	for _, queue := range s.programQueues {
-		count += queue.numbers.Len()
-	}
-	return count
-}
-
 func (s *Runner) getProgramLoad(deployment uint32, program string, class taskqueue.Class) taskqueue.ProgramLoad {
 	return s.Tasks.GetProgramLoad(deployment, programpb.TaskKind_TASK_KIND_STEP, program, class)
-}
-
-func (s *Runner) getFreeTaskCount(deployment uint32, program string) int {
-	load := s.getProgramLoad(deployment, program, taskqueue.ClassStep)
-	return maxQueuedTasks - (load.TaskCount - load.IsolatedCount)
-}
-
-func (s *Runner) hasFreeBytes() bool {
-	_, byteCount := s.Tasks.GetBacklog()
-	return byteCount < maxQueuedTaskBytes
-}
-
-func (s *Runner) hasCapacity(t *stateview.Transaction) bool {
-	return s.hasFreeBytes() && s.getFreeTaskCount(t.Deployment, t.Program) > 0
-}
-
-// popWaitingNumbers returns the waiting transactions for which their programs now have capacity.
-func (s *Runner) popWaitingNumbers() (numbers []uint64) {
-	share := 1 + maxLoadedTransactions/max(1, len(s.programQueues))
-	s.programQueues = slices.DeleteFunc(s.programQueues, func(queue *programQueue) bool {
-		if count := min(share, s.getFreeTaskCount(queue.deployment, queue.program)); count > 0 {
-			numbers = append(numbers, popNumbers(&queue.numbers, count)...)
-		}
-		return queue.numbers.Len() == 0
-	})
-	return numbers
 }
 
 // checkSlowRun implements taskqueue.Options.IsNeeded. A later call learns whether the transaction has ended.
@@ -161,7 +125,13 @@ func (s *Runner) loadSlowSteps() {
 			delete(s.slowNumbers, number)
 		}
 		for i := range runnable {
-			s.scheduleStep(&runnable[i], taskqueue.ClassSlowStep)
+			switch t := &runnable[i]; {
+			case !s.reconcileRun(t):
+			case s.hasFreeBytes() && !t.IsPartial:
+				s.executeStep(t, taskqueue.ClassSlowStep, true).source = t
+			default:
+				s.pushSlowNumber(t.Deployment, t.Program, t.Number)
+			}
 		}
 	})
 }

@@ -1,0 +1,60 @@
+package proposals
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// The leader does not know how many timers an entry will find due. Each may therefore fire minTimerBudget without a
+// grant, and one more for every commandsPerTimer commands.
+const (
+	minTimerBudget   = 16
+	commandsPerTimer = 16
+)
+
+// Allowances passes the scheduler's grants to Apply, for the work that waits in the replicated state.
+type Allowances struct {
+	timers, wakeUps *scheduler.Allowance
+	// unapplied has one element for each unapplied entry.
+	unapplied fifo.Queue[takenSlots]
+}
+
+type takenSlots struct{ timerCount, wakeUpCount int }
+
+// NewAllowances returns Allowances without grants.
+func NewAllowances(s *scheduler.Scheduler) *Allowances {
+	return &Allowances{timers: s.NewAllowance(scheduler.ClassControl), wakeUps: s.NewAllowance(scheduler.ClassBacklog)}
+}
+
+// UpdateDemand precedes each Dispatch. It asks for slots for the work that the last entry has left.
+func (a *Allowances) UpdateDemand(state *stateview.Summary, defersTimers bool) {
+	a.timers.SetDemand(!defersTimers && state.HasDueTimer(state.Time, 0))
+	a.wakeUps.SetDemand(state.HasWakeUps)
+}
+
+// GetActiveCount returns the number of granted slots that are not yet applied.
+func (a *Allowances) GetActiveCount() int {
+	return a.timers.GetActiveCount() + a.wakeUps.GetActiveCount()
+}
+
+func (a *Allowances) hasGrants() bool {
+	return a.timers.GetGrantedCount()+a.wakeUps.GetGrantedCount() > 0
+}
+
+// fillEntry keeps a larger WakeBudget that the entry's predicted steps need.
+func (a *Allowances) fillEntry(entry *enginepb.Entry, commandCount int) {
+	entry.TimerBudget = uint32(minTimerBudget + commandCount/commandsPerTimer + a.timers.GetGrantedCount())
+	entry.WakeBudget = max(entry.WakeBudget, uint32(a.wakeUps.GetGrantedCount()))
+}
+
+func (a *Allowances) handleProposed() {
+	a.unapplied.Push(takenSlots{a.timers.TakeSlots(), a.wakeUps.TakeSlots()})
+}
+
+func (a *Allowances) handleApplied() {
+	taken := a.unapplied.Pop()
+	a.timers.ReleaseSlots(taken.timerCount)
+	a.wakeUps.ReleaseSlots(taken.wakeUpCount)
+}

@@ -1,0 +1,128 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// Class is a kind of work with its own share of the window.
+type Class uint8
+
+// The values of Class.
+const (
+	ClassStep    Class = iota // Steps of running transactions
+	ClassControl              // Cancellations, terminations and due timers
+	ClassMessage              // Messages and publications of clients
+	ClassBacklog              // Wake-ups, child starts, repeated fetches, and the work that a fault has left
+	ClassStart                // Starts of clients
+	ClassCount
+)
+
+// classes has the weight of each Class, and the expected wait beyond which a client's write is refused.
+var classes = [ClassCount]struct {
+	name    string
+	weight  int
+	maxWait time.Duration
+}{
+	ClassStep:    {"step", 8, 0},
+	ClassControl: {"control", 2, time.Second},
+	ClassMessage: {"message", 4, 250 * time.Millisecond},
+	ClassBacklog: {"backlog", 1, 0},
+	ClassStart:   {"start", 2, 50 * time.Millisecond},
+}
+
+// String returns the label of the class in metrics.
+func (c Class) String() string { return classes[c].name }
+
+const (
+	// quantum is the number of items in one turn of a flow. A class gets one quantum per unit of weight.
+	quantum = 8
+	// The window may be full of items that cannot end. After stallTimeout, 1/stallDivisor of it is granted again.
+	stallTimeout = 100 * time.Millisecond
+	stallDivisor = 16
+)
+
+// Scheduler divides the window among flows.
+type Scheduler struct {
+	window  window
+	classes [ClassCount]classState
+	// turn is the class that gets the next slot.
+	turn Class
+	// now is the time of the last Dispatch, and openTime that of the last one with a free slot.
+	now, openTime time.Duration
+	// round counts the calls of Dispatch.
+	round uint64
+}
+
+type classState struct {
+	// flows holds the flows with items. The first has the turn.
+	flows []*Flow
+	// usedCount is the number of items that the class has begun in its present turn.
+	usedCount int
+}
+
+// New returns a Scheduler whose window never exceeds maxWindow.
+func New(now time.Duration, maxWindow int) *Scheduler {
+	return &Scheduler{window: newWindow(now, maxWindow), now: now, openTime: now}
+}
+
+// Dispatch begins waiting items until the window is full. activeCount is the number of active items.
+func (s *Scheduler) Dispatch(now time.Duration, activeCount int) {
+	s.now = now
+	s.round++
+	freeCount := s.window.size - activeCount
+	if now-s.openTime >= stallTimeout {
+		freeCount = max(freeCount, 1+s.window.size/stallDivisor)
+	}
+	if freeCount > 0 {
+		s.openTime = now
+	}
+	for idleCount := Class(0); freeCount > 0 && idleCount < ClassCount; {
+		class := &s.classes[s.turn]
+		deficit := classes[s.turn].weight*quantum - class.usedCount
+		limit := min(freeCount, deficit)
+		begunCount := s.serveClass(class, limit)
+		freeCount -= begunCount
+		class.usedCount += begunCount
+		idleCount++
+		if begunCount == limit {
+			idleCount = 0
+		}
+		if begunCount == deficit || begunCount < limit {
+			class.usedCount, s.turn = 0, (s.turn+1)%ClassCount
+		}
+	}
+}
+
+// serveClass begins fewer than limit items only if all flows of class are empty or have declined.
+func (s *Scheduler) serveClass(class *classState, limit int) (begunCount int) {
+	for declinedCount := 0; begunCount < limit && declinedCount < len(class.flows); {
+		flow := class.flows[0]
+		if flow.declinedRound == s.round {
+			declinedCount++
+		} else {
+			begunCount += flow.beginItems(min(limit-begunCount, quantum-flow.usedCount))
+			declinedCount = 0
+		}
+		if flow.length == 0 || flow.usedCount == quantum || flow.declinedRound == s.round {
+			class.flows, flow.usedCount, flow.isListed = slices.Delete(class.flows, 0, 1), 0, flow.length > 0
+			if flow.isListed {
+				class.flows = append(class.flows, flow)
+			}
+		}
+	}
+	return begunCount
+}
+
+// GetMaxWait returns the expected wait beyond which a client's write of class is refused.
+func (s *Scheduler) GetMaxWait(class Class) time.Duration {
+	return classes[class].maxWait + s.window.roundTime
+}
+
+// MeasureClass returns the number of waiting items of class, and the longest expected wait of its flows.
+func (s *Scheduler) MeasureClass(class Class) (length int, wait time.Duration) {
+	for _, flow := range s.classes[class].flows {
+		length, wait = length+flow.length, max(wait, flow.GetExpectedWait())
+	}
+	return length, wait
+}

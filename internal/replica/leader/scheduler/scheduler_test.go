@@ -1,0 +1,150 @@
+package scheduler
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// modelFlow is a Flow together with its share in the fluid model.
+type modelFlow struct {
+	*Flow
+	// demand is the number of items that the flow accepts. It declines the others.
+	demand, begunCount int
+	share              float64
+}
+
+func addFlow(s *Scheduler, class Class, length, demand int) *modelFlow {
+	f := &modelFlow{demand: demand}
+	f.Flow = s.NewFlow(class, func(limit int) int {
+		count := min(limit, f.demand-f.begunCount)
+		f.begunCount += count
+		return count
+	})
+	f.SetLength(length)
+	return f
+}
+
+// divideFairly is the model: weighted max-min fairness among the classes, and equal shares within each.
+func divideFairly(flows []*modelFlow, slotCount float64) {
+	const epsilon = 1e-9
+	for slotCount > epsilon {
+		var waiting []*modelFlow
+		var flowCounts [ClassCount]float64
+		for _, f := range flows {
+			if f.share < float64(f.demand)-epsilon {
+				waiting = append(waiting, f)
+				flowCounts[f.class]++
+			}
+		}
+		if len(waiting) == 0 {
+			return
+		}
+		getRate := func(f *modelFlow) float64 { return float64(classes[f.class].weight) / flowCounts[f.class] }
+		totalRate, duration := 0.0, math.Inf(1)
+		for _, f := range waiting {
+			totalRate, duration = totalRate+getRate(f), min(duration, (float64(f.demand)-f.share)/getRate(f))
+		}
+		duration = min(duration, slotCount/totalRate)
+		for _, f := range waiting {
+			f.share += duration * getRate(f)
+		}
+		slotCount -= duration * totalRate
+	}
+}
+
+func TestSharesFollowTheModel(t *testing.T) {
+	for seed := range uint64(500) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), New(0, minWindow)
+		var flows []*modelFlow
+		for range 1 + random.IntN(12) {
+			length := random.IntN(1 << random.IntN(16))
+			flows = append(flows, addFlow(s, Class(random.IntN(int(ClassCount))), length, min(length, random.IntN(2*length+1))))
+		}
+		for range 200 {
+			freeCount := random.IntN(1 << random.IntN(11))
+			s.Dispatch(0, s.GetWindow()-freeCount)
+			divideFairly(flows, float64(freeCount))
+			var surplus float64
+			for _, f := range flows {
+				difference := float64(f.begunCount) - f.share
+				surplus += difference
+				if turn := (classes[f.class].weight + 1) * quantum; math.Abs(difference) > float64(turn) {
+					t.Fatalf("seed %d: a flow of class %v has begun %d items, expected %.0f within %d", seed, f.class, f.begunCount, f.share, turn)
+				}
+			}
+			if math.Abs(surplus) > 0.01 {
+				t.Fatalf("seed %d: %.0f more items have begun than in the model, expected 0", seed, surplus)
+			}
+		}
+	}
+}
+
+func TestWindowFullOfStuckItemsStillGrants(t *testing.T) {
+	s := New(0, minWindow)
+	f := addFlow(s, ClassControl, 1, 1)
+	for expected, now := range []time.Duration{stallTimeout - 1, stallTimeout} {
+		s.Dispatch(now, 10*minWindow)
+		if f.begunCount != expected {
+			t.Errorf("%d items have begun after %v, expected %d", f.begunCount, now, expected)
+		}
+	}
+}
+
+func TestExpectedWaitFollowsTheRate(t *testing.T) {
+	s := New(0, minWindow)
+	f := addFlow(s, ClassStart, 1000, math.MaxInt)
+	if wait := f.GetExpectedWait(); wait != 0 {
+		t.Errorf("a new burst has the wait %v, expected 0", wait)
+	}
+	var now time.Duration
+	for _, itemsPerMillisecond := range []int{10, 50, 2} {
+		for range 5000 {
+			now += time.Millisecond
+			s.Dispatch(now, minWindow-itemsPerMillisecond)
+			f.SetLength(1000)
+		}
+		if wait, expected := f.GetExpectedWait(), time.Second/time.Duration(itemsPerMillisecond); (wait - expected).Abs() > expected/20 {
+			t.Errorf("the wait is %v, expected %v", wait, expected)
+		}
+	}
+}
+
+func TestWindowSustainsTheRateOfADistantGroup(t *testing.T) {
+	const roundTrip, maxWindow, neededCount = 100 * time.Millisecond, 65536, 12000
+	s := New(0, maxWindow)
+	var now time.Duration
+	// Each item is active for two rounds.
+	for ; now < 10*time.Second; now += 3 * roundTrip {
+		s.RecordEntry(now, min(s.GetWindow(), neededCount)*3/2, time.Millisecond, roundTrip)
+	}
+	if size := s.GetWindow(); size < neededCount || size > 2*neededCount {
+		t.Errorf("the window is %d, expected %d to twice that", size, neededCount)
+	}
+	for ; now < 20*time.Second; now += roundTrip {
+		s.RecordEntry(now, 0, time.Millisecond, roundTrip)
+	}
+	if size := s.GetWindow(); size != minWindow {
+		t.Errorf("the window of an idle group is %d, expected %d", size, minWindow)
+	}
+}
+
+func TestAllowanceOccupiesSlotsUntilItsEntryIsApplied(t *testing.T) {
+	s := New(0, minWindow)
+	a := s.NewAllowance(ClassBacklog)
+	a.SetDemand(true)
+	s.Dispatch(0, 0)
+	taken := a.TakeSlots()
+	a.SetDemand(true)
+	s.Dispatch(0, minWindow-5)
+	if taken != maxAllowance || a.GetActiveCount() != maxAllowance+5 {
+		t.Fatalf("%d slots are taken and %d active, expected %d and 5 more", taken, a.GetActiveCount(), maxAllowance)
+	}
+	a.ReleaseSlots(taken)
+	a.SetDemand(false)
+	s.Dispatch(0, 0)
+	if a.GetActiveCount() != 0 {
+		t.Errorf("%d slots are active without demand, expected 0", a.GetActiveCount())
+	}
+}

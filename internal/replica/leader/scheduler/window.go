@@ -1,0 +1,57 @@
+package scheduler
+
+import "time"
+
+// journal/one-scheduler.md explains these values.
+const (
+	// minWindow keeps batches large on saturated cores, where a smaller window would lower the rate, and so itself.
+	minWindow = 2048
+	// An item is active for up to two log rounds, and may spend targetQueueDelay in queues. The third round lets the window grow.
+	roundsPerItem    = 3
+	targetQueueDelay = 10 * time.Millisecond
+	// minSamplePeriod is the shortest time over which the rate of commands is measured.
+	minSamplePeriod = 100 * time.Millisecond
+	// The least commit delay is taken over one to two delayPeriods.
+	delayPeriod = 10 * time.Second
+)
+
+// window is the number of active items that the group needs to sustain its rate, by Little's law.
+type window struct {
+	size, maxSize int
+	// roundTime is the duration of a log round without load.
+	roundTime time.Duration
+	// minDelays has the least commit delay since delayTime, and that of the period before.
+	minDelays [2]time.Duration
+	delayTime time.Duration
+	// itemCount items have ended since sampleTime.
+	itemCount  int
+	sampleTime time.Duration
+}
+
+func newWindow(now time.Duration, maxSize int) window {
+	return window{
+		size: min(minWindow, maxSize), maxSize: maxSize, minDelays: [2]time.Duration{delayPeriod, delayPeriod},
+		delayTime: now, sampleTime: now,
+	}
+}
+
+// GetWindow returns the limit of active items.
+func (s *Scheduler) GetWindow() int { return s.window.size }
+
+// RecordEntry adapts the window to an entry that has ended itemCount items, commitDelay after its proposal. roundTrip is
+// that of the farthest replica whose attestations are awaited.
+func (s *Scheduler) RecordEntry(now time.Duration, itemCount int, commitDelay, roundTrip time.Duration) {
+	w := &s.window
+	if now-w.delayTime >= delayPeriod {
+		w.minDelays, w.delayTime = [2]time.Duration{commitDelay, w.minDelays[0]}, now
+	}
+	w.minDelays[0] = min(w.minDelays[0], commitDelay)
+	w.roundTime = max(roundTrip, min(w.minDelays[0], w.minDelays[1]))
+	w.itemCount += itemCount
+	activeTime := roundsPerItem*w.roundTime + targetQueueDelay
+	if elapsed := now - w.sampleTime; elapsed >= max(minSamplePeriod, activeTime) {
+		needed := int(time.Duration(w.itemCount) * activeTime / elapsed)
+		w.size = min(w.maxSize, max(minWindow, needed, w.size*7/8))
+		w.itemCount, w.sampleTime = 0, now
+	}
+}

@@ -1,0 +1,55 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// This file tells the scheduler what is active and what waits.
+
+// chunkMessagesPerSlot relates the limit of unapplied messages of other groups to the window.
+const chunkMessagesPerSlot = 2
+
+// countActiveItems omits what waits for an endpoint or another group, and what is slow by itself: tasks with a worker of
+// their own, and transactions whose replay had to be requested again. A fetch whose replay fails stays in the gate, so
+// the gate gets only half of the window.
+func (d *dispatcher) countActiveItems() int {
+	return max(0, d.admission.GetActiveCount()+d.steps.GetActiveCount()-d.tasks.GetSlowCount()) +
+		d.collector.GetFirstRoundCount() + min(d.fetches.GetGate().GetHeldCount(), d.scheduler.GetWindow()/2) +
+		d.recentFetchCount + d.allowances.GetActiveCount() + d.resumer.slots.GetActiveCount()
+}
+
+func (d *dispatcher) beginWaitingWork() {
+	d.chunks.ProposeChunks(chunkMessagesPerSlot * d.scheduler.GetWindow())
+	d.allowances.UpdateDemand(d.state, d.fetches.DefersTimers())
+	d.resumer.slots.SetDemand(d.resumer.scan != nil && d.fetches.GetGate().GetHeldCount() < d.scheduler.GetWindow())
+	d.fetchBacklog.SetLength(d.fetches.CountBacklog())
+	d.scheduler.Dispatch(d.stage.Now(), d.countActiveItems())
+}
+
+func (d *dispatcher) adaptWindow(entry *enginepb.Entry, commitDelay time.Duration) {
+	var roundTrip time.Duration
+	for i := range d.status.Members {
+		if member := &d.status.Members[i]; member.SkipReason == attestation.NotSkipped {
+			roundTrip = max(roundTrip, member.RoundTrip)
+		}
+	}
+	itemCount := len(entry.Starts) + len(entry.Messages) + len(entry.Cancellations) + len(entry.Steps) +
+		len(entry.FetchReplies) + len(entry.Decisions)
+	d.scheduler.RecordEntry(d.stage.Now(), itemCount, commitDelay, roundTrip)
+}
+
+// startWork passes all of work except the fetches to the components. The steps that a backlog of chunks enables are a
+// backlog too, and so refuse no start.
+func (d *dispatcher) startWork(work *stateview.Work) {
+	class := scheduler.ClassStep
+	if d.chunks.IsCatchingUp() {
+		class = scheduler.ClassBacklog
+	}
+	d.admission.AddChildStarts(work.StartChecks, work.ScheduledStarts)
+	d.steps.ScheduleSteps(work.Runnable, class)
+}

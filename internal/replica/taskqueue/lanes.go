@@ -1,0 +1,98 @@
+package taskqueue
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/pacer"
+)
+
+// A batch ends with its last task, so an expensive program gets batches of its own, and delays only itself. A worker's
+// time is known only per batch. All programs of a long batch therefore count as expensive, until their own batches
+// show otherwise. So does a program that has not run yet.
+
+const (
+	// minExpensiveTime is the worker time per task from which a program is expensive.
+	minExpensiveTime = 100 * time.Microsecond
+	// initialTaskTime is assumed for a new program, and isolatedTaskTime for a task that outlasts its batch.
+	initialTaskTime  = 500 * time.Microsecond
+	isolatedTaskTime = 50 * time.Millisecond
+	// taskTimeSmoothing is the weight of the average against a shorter task.
+	taskTimeSmoothing = 8
+	// separationPeriod is for how long a program keeps its lane after a long batch of its own.
+	separationPeriod = time.Second
+	// An expensive program runs up to maxExpensiveBatches batches of about targetBatchTime, with at least minBatchTasks.
+	maxExpensiveBatches = 8
+	targetBatchTime     = 16 * time.Millisecond
+	minBatchTasks       = 4
+)
+
+// lane is a series of batches.
+type lane struct {
+	open batch
+	// reusable holds the buffers of finished batches.
+	reusable []batch
+	sealed   fifo.Queue[*batch]
+	pacer    *pacer.Pacer
+	// runningCount includes batches that wait for a retry.
+	runningCount, maxRunningCount int
+	lastStartTime                 time.Duration
+	timerIsSet                    bool
+}
+
+func (q *Queue) newLane(maxRunningCount int) *lane {
+	return &lane{pacer: pacer.New(q.config.Loop, q.config.Interval, 8), maxRunningCount: maxRunningCount}
+}
+
+// selectLane returns the lane for the next task of p, and the size of a full batch.
+func (q *Queue) selectLane(d *deploymentQueue, p *program) (selected *lane, maxTaskCount int) {
+	if p.taskTime < minExpensiveTime && p.separationEndTime == 0 {
+		return d.lanes[0], maxBatchTasks
+	}
+	if p.lane == nil {
+		p.lane = q.newLane(maxExpensiveBatches)
+		d.lanes = append(d.lanes, p.lane)
+	}
+	return p.lane, p.getBatchSize()
+}
+
+func (p *program) getBatchSize() int {
+	return min(maxBatchTasks, max(minBatchTasks, int(targetBatchTime/max(1, p.taskTime))))
+}
+
+// recordTaskTime is called for each task of p, which has run in l.
+func (q *Queue) recordTaskTime(p *program, l *lane, taskTime time.Duration) {
+	if p.isNew {
+		p.taskTime, p.isNew = 0, false
+	}
+	p.taskTime = max(taskTime, p.taskTime+(taskTime-p.taskTime)/taskTimeSmoothing)
+	switch {
+	case l != p.lane:
+	case taskTime >= minExpensiveTime:
+		p.separationEndTime = q.config.Loop.Now() + separationPeriod
+	case q.config.Loop.Now() >= p.separationEndTime:
+		p.separationEndTime = 0
+	}
+}
+
+// sealBatch continues with the buffers of a finished batch, which are still in the processor's cache.
+func (l *lane) sealBatch() {
+	l.open.lane = l
+	l.sealed.Push(new(l.open))
+	l.open = batch{}
+	if last := len(l.reusable) - 1; last >= 0 {
+		l.open, l.reusable = l.reusable[last], l.reusable[:last]
+	}
+}
+
+func (q *Queue) isPartialBatchDue(l *lane) bool {
+	if l.runningCount < maxPacedBatches {
+		return l.pacer.TryAcquire(len(l.open.tasks), false)
+	}
+	delay := l.lastStartTime + overlapDelay - q.config.Loop.Now()
+	if delay > 0 && !l.timerIsSet {
+		l.timerIsSet = true
+		q.config.Loop.After(delay, func() { l.timerIsSet = false })
+	}
+	return delay <= 0
+}
