@@ -38,6 +38,9 @@ func HashOutcomeDetails(hash uint64, outcome *historypb.Outcome, audit []byte) u
 	if len(outcome.SideEffects) > 0 {
 		hash = xxh3.HashSeed(outcome.SideEffects, hash)
 	}
+	if len(outcome.Annotations) > 0 {
+		hash = xxh3.HashSeed(outcome.Annotations, hash)
+	}
 	return hash
 }
 

@@ -6,7 +6,7 @@ import "time"
 
 // Sizes of single values.
 const (
-	// MaxIDBytes limits transaction IDs, message IDs, senders, key parts, attribute names and values.
+	// MaxIDBytes limits transaction IDs, message IDs, senders, key parts, and the names and values of attributes and labels.
 	MaxIDBytes = 256
 	// MaxNameBytes limits the names of programs, counters, maps, channels, topics and endpoints.
 	MaxNameBytes = 128
@@ -24,6 +24,9 @@ const (
 	MaxExecutableBytes   = 256 << 20
 )
 
+// LabelSeparator follows the name of a label in a filter, so no such name may contain it.
+const LabelSeparator = "="
+
 // Sizes of one transaction.
 const (
 	MaxRecordBytes = 1 << 20
@@ -32,6 +35,9 @@ const (
 	MaxEffects     = 10_000
 	MaxOperations  = 10_000
 	MaxSelectCases = 64
+	MaxLabels      = 8
+	// MaxInterventions is how many of its latest cancellations, terminations and resolutions a transaction keeps.
+	MaxInterventions = 1000
 )
 
 // Sizes of one request.

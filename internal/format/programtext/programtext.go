@@ -118,6 +118,9 @@ func FormatEffect(effect *programpb.Effect) string {
 		text = fmt.Sprintf("send %s to %s%s", FormatPayload(effect.Value), FormatAddress(effect.Address), FormatFilters(effect.Sender, effect.Attributes))
 	case programpb.EffectKind_EFFECT_KIND_START:
 		text = fmt.Sprintf("start %s on %s", effect.Program, FormatPayload(effect.Value))
+		for _, label := range effect.Attributes {
+			text += fmt.Sprintf(" labeled %q=%q", label.Name, label.Value)
+		}
 	}
 	text += fmt.Sprintf(" with ID %q", effect.Id)
 	if effect.Consumers != 0 {

@@ -25,7 +25,7 @@ func (k WriteKind) IsAbort() bool { return k == Cancellation || k == Termination
 // Write is one start, send, publication, cancellation or termination. A batch is a []Write, and its results are a
 // []WriteResult with the same indexes. proto/reprise/v1/api.proto documents the defaults that zero values select.
 type Write struct {
-	// ID identifies the transaction or the message. A cancellation or a termination has only ID and Kind.
+	// ID identifies the transaction or the message. A cancellation or a termination has only ID, Sender and Kind.
 	ID string
 	// Name is the program, channel or topic.
 	Name string
@@ -34,11 +34,14 @@ type Write struct {
 	// DurationMs is the deadline of a start or the TTL of a message, in milliseconds.
 	DurationMs int64
 
-	// Key, Sender, Attributes and Consumers belong to messages.
-	Key        []string
-	Sender     string
+	// Sender is that of a message, or the subject of a cancellation or a termination.
+	Sender string
+	// Attributes are those of a message, or the labels of a start.
 	Attributes map[string]string
-	Consumers  uint32
+
+	// Key and Consumers belong to messages.
+	Key       []string
+	Consumers uint32
 
 	Kind WriteKind
 }

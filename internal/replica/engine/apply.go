@@ -70,8 +70,8 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// Messages, chunks, wake-ups and fetch replies extend choice records. They precede the steps, because the leader
 	// executes a step on the predicted record, and a step is void unless that is the present record.
 	applyPrefetched(s, entry.Messages, s.channel.PrefetchMatches, s.channel.AcceptClientMessage)
-	s.home.ApplyCancellations(entry.Cancellations)
-	applyEach(s, entry.Terminations, s.home.TerminateTransaction)
+	s.home.ApplyCancellations(entry.Cancellations, entry.CancellationSubjects)
+	s.home.ApplyTerminations(entry.Terminations, entry.TerminationSubjects)
 	applyEach(s, entry.Chunks, s.receiveChunk)
 	s.channel.ContinueWakeUps(int(entry.WakeBudget))
 	s.channel.ContinueScans()

@@ -36,7 +36,7 @@ func TestLargeRecordIsDecodedOncePerEntry(t *testing.T) {
 	c.runUntilIdle()
 	state := c.states[0]
 	state.beginEntry()
-	applyEach(state, slices.Repeat([]string{"id"}, 100), state.home.TerminateTransaction)
+	state.home.ApplyTerminations(slices.Repeat([]string{"id"}, 100), nil)
 	if decodedCount := getTransactions(state).CreatedCount; decodedCount != 1 {
 		t.Errorf("100 cancellations have decoded the record %d times, expected once", decodedCount)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -95,6 +96,9 @@ func (g *group) addBlock(contractCount int) *historypb.Block {
 		if index%3 == 2 {
 			outcome = &historypb.Outcome{Id: id, ErrorCode: "deadline", ErrorMessage: "message of " + id, ReleasePending: true,
 				SideEffects: []byte("details of " + id)}
+		}
+		if index%2 == 0 {
+			outcome.Annotations = annotations.EncodeLabels(annotations.SortLabels(map[string]string{"shipper": id}))
 		}
 		digest := newDigest(id)
 		block.Outcomes = append(block.Outcomes, outcome)

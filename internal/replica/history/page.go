@@ -20,8 +20,8 @@ const (
 	// partReceipts is kept for the retention period, and until the receipts have expired. An item has digest,
 	// expiry_time and content_digest.
 	partReceipts
-	// partResults is kept for the retention period. An item has result, error_message, release_pending, and
-	// side_effects unless that is empty.
+	// partResults is kept for the retention period. An item has result, error_message, release_pending, side_effects
+	// and annotations. The last two are omitted if only empty fields would remain.
 	partResults
 	// partAudits is kept for the retention period. An item is an encoded Audit, with id and result as its references.
 	partAudits
@@ -37,7 +37,8 @@ var (
 	attributeFormat = columnar.NewMessageFormat(columnar.FieldFormats{
 		1: columnar.Symbol, // name
 	})
-	choiceFormat = columnar.NewMessageFormat(columnar.FieldFormats{
+	annotationsFormat = columnar.NewMessageFormat(columnar.FieldFormats{1: attributeFormat})
+	choiceFormat      = columnar.NewMessageFormat(columnar.FieldFormats{
 		6:  columnar.Payload, // value
 		10: attributeFormat,
 		11: columnar.Random, // signature

@@ -83,8 +83,11 @@ func (b *pageBuilder) addOutcome(_ int, outcome *historypb.Outcome) bool {
 	} else {
 		row.AddNumber(0)
 	}
-	if len(outcome.SideEffects) > 0 {
+	if len(outcome.SideEffects)+len(outcome.Annotations) > 0 {
 		row.AddField(outcome.SideEffects, columnar.Random)
+	}
+	if len(outcome.Annotations) > 0 {
+		row.AddField(outcome.Annotations, annotationsFormat)
 	}
 	row.EndRow()
 	return true

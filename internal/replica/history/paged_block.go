@@ -118,7 +118,10 @@ func (b pagedBlock) readOutcome(ranges *outcomeRanges, index int, outcome *histo
 		outcome.ErrorMessage = string(b.readField(&row))
 		outcome.ReleasePending = row.ReadNumber() != 0
 		if row.HasField() {
-			outcome.SideEffects = slices.Clone(b.readField(&row))
+			outcome.SideEffects = append([]byte(nil), b.readField(&row)...)
+		}
+		if row.HasField() {
+			outcome.Annotations = slices.Clone(b.readField(&row))
 		}
 	}
 }

@@ -79,7 +79,8 @@ func (s *Store) getResultCutoff() int64 {
 
 // removeDetails leaves the fields of a tombstone.
 func removeDetails(outcome *historypb.Outcome) {
-	outcome.Result, outcome.ErrorMessage, outcome.ReleasePending, outcome.SideEffects = nil, "", false, nil
+	outcome.Result, outcome.ErrorMessage, outcome.ReleasePending = nil, "", false
+	outcome.SideEffects, outcome.Annotations = nil, nil
 }
 
 // startRetention stays below the first gap, so the pages for that are ahead of its cursor.

@@ -269,17 +269,20 @@ type Entry struct {
 	Acknowledgments   []*Acknowledgment   `protobuf:"bytes,6,rep,name=acknowledgments,proto3" json:"acknowledgments,omitempty"`
 	Starts            []*Start            `protobuf:"bytes,7,rep,name=starts,proto3" json:"starts,omitempty"`
 	// Scheduled starts that the leader has resolved, whether or not they are in starts.
-	ResolvedScheduledStarts []uint64           `protobuf:"varint,8,rep,packed,name=resolved_scheduled_starts,json=resolvedScheduledStarts,proto3" json:"resolved_scheduled_starts,omitempty"`
-	Messages                []*Message         `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
-	Cancellations           []string           `protobuf:"bytes,10,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
-	Terminations            []string           `protobuf:"bytes,80,rep,name=terminations,proto3" json:"terminations,omitempty"`
-	Chunks                  []*Chunk           `protobuf:"bytes,11,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	FetchResolutions        []*FetchResolution `protobuf:"bytes,110,rep,name=fetch_resolutions,json=fetchResolutions,proto3" json:"fetch_resolutions,omitempty"`
-	FetchReplies            []*FetchReply      `protobuf:"bytes,12,rep,name=fetch_replies,json=fetchReplies,proto3" json:"fetch_replies,omitempty"`
-	Steps                   []*Step            `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
-	Migrations              []*Migration       `protobuf:"bytes,30,rep,name=migrations,proto3" json:"migrations,omitempty"`
-	FetchClaims             []*FetchClaim      `protobuf:"bytes,14,rep,name=fetch_claims,json=fetchClaims,proto3" json:"fetch_claims,omitempty"`
-	Decisions               []*Decision        `protobuf:"bytes,15,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	ResolvedScheduledStarts []uint64   `protobuf:"varint,8,rep,packed,name=resolved_scheduled_starts,json=resolvedScheduledStarts,proto3" json:"resolved_scheduled_starts,omitempty"`
+	Messages                []*Message `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
+	Cancellations           []string   `protobuf:"bytes,10,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
+	Terminations            []string   `protobuf:"bytes,80,rep,name=terminations,proto3" json:"terminations,omitempty"`
+	// The subjects of those two, at the same indexes. A missing one is empty.
+	CancellationSubjects []string           `protobuf:"bytes,81,rep,name=cancellation_subjects,json=cancellationSubjects,proto3" json:"cancellation_subjects,omitempty"`
+	TerminationSubjects  []string           `protobuf:"bytes,82,rep,name=termination_subjects,json=terminationSubjects,proto3" json:"termination_subjects,omitempty"`
+	Chunks               []*Chunk           `protobuf:"bytes,11,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	FetchResolutions     []*FetchResolution `protobuf:"bytes,110,rep,name=fetch_resolutions,json=fetchResolutions,proto3" json:"fetch_resolutions,omitempty"`
+	FetchReplies         []*FetchReply      `protobuf:"bytes,12,rep,name=fetch_replies,json=fetchReplies,proto3" json:"fetch_replies,omitempty"`
+	Steps                []*Step            `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
+	Migrations           []*Migration       `protobuf:"bytes,30,rep,name=migrations,proto3" json:"migrations,omitempty"`
+	FetchClaims          []*FetchClaim      `protobuf:"bytes,14,rep,name=fetch_claims,json=fetchClaims,proto3" json:"fetch_claims,omitempty"`
+	Decisions            []*Decision        `protobuf:"bytes,15,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// Finished transactions that every replica replays again.
 	ReplayRequests []uint64 `protobuf:"varint,16,rep,packed,name=replay_requests,json=replayRequests,proto3" json:"replay_requests,omitempty"`
 	// How many due timers fire, and how many waiters of mass wake-ups are visited.
@@ -449,6 +452,20 @@ func (x *Entry) GetCancellations() []string {
 func (x *Entry) GetTerminations() []string {
 	if x != nil {
 		return x.Terminations
+	}
+	return nil
+}
+
+func (x *Entry) GetCancellationSubjects() []string {
+	if x != nil {
+		return x.CancellationSubjects
+	}
+	return nil
+}
+
+func (x *Entry) GetTerminationSubjects() []string {
+	if x != nil {
+		return x.TerminationSubjects
 	}
 	return nil
 }
@@ -968,6 +985,7 @@ type Start struct {
 	Step *Step `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
 	// See Transaction.
 	StartDigest   uint64 `protobuf:"fixed64,15,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
+	Annotations   []byte `protobuf:"bytes,7,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1067,13 @@ func (x *Start) GetStartDigest() uint64 {
 		return x.StartDigest
 	}
 	return 0
+}
+
+func (x *Start) GetAnnotations() []byte {
+	if x != nil {
+		return x.Annotations
+	}
+	return nil
 }
 
 // Message is a channel message or a publication from a client. The leader has established that the
@@ -2349,7 +2374,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x8c\x10\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xf4\x10\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2368,7 +2393,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\bmessages\x18\t \x03(\v2\x1a.reprise.engine.v1.MessageR\bmessages\x12$\n" +
 	"\rcancellations\x18\n" +
 	" \x03(\tR\rcancellations\x12\"\n" +
-	"\fterminations\x18P \x03(\tR\fterminations\x120\n" +
+	"\fterminations\x18P \x03(\tR\fterminations\x123\n" +
+	"\x15cancellation_subjects\x18Q \x03(\tR\x14cancellationSubjects\x121\n" +
+	"\x14termination_subjects\x18R \x03(\tR\x13terminationSubjects\x120\n" +
 	"\x06chunks\x18\v \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x12O\n" +
 	"\x11fetch_resolutions\x18n \x03(\v2\".reprise.engine.v1.FetchResolutionR\x10fetchResolutions\x12B\n" +
 	"\rfetch_replies\x18\f \x03(\v2\x1d.reprise.engine.v1.FetchReplyR\ffetchReplies\x12-\n" +
@@ -2424,7 +2451,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"B\n" +
 	"\x0eAcknowledgment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd3\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf5\x01\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
@@ -2434,7 +2461,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"deployment\x18\x05 \x01(\rR\n" +
 	"deployment\x12+\n" +
 	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\x12!\n" +
-	"\fstart_digest\x18\x0f \x01(\x06R\vstartDigest\"\xe8\x01\n" +
+	"\fstart_digest\x18\x0f \x01(\x06R\vstartDigest\x12 \n" +
+	"\vannotations\x18\a \x01(\fR\vannotations\"\xe8\x01\n" +
 	"\aMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x1c\n" +

@@ -121,6 +121,28 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if len(m.TerminationSubjects) > 0 {
+		for iNdEx := len(m.TerminationSubjects) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TerminationSubjects[iNdEx])
+			copy(dAtA[i:], m.TerminationSubjects[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TerminationSubjects[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x92
+		}
+	}
+	if len(m.CancellationSubjects) > 0 {
+		for iNdEx := len(m.CancellationSubjects) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CancellationSubjects[iNdEx])
+			copy(dAtA[i:], m.CancellationSubjects[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CancellationSubjects[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.Terminations) > 0 {
 		for iNdEx := len(m.Terminations) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Terminations[iNdEx])
@@ -864,6 +886,13 @@ func (m *Start) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartDigest))
 		i--
 		dAtA[i] = 0x79
+	}
+	if len(m.Annotations) > 0 {
+		i -= len(m.Annotations)
+		copy(dAtA[i:], m.Annotations)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Annotations)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.Step != nil {
 		size, err := m.Step.MarshalToSizedBufferVT(dAtA[:i])
@@ -2129,11 +2158,13 @@ func (m *Entry) ResetVT() {
 		f17 := m.Migrations[:0]
 		f18 := m.BarrierGroups[:0]
 		f19 := m.Terminations[:0]
-		f20 := m.MessageDeletions[:0]
+		f20 := m.CancellationSubjects[:0]
+		f21 := m.TerminationSubjects[:0]
+		f22 := m.MessageDeletions[:0]
 		for _, mm := range m.FetchResolutions {
 			mm.Reset()
 		}
-		f21 := m.FetchResolutions[:0]
+		f23 := m.FetchResolutions[:0]
 		m.Reset()
 		m.DeploymentChanges = f0
 		m.Acknowledgments = f1
@@ -2155,8 +2186,10 @@ func (m *Entry) ResetVT() {
 		m.Migrations = f17
 		m.BarrierGroups = f18
 		m.Terminations = f19
-		m.MessageDeletions = f20
-		m.FetchResolutions = f21
+		m.CancellationSubjects = f20
+		m.TerminationSubjects = f21
+		m.MessageDeletions = f22
+		m.FetchResolutions = f23
 	}
 }
 func (m *Entry) ReturnToVTPool() {
@@ -2344,6 +2377,18 @@ func (m *Entry) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.CancellationSubjects) > 0 {
+		for _, s := range m.CancellationSubjects {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.TerminationSubjects) > 0 {
+		for _, s := range m.TerminationSubjects {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.MessageDeletions) > 0 {
 		l = 0
 		for _, e := range m.MessageDeletions {
@@ -2514,6 +2559,10 @@ func (m *Start) SizeVT() (n int) {
 	}
 	if m.Step != nil {
 		l = m.Step.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Annotations)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.StartDigest != 0 {
@@ -4275,6 +4324,70 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Terminations = append(m.Terminations, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancellationSubjects", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CancellationSubjects = append(m.CancellationSubjects, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TerminationSubjects", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TerminationSubjects = append(m.TerminationSubjects, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 90:
 			if wireType == 0 {
 				var v uint64
@@ -5383,6 +5496,40 @@ func (m *Start) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Step.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Annotations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Annotations = append(m.Annotations[:0], dAtA[iNdEx:postIndex]...)
+			if m.Annotations == nil {
+				m.Annotations = []byte{}
 			}
 			iNdEx = postIndex
 		case 15:
@@ -9537,6 +9684,78 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Terminations = append(m.Terminations, stringValue)
 			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancellationSubjects", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.CancellationSubjects = append(m.CancellationSubjects, stringValue)
+			iNdEx = postIndex
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TerminationSubjects", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.TerminationSubjects = append(m.TerminationSubjects, stringValue)
+			iNdEx = postIndex
 		case 90:
 			if wireType == 0 {
 				var v uint64
@@ -10648,6 +10867,37 @@ func (m *Start) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Step.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Annotations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Annotations = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 15:
 			if wireType != 1 {

@@ -747,6 +747,8 @@ type Transaction struct {
 	FollowUp *Start `protobuf:"bytes,104,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
 	// In a follow-up: an encoded reprise.program.v1.Abort.
 	ParentAbort []byte `protobuf:"bytes,105,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
+	// An encoded reprise.history.v1.Annotations.
+	Annotations []byte `protobuf:"bytes,106,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	// Every group that was sent a request or an effect, in ascending order.
 	Participants []uint32 `protobuf:"varint,14,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	// Set once the transaction has left PHASE_RUNNING.
@@ -943,6 +945,13 @@ func (x *Transaction) GetFollowUp() *Start {
 func (x *Transaction) GetParentAbort() []byte {
 	if x != nil {
 		return x.ParentAbort
+	}
+	return nil
+}
+
+func (x *Transaction) GetAnnotations() []byte {
+	if x != nil {
+		return x.Annotations
 	}
 	return nil
 }
@@ -2388,7 +2397,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xed\r\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\x8f\x0e\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2412,7 +2421,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fcancellation\x18e \x01(\v2\x1f.reprise.engine.v1.CancellationR\fcancellation\x12'\n" +
 	"\x0fmissed_deadline\x18g \x01(\x03R\x0emissedDeadline\x125\n" +
 	"\tfollow_up\x18h \x01(\v2\x18.reprise.engine.v1.StartR\bfollowUp\x12!\n" +
-	"\fparent_abort\x18i \x01(\fR\vparentAbort\x12\"\n" +
+	"\fparent_abort\x18i \x01(\fR\vparentAbort\x12 \n" +
+	"\vannotations\x18j \x01(\fR\vannotations\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
 	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +
 	"\x11cancellation_hash\x18\x14 \x01(\x06R\x10cancellationHash\x12F\n" +

@@ -687,6 +687,15 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if len(m.Annotations) > 0 {
+		i -= len(m.Annotations)
+		copy(dAtA[i:], m.Annotations)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Annotations)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.ParentAbort) > 0 {
 		i -= len(m.ParentAbort)
 		copy(dAtA[i:], m.ParentAbort)
@@ -2167,23 +2176,24 @@ func (m *Transaction) ResetVT() {
 		}
 		f8 := m.UnconfirmedReceipts[:0]
 		f9 := m.ParentAbort[:0]
+		f10 := m.Annotations[:0]
 		for _, mm := range m.SentRequests {
 			mm.Reset()
 		}
-		f10 := m.SentRequests[:0]
+		f11 := m.SentRequests[:0]
 		for _, mm := range m.TopicCursors {
 			mm.Reset()
 		}
-		f11 := m.TopicCursors[:0]
+		f12 := m.TopicCursors[:0]
 		for _, mm := range m.RecentRejections {
 			mm.Reset()
 		}
-		f12 := m.RecentRejections[:0]
-		f13 := m.MigrationSequences[:0]
+		f13 := m.RecentRejections[:0]
+		f14 := m.MigrationSequences[:0]
 		for _, mm := range m.QuarantinedRequests {
 			mm.Reset()
 		}
-		f14 := m.QuarantinedRequests[:0]
+		f15 := m.QuarantinedRequests[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -2195,11 +2205,12 @@ func (m *Transaction) ResetVT() {
 		m.DeadlineExtensions = f7
 		m.UnconfirmedReceipts = f8
 		m.ParentAbort = f9
-		m.SentRequests = f10
-		m.TopicCursors = f11
-		m.RecentRejections = f12
-		m.MigrationSequences = f13
-		m.QuarantinedRequests = f14
+		m.Annotations = f10
+		m.SentRequests = f11
+		m.TopicCursors = f12
+		m.RecentRejections = f13
+		m.MigrationSequences = f14
+		m.QuarantinedRequests = f15
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2587,6 +2598,10 @@ func (m *Transaction) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.ParentAbort)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Annotations)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5416,6 +5431,40 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			m.ParentAbort = append(m.ParentAbort[:0], dAtA[iNdEx:postIndex]...)
 			if m.ParentAbort == nil {
 				m.ParentAbort = []byte{}
+			}
+			iNdEx = postIndex
+		case 106:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Annotations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Annotations = append(m.Annotations[:0], dAtA[iNdEx:postIndex]...)
+			if m.Annotations == nil {
+				m.Annotations = []byte{}
 			}
 			iNdEx = postIndex
 		case 130:
@@ -10875,6 +10924,37 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ParentAbort = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 106:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Annotations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Annotations = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {

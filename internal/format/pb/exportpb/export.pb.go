@@ -1421,6 +1421,7 @@ type Transaction struct {
 	MissedDeadline      int64                    `protobuf:"varint,102,opt,name=missed_deadline,json=missedDeadline,proto3" json:"missed_deadline,omitempty"`
 	FollowUp            *ScheduledStart          `protobuf:"bytes,103,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
 	ParentAbort         []byte                   `protobuf:"bytes,104,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
+	Annotations         []byte                   `protobuf:"bytes,120,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	TopicCursors        []*programpb.SelectCase  `protobuf:"bytes,105,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
 	RecentRejections    []*programpb.Choice      `protobuf:"bytes,106,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
 	MigrationSequences  []uint64                 `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
@@ -1705,6 +1706,13 @@ func (x *Transaction) GetFollowUp() *ScheduledStart {
 func (x *Transaction) GetParentAbort() []byte {
 	if x != nil {
 		return x.ParentAbort
+	}
+	return nil
+}
+
+func (x *Transaction) GetAnnotations() []byte {
+	if x != nil {
+		return x.Annotations
 	}
 	return nil
 }
@@ -2645,8 +2653,10 @@ type ScheduledStart struct {
 	// Unless it is zero, the start has reserved its ID and this deployment.
 	Deployment         uint32 `protobuf:"varint,6,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	MayHaveRunInSource bool   `protobuf:"varint,7,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An encoded reprise.history.v1.Annotations.
+	Annotations   []byte `protobuf:"bytes,100,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduledStart) Reset() {
@@ -2726,6 +2736,13 @@ func (x *ScheduledStart) GetMayHaveRunInSource() bool {
 		return x.MayHaveRunInSource
 	}
 	return false
+}
+
+func (x *ScheduledStart) GetAnnotations() []byte {
+	if x != nil {
+		return x.Annotations
+	}
+	return nil
 }
 
 // TopicWait has the times of a wait on the clocks of another group that owns one of its topic keys.
@@ -3273,7 +3290,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xe7\x0f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x89\x10\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3315,7 +3332,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\rsent_requests\x18e \x03(\v2\x1f.reprise.program.v1.SentRequestR\fsentRequests\x12'\n" +
 	"\x0fmissed_deadline\x18f \x01(\x03R\x0emissedDeadline\x12>\n" +
 	"\tfollow_up\x18g \x01(\v2!.reprise.export.v1.ScheduledStartR\bfollowUp\x12!\n" +
-	"\fparent_abort\x18h \x01(\fR\vparentAbort\x12C\n" +
+	"\fparent_abort\x18h \x01(\fR\vparentAbort\x12 \n" +
+	"\vannotations\x18x \x01(\fR\vannotations\x12C\n" +
 	"\rtopic_cursors\x18i \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12G\n" +
 	"\x11recent_rejections\x18j \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x120\n" +
 	"\x13migration_sequences\x18\x8e\x01 \x03(\x04R\x12migrationSequences\x12X\n" +
@@ -3417,7 +3435,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xdc\x01\n" +
+	"generation\"\xfe\x01\n" +
 	"\x0eScheduledStart\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3427,7 +3445,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\n" +
 	"deployment\x18\x06 \x01(\rR\n" +
 	"deployment\x122\n" +
-	"\x16may_have_run_in_source\x18\a \x01(\bR\x12mayHaveRunInSource\"\x99\x01\n" +
+	"\x16may_have_run_in_source\x18\a \x01(\bR\x12mayHaveRunInSource\x12 \n" +
+	"\vannotations\x18d \x01(\fR\vannotations\"\x99\x01\n" +
 	"\tTopicWait\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x1d\n" +
 	"\n" +

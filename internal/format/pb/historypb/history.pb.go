@@ -9,6 +9,7 @@
 package historypb
 
 import (
+	programpb "github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -135,7 +136,9 @@ type Outcome struct {
 	// deduplication.HashStart of the program and the input. Zero before format version 4.
 	StartDigest uint64 `protobuf:"fixed64,7,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
 	// An encoded reprise.program.v1.Abort with sent_requests and follow_up_id. Empty if the outcome has neither.
-	SideEffects   []byte `protobuf:"bytes,8,opt,name=side_effects,json=sideEffects,proto3" json:"side_effects,omitempty"`
+	SideEffects []byte `protobuf:"bytes,8,opt,name=side_effects,json=sideEffects,proto3" json:"side_effects,omitempty"`
+	// An encoded Annotations.
+	Annotations   []byte `protobuf:"bytes,9,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,137 @@ func (x *Outcome) GetSideEffects() []byte {
 	return nil
 }
 
+func (x *Outcome) GetAnnotations() []byte {
+	if x != nil {
+		return x.Annotations
+	}
+	return nil
+}
+
+// Annotations is what clients and operators have attached to a transaction. Its program cannot read them.
+type Annotations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order of name.
+	Labels []*programpb.Attribute `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
+	// In the order of the log.
+	Interventions []*Intervention `protobuf:"bytes,2,rep,name=interventions,proto3" json:"interventions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Annotations) Reset() {
+	*x = Annotations{}
+	mi := &file_reprise_history_v1_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Annotations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Annotations) ProtoMessage() {}
+
+func (x *Annotations) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Annotations.ProtoReflect.Descriptor instead.
+func (*Annotations) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Annotations) GetLabels() []*programpb.Attribute {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Annotations) GetInterventions() []*Intervention {
+	if x != nil {
+		return x.Interventions
+	}
+	return nil
+}
+
+// Intervention is described at reprise.v1.Intervention.
+type Intervention struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Action         string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
+	Subject        string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Time           int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	IdempotencyKey string                 `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Intervention) Reset() {
+	*x = Intervention{}
+	mi := &file_reprise_history_v1_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intervention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intervention) ProtoMessage() {}
+
+func (x *Intervention) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intervention.ProtoReflect.Descriptor instead.
+func (*Intervention) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Intervention) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *Intervention) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Intervention) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Intervention) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
 // Audit is what is needed to replay a finished transaction.
 type Audit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +380,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_reprise_history_v1_history_proto_msgTypes[2]
+	mi := &file_reprise_history_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +392,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_history_proto_msgTypes[2]
+	mi := &file_reprise_history_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +405,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Audit) GetProgram() string {
@@ -337,7 +471,7 @@ type MessageReceipt struct {
 
 func (x *MessageReceipt) Reset() {
 	*x = MessageReceipt{}
-	mi := &file_reprise_history_v1_history_proto_msgTypes[3]
+	mi := &file_reprise_history_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +483,7 @@ func (x *MessageReceipt) String() string {
 func (*MessageReceipt) ProtoMessage() {}
 
 func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_history_proto_msgTypes[3]
+	mi := &file_reprise_history_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +496,7 @@ func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageReceipt.ProtoReflect.Descriptor instead.
 func (*MessageReceipt) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MessageReceipt) GetDigest() []byte {
@@ -390,7 +524,7 @@ var File_reprise_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\"\x90\x02\n" +
+	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/program/v1/program.proto\"\x90\x02\n" +
 	"\x05Block\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12#\n" +
@@ -398,7 +532,7 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\boutcomes\x18\x04 \x03(\v2\x1b.reprise.history.v1.OutcomeR\boutcomes\x12>\n" +
 	"\bmessages\x18\x05 \x03(\v2\".reprise.history.v1.MessageReceiptR\bmessages\x12!\n" +
 	"\fdetails_hash\x18\x06 \x01(\x06R\vdetailsHash\x12\x16\n" +
-	"\x06audits\x18\a \x03(\fR\x06audits\"\x82\x02\n" +
+	"\x06audits\x18\a \x03(\fR\x06audits\"\xa4\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -408,7 +542,16 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12'\n" +
 	"\x0frelease_pending\x18\x06 \x01(\bR\x0ereleasePending\x12!\n" +
 	"\fstart_digest\x18\a \x01(\x06R\vstartDigest\x12!\n" +
-	"\fside_effects\x18\b \x01(\fR\vsideEffects\"\xcc\x01\n" +
+	"\fside_effects\x18\b \x01(\fR\vsideEffects\x12 \n" +
+	"\vannotations\x18\t \x01(\fR\vannotations\"\x8c\x01\n" +
+	"\vAnnotations\x125\n" +
+	"\x06labels\x18\x01 \x03(\v2\x1d.reprise.program.v1.AttributeR\x06labels\x12F\n" +
+	"\rinterventions\x18\x02 \x03(\v2 .reprise.history.v1.InterventionR\rinterventions\"}\n" +
+	"\fIntervention\x12\x16\n" +
+	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12'\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"\xcc\x01\n" +
 	"\x05Audit\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x1e\n" +
 	"\n" +
@@ -440,21 +583,26 @@ func file_reprise_history_v1_history_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_history_proto_rawDescData
 }
 
-var file_reprise_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_reprise_history_v1_history_proto_goTypes = []any{
-	(*Block)(nil),          // 0: reprise.history.v1.Block
-	(*Outcome)(nil),        // 1: reprise.history.v1.Outcome
-	(*Audit)(nil),          // 2: reprise.history.v1.Audit
-	(*MessageReceipt)(nil), // 3: reprise.history.v1.MessageReceipt
+	(*Block)(nil),               // 0: reprise.history.v1.Block
+	(*Outcome)(nil),             // 1: reprise.history.v1.Outcome
+	(*Annotations)(nil),         // 2: reprise.history.v1.Annotations
+	(*Intervention)(nil),        // 3: reprise.history.v1.Intervention
+	(*Audit)(nil),               // 4: reprise.history.v1.Audit
+	(*MessageReceipt)(nil),      // 5: reprise.history.v1.MessageReceipt
+	(*programpb.Attribute)(nil), // 6: reprise.program.v1.Attribute
 }
 var file_reprise_history_v1_history_proto_depIdxs = []int32{
 	1, // 0: reprise.history.v1.Block.outcomes:type_name -> reprise.history.v1.Outcome
-	3, // 1: reprise.history.v1.Block.messages:type_name -> reprise.history.v1.MessageReceipt
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 1: reprise.history.v1.Block.messages:type_name -> reprise.history.v1.MessageReceipt
+	6, // 2: reprise.history.v1.Annotations.labels:type_name -> reprise.program.v1.Attribute
+	3, // 3: reprise.history.v1.Annotations.interventions:type_name -> reprise.history.v1.Intervention
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_history_proto_init() }
@@ -468,7 +616,7 @@ func file_reprise_history_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_history_proto_rawDesc), len(file_reprise_history_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

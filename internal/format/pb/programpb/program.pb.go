@@ -1058,8 +1058,9 @@ type Effect struct {
 	Delta   int64                  `protobuf:"zigzag64,3,opt,name=delta,proto3" json:"delta,omitempty"`
 	Value   []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	// MESSAGE: the message ID. START: the transaction ID.
-	Id         string       `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
-	Sender     string       `protobuf:"bytes,6,opt,name=sender,proto3" json:"sender,omitempty"`
+	Id     string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	Sender string `protobuf:"bytes,6,opt,name=sender,proto3" json:"sender,omitempty"`
+	// MESSAGE: the attributes. START: the labels, in ascending order of name.
 	Attributes []*Attribute `protobuf:"bytes,7,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	// MESSAGE: the TTL. START: the time until the deadline. Zero selects the default.
 	Duration int64 `protobuf:"varint,8,opt,name=duration,proto3" json:"duration,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
@@ -16,7 +17,10 @@ import (
 func DecodeStart(encodedEffect []byte) *enginepb.Start {
 	details := &programpb.Effect{}
 	tables.DecodeMessage(encodedEffect, details)
-	return &enginepb.Start{Id: details.Id, Program: details.Program, Input: details.Value, Duration: details.Duration}
+	return &enginepb.Start{
+		Id: details.Id, Program: details.Program, Input: details.Value, Duration: details.Duration,
+		Annotations: annotations.EncodeLabels(details.Attributes),
+	}
 }
 
 // PrepareStarts requests a StartCheck for each start effect of p, and reports whether PREPARED has to wait for any.

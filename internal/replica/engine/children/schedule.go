@@ -47,7 +47,7 @@ func (s *State) ExportScheduledStarts(e *core.Exporter) {
 	for _, sequence := range s.ListScheduledStarts() {
 		row := core.ExportStart(s.GetScheduledStart(sequence))
 		row.Sequence = sequence
-		core.AddRow(e, &e.Batch.ScheduledStarts, row, len(row.Input))
+		core.AddRow(e, &e.Batch.ScheduledStarts, row, len(row.Input)+len(row.Annotations))
 	}
 }
 

@@ -58,9 +58,14 @@ func ExportStart(start *enginepb.Start) *exportpb.ScheduledStart {
 	if start == nil {
 		return nil
 	}
-	return &exportpb.ScheduledStart{Id: start.Id, Program: start.Program, Input: start.Input, Duration: start.Duration, Deployment: start.Deployment}
+	return &exportpb.ScheduledStart{
+		Id: start.Id, Program: start.Program, Input: start.Input, Duration: start.Duration, Deployment: start.Deployment,
+		Annotations: start.Annotations,
+	}
 }
 
 func ImportStart(row *exportpb.ScheduledStart) *enginepb.Start {
-	return &enginepb.Start{Id: row.Id, Program: row.Program, Input: row.Input, Duration: row.Duration, Deployment: row.Deployment}
+	return &enginepb.Start{
+		Id: row.Id, Program: row.Program, Input: row.Input, Duration: row.Duration, Deployment: row.Deployment, Annotations: row.Annotations,
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -141,6 +142,7 @@ func (s *State) startFollowUp(parent *Transaction) {
 	s.UsedWork += followUpWork
 	start, failure := parent.FollowUp, parent.Ending.Failure
 	start.Id, start.Deployment = keyspace.NewFollowUpID(parent.Id), parent.Deployment
+	start.Annotations = annotations.EncodeLabels(annotations.Decode(parent.Annotations).Labels)
 	t := s.openTransaction(start)
 	t.ParentAbort = wire.Encode(&programpb.Abort{
 		TransactionId: parent.Id, ErrorCode: failure.Code, ErrorMessage: strings.ToValidUTF8(failure.Message, "\ufffd"),

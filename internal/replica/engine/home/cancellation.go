@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
@@ -45,10 +46,11 @@ func (status CancelStatus) IsUndecided() bool {
 
 // ApplyCancellations sends all checks before it decides any cancellation. Otherwise the release of a cancelled holder
 // could precede the cut of its cancelled waiter.
-func (s *State) ApplyCancellations(ids []string) {
+func (s *State) ApplyCancellations(ids, subjects []string) {
 	s.defersReviews = true
-	for _, id := range ids {
-		s.report.Cancellations = append(s.report.Cancellations, s.requestCancellation(id))
+	for i, id := range ids {
+		status := s.requestCancellation(id, func(t *Transaction) { s.recordCancellation(t, getSubject(subjects, i)) })
+		s.report.Cancellations = append(s.report.Cancellations, status)
 		s.FinishCommand()
 	}
 	s.defersReviews = false
@@ -92,8 +94,8 @@ func (s *State) GetCancelStatus(id string) (status CancelStatus, isOpen bool) {
 	return CancelProtected, true
 }
 
-// requestCancellation decides nothing before the next review.
-func (s *State) requestCancellation(id string) CancelStatus {
+// requestCancellation decides nothing before the next review. It calls onAccept before it begins or joins a cancellation.
+func (s *State) requestCancellation(id string, onAccept func(*Transaction)) CancelStatus {
 	t := s.expireOrModifyByID(id)
 	switch {
 	case t == nil:
@@ -102,22 +104,31 @@ func (s *State) requestCancellation(id string) CancelStatus {
 		return CancelDisabled
 	case t.IsProtected():
 		return CancelProtected
-	case t.Phase == phaseFinished, t.Cancellation.GetIsRequested():
+	case t.Phase == phaseFinished:
+		return CancelJoined
+	case t.Cancellation.GetIsRequested():
+		onAccept(t)
 		return CancelJoined
 	}
+	onAccept(t)
 	s.beginCancellation(t)
 	t.Cancellation.IsRequested = true
 	s.scheduleReview(t)
 	return CancelPending
 }
 
-func (s *State) TerminateTransaction(id string) {
-	status := CancelNotOpen
-	if t := s.expireOrModifyByID(id); t != nil {
-		status = CancelAccepted
-		s.abortTransaction(t, abortcode.Terminated, "a client terminated the transaction")
+// ApplyTerminations aborts each of ids that is open.
+func (s *State) ApplyTerminations(ids, subjects []string) {
+	for i, id := range ids {
+		status := CancelNotOpen
+		if t := s.expireOrModifyByID(id); t != nil {
+			status = CancelAccepted
+			s.recordIntervention(t, annotations.ActionTerminate, getSubject(subjects, i), "")
+			s.abortTransaction(t, abortcode.Terminated, "a client terminated the transaction")
+		}
+		s.report.Cancellations = append(s.report.Cancellations, status)
+		s.FinishCommand()
 	}
-	s.report.Cancellations = append(s.report.Cancellations, status)
 }
 
 func (s *State) expireOrModifyByID(id string) *Transaction {

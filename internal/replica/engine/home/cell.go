@@ -39,7 +39,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil ||
 		len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil ||
-		len(t.SentRequests)+len(t.ParentAbort) > 0
+		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations) > 0
 	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests)+len(t.MigrationSequences) > 0
 	flags := tables.EncodeFlag(transactionIsRunnable, t.Runnable) |
 		tables.EncodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
@@ -67,7 +67,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 		buffer = tables.AppendMessage(buffer, &enginepb.Transaction{
 			TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections, MigrationSequences: t.MigrationSequences,
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
-			CancelledFetches:   t.CancelledFetches,
+			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
 			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests,
 			MissedDeadline: t.MissedDeadline, FollowUp: t.FollowUp, ParentAbort: t.ParentAbort, QuarantinedRequests: t.QuarantinedRequests,
@@ -104,7 +104,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 		extension := tables.ReadMessage[enginepb.Transaction](r)
 		t.ForbidsAbort, t.Cancellation, t.SentRequests = extension.ForbidsAbort, extension.Cancellation, extension.SentRequests
 		t.MissedDeadline, t.FollowUp, t.ParentAbort = extension.MissedDeadline, extension.FollowUp, extension.ParentAbort
-		t.TopicCursors, t.RecentRejections = extension.TopicCursors, extension.RecentRejections
+		t.TopicCursors, t.RecentRejections, t.Annotations = extension.TopicCursors, extension.RecentRejections, extension.Annotations
 		t.QuarantinedRequests, t.MigrationSequences = extension.QuarantinedRequests, extension.MigrationSequences
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
 		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions

@@ -235,7 +235,7 @@ func (s *State) reportAbort(t *Transaction) {
 // recordOutcome moves a transaction from memory to the history. It sets the ID of outcome.
 func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	audit := &s.audit
-	outcome.Id, outcome.StartDigest = t.Id, s.getStartDigest(t)
+	outcome.Id, outcome.StartDigest, outcome.Annotations = t.Id, s.getStartDigest(t), t.Annotations
 	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime
 	audit.Completion, audit.Attesters, audit.Deployment = t.Ending.Completion, t.Ending.Attesters, nil
 	if deployment := s.catalog.GetDeployment(t.Deployment); deployment != nil {
@@ -271,7 +271,7 @@ func (t *Transaction) takeMarkSequence() (sequence uint64) {
 
 // getAuditWork returns the charge for moving t to the history.
 func (s *State) getAuditWork(t *Transaction) int {
-	return s.GetByteWork(len(t.Input) + len(t.Record) + len(t.Ending.Completion))
+	return s.GetByteWork(len(t.Input) + len(t.Record) + len(t.Ending.Completion) + len(t.Annotations))
 }
 
 // takeOutcomeWork reports whether this entry can end the local participation of t. Otherwise ContinueOutcome follows.

@@ -30,7 +30,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		RejectedOperations: t.RejectedOperations, TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
 		MigrationSequences: t.MigrationSequences,
 		ForbidsAbort:       t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
-		FollowUp: core.ExportStart(t.FollowUp), ParentAbort: t.ParentAbort, HasLocked: t.DeadlockCheck != nil,
+		FollowUp: core.ExportStart(t.FollowUp), ParentAbort: t.ParentAbort, Annotations: t.Annotations, HasLocked: t.DeadlockCheck != nil,
 	}
 	if t.Cancellation.GetIsRequested() {
 		row.CancellationRequestTime = t.Cancellation.StartTime
@@ -40,7 +40,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		row.HoldCode, row.HoldMessage = ending.HoldCause.GetCode(), ending.HoldCause.GetMessage()
 		row.HasReturned, row.CancelledOperations = ending.HasReturned, ending.CancelledOperations
 	}
-	byteCount := len(t.Input) + len(t.Record) + core.ExportRowBytes*len(row.Holds)
+	byteCount := len(t.Input) + len(t.Record) + len(t.Annotations) + core.ExportRowBytes*len(row.Holds)
 	for _, pending := range t.Pending {
 		if (pending.Kind == progress.OperationReserve || pending.Kind == progress.OperationRead) && !t.awaitsQuarantinedKey(pending) {
 			e.RecordError(fmt.Errorf("operation %d of transaction %q awaits an answer, expected a settled one", pending.Id, t.Id))

@@ -78,6 +78,7 @@ func (s *State) importHeldState(t *Transaction, row *exportpb.Transaction) {
 
 func (s *State) importAbortState(t *Transaction, row *exportpb.Transaction) {
 	t.ForbidsAbort, t.SentRequests, t.MissedDeadline, t.ParentAbort = row.ForbidsAbort, row.SentRequests, row.MissedDeadline, row.ParentAbort
+	t.Annotations = row.Annotations
 	if row.FollowUp != nil {
 		t.FollowUp = core.ImportStart(row.FollowUp)
 	}
@@ -92,7 +93,7 @@ func (s *State) importAbortState(t *Transaction, row *exportpb.Transaction) {
 
 func (s *State) RepeatCancellation(number uint64, isRequested bool) {
 	if t := s.transactions.FindRecord(number); t != nil && isRequested {
-		s.requestCancellation(t.Id)
+		s.requestCancellation(t.Id, func(*Transaction) {}) // The annotations already have its subjects.
 	} else if t != nil {
 		s.scheduleReview(t)
 	}

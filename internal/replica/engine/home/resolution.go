@@ -72,9 +72,11 @@ func (s *State) resolveFetch(t *Transaction, pending *enginepb.PendingOperation,
 	case isSend && pending.Fetch.Hold == nil:
 		return ResolutionNotHeld
 	case isSend:
+		s.recordIntervention(t, resolutionActions[resolution.Action], resolution.Operator, resolution.IdempotencyKey)
 		pending.Fetch.SendCallId = resolution.CallId
 		s.sendHeldRequest(t, pending)
 	default:
+		s.recordIntervention(t, resolutionActions[resolution.Action], resolution.Operator, resolution.IdempotencyKey)
 		s.endRestoreHold(t, pending, isSend)
 		s.recordFetchChoice(t, pending, newOperatorChoice(pending.Id, resolution))
 	}

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -59,7 +60,7 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress.Step) uin
 func (s *State) openTransaction(start *enginepb.Start) *Transaction {
 	t := s.createTransaction(s.TakeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
-	t.StartDigest = start.StartDigest
+	t.StartDigest, t.Annotations = start.StartDigest, bytes.Clone(start.Annotations)
 	t.StartTime, t.HasDefaultDeadline = s.Root.Time, start.Duration <= 0
 	t.Duration = s.timers.StartDuration(core.GetDuration(start.Duration, limits.DefaultDeadline), timers.Deadline, t.Number) - t.StartTime
 	s.indexTransaction(t)

@@ -156,7 +156,7 @@ func (a *Controller) addWrite(w *write) {
 	if w.message != nil {
 		w.byteCount = w.message.SizeVT()
 	} else {
-		w.byteCount = len(w.cancelledID) + len(w.start.GetId()) + len(w.start.GetInput())
+		w.byteCount = len(w.cancelledID) + len(w.start.GetId()) + len(w.start.GetInput()) + len(w.start.GetAnnotations())
 	}
 	a.writeCount++
 	a.addBytes(w, w.byteCount)

@@ -31,11 +31,13 @@ func (a *Controller) beginCancellation(w *write) {
 	if open := a.Proposals.GetOpenEntry(); len(open.GetCancellations())+len(open.GetTerminations()) >= maxEntryCancellations {
 		a.Proposals.SealEntry()
 	}
-	batch := a.reserveCommand(w, len(w.cancelledID))
+	batch := a.reserveCommand(w, len(w.cancelledID)+len(w.source.Sender))
 	if w.source.Kind == request.Termination {
 		batch.entry.Terminations, batch.terminations = append(batch.entry.Terminations, w.cancelledID), append(batch.terminations, w)
+		batch.entry.TerminationSubjects = append(batch.entry.TerminationSubjects, w.source.Sender)
 	} else {
 		batch.entry.Cancellations, batch.cancellations = append(batch.entry.Cancellations, w.cancelledID), append(batch.cancellations, w)
+		batch.entry.CancellationSubjects = append(batch.entry.CancellationSubjects, w.source.Sender)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -130,6 +131,7 @@ func NewRequest(writes []request.Write, refusals *Refusals) *Request {
 			start.Id, start.Program, start.Duration = source.ID, source.Name, source.DurationMs*1000
 			start.Input, start.Step = source.EncodePayload(), &steps[0]
 			start.StartDigest = deduplication.HashStart(start.Program, start.Input)
+			start.Annotations = annotations.EncodeLabels(annotations.SortLabels(source.Attributes))
 			w.start, starts, steps = start, starts[1:], steps[1:]
 		case request.Send, request.Publication:
 			messages[0].Content = &contents[0]
