@@ -28,8 +28,8 @@ type FollowUp struct {
 // StartOnAbort starts followUp exactly once if this transaction aborts for any cause, and implies [Tx.AllowAbort].
 // A later call replaces the earlier one. Each call is recorded, and other branches may run meanwhile.
 //
-// The follow-up runs on this transaction's deployment, under an ID that the outcome names. It learns the cause from
-// [Tx.GetParentAbort]. The abort releases this transaction's reservations and locks, so the follow-up takes its own.
+// The follow-up runs on this transaction's deployment and with its labels, under an ID that the outcome names. It learns the
+// cause from [Tx.GetParentAbort]. The abort releases this transaction's reservations and locks, so the follow-up takes its own.
 // If the program is unknown or rejects the input, this transaction aborts with the code invalid_argument.
 func (tx *Tx) StartOnAbort(followUp FollowUp) {
 	e := tx.execution

@@ -1,11 +1,14 @@
 package reprise
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 )
@@ -63,6 +66,8 @@ type StartRequest struct {
 	Input   any
 	// Timeout is the time from the start until the deadline. Zero selects the default of 7 days.
 	Timeout time.Duration
+	// Labels lets lists find the new transaction, and appears in its outcome. It has at most 8 entries.
+	Labels map[string]string
 }
 
 // Start starts another transaction when this one commits. This one aborts instead, with the code invalid_argument,
@@ -82,7 +87,20 @@ func (tx *Tx) Start(request StartRequest) {
 	if request.Timeout != 0 {
 		effect.Duration = tx.convertDuration("timeout", request.Timeout)
 	}
+	e.RequireNoError(execution.CheckLimit("number of labels", len(request.Labels), "MaxLabels", limits.MaxLabels))
+	for name, value := range SortByKey(request.Labels) {
+		e.RequireNoError(checkLabel(name, value))
+		effect.Attributes = append(effect.Attributes, &programpb.Attribute{Name: name, Value: value})
+	}
 	e.AddEffect(effect)
+}
+
+func checkLabel(name, value string) error {
+	err := cmp.Or(execution.CheckRequiredText("label name", name), execution.CheckText("label value", value))
+	if err == nil && strings.Contains(name, limits.LabelSeparator) {
+		return execution.Errorf(abortcode.InvalidArgument, "the label name %q contains %q", name, limits.LabelSeparator)
+	}
+	return err
 }
 
 // convertDuration returns duration in microseconds, or aborts the transaction.

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,7 +9,6 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/admin/inspection"
-	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
@@ -67,57 +64,4 @@ func (c *Client) ListTransactions(ctx context.Context, request *reprisev1.ListTr
 func (c *Client) ListReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
 	return runInspection(ctx, c, inspection.Coordinator{Router: c.router}.ListReservations,
 		reprisev1connect.InspectionServiceClient.ListReservations, request)
-}
-
-// ExportCounters passes every value other than zero of the named counter, or of all counters if name is empty, to
-// callback. The values are one snapshot across groups, which includes every commit that was acknowledged before the
-// call. Calls of callback are sequential, and its error is returned unchanged.
-//
-// The export is complete only if the result is nil. It fails with ErrFailedPrecondition if a leader changes or if
-// callback makes a group wait for a minute; start a new one then.
-func (c *Client) ExportCounters(ctx context.Context, name string, callback func(*reprisev1.CounterBatch) error) error {
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	var callbackErr error
-	request, hasBatches := &reprisev1.ExportCountersRequest{Counter: name}, false
-	handleBatch := func(batch *reprisev1.CounterBatch) error {
-		hasBatches, callbackErr = true, callback(batch)
-		return callbackErr
-	}
-	err := inspection.Coordinator{Router: c.router}.ExportCounters(ctx, request, handleBatch)
-	if err != nil && !hasBatches && errors.Is(convertError(ctx, err), ErrPermissionDenied) {
-		err = c.exportCountersThroughNode(ctx, request, handleBatch)
-	}
-	if err == nil || callbackErr != nil {
-		return callbackErr
-	}
-	return convertError(ctx, err)
-}
-
-// exportCountersThroughNode lets a node coordinate an export. A coordinator raises the groups' clocks to a timestamp
-// that it selects, so a client needs the scope administer to be one. The stream is released when ctx ends.
-func (c *Client) exportCountersThroughNode(ctx context.Context, request *reprisev1.ExportCountersRequest, handleBatch func(*reprisev1.CounterBatch) error) error {
-	// An attempt ends with the first batch, because another node would select another timestamp.
-	stream, err := routing.CallAnyNodeWithRetryTimeout(ctx, c.router, inspectionAttemptTimeout, inspectionRetryTimeout, reprisev1connect.NewInspectionServiceClient,
-		func(attemptContext context.Context, service reprisev1connect.InspectionServiceClient) (*connect.ServerStreamForClient[reprisev1.CounterBatch], error) {
-			streamContext, cancel := context.WithCancel(ctx)
-			defer context.AfterFunc(attemptContext, cancel)()
-			stream, err := service.ExportCounters(streamContext, request)
-			if err == nil && !stream.Receive() {
-				err = stream.Err()
-			}
-			return stream, cmp.Or(attemptContext.Err(), err)
-		})
-	if err != nil {
-		return err
-	}
-	for hasBatch := true; hasBatch; hasBatch = stream.Receive() {
-		if err := handleBatch(stream.Msg()); err != nil {
-			return err
-		}
-	}
-	if err := stream.Err(); err != nil {
-		return rpc.DecodeError(err)
-	}
-	return nil
 }

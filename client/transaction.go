@@ -75,6 +75,10 @@ type Transaction struct {
 	// Result and Timestamp are set for a commit.
 	Result    Value
 	Timestamp int64
+	// EndTimeMicros is the log time of the outcome. Labels and Interventions also belong to an outcome.
+	EndTimeMicros int64
+	Labels        map[string]string
+	Interventions []Intervention
 	// ErrorCode and ErrorMessage are set for an abort. Only tokens with the scope inspect get the part of a message that quotes a
 	// panic, a worker's output or a replay mismatch.
 	ErrorCode    string
@@ -95,7 +99,7 @@ type Transaction struct {
 	Diagnostic string
 	// Deployment is the deployment of an open transaction. It is set if Held is, and by LookupWithAudit.
 	Deployment string
-	// Expired means that the retention period has passed. Status, ErrorCode and Timestamp remain, and decoding the
+	// Expired means that the retention period has passed. Status, ErrorCode and the times remain, and decoding the
 	// Result of a commit fails with ErrExpired.
 	Expired bool
 	// Audit is set on request, until the retention period has passed.
@@ -111,6 +115,24 @@ type SentRequest struct {
 	IdempotencyKey string `json:"idempotency_key"`
 	// HasReply means that the service has confirmed the request. Otherwise only the service knows whether it took effect.
 	HasReply bool `json:"has_reply"`
+}
+
+// Intervention is a cancellation, a termination or a resolution that the cluster has accepted.
+type Intervention struct {
+	// Action is "cancel", "terminate", or "resolve_" followed by the action of a resolution.
+	Action string `json:"action"`
+	// Subject is that of the caller's token.
+	Subject    string `json:"subject,omitempty"`
+	TimeMicros int64  `json:"time_micros"`
+	// IdempotencyKey identifies the request that a resolution has answered.
+	IdempotencyKey string `json:"idempotency_key,omitempty"`
+}
+
+func convertInterventions(sources []*reprisev1.Intervention) (interventions []Intervention) {
+	for _, source := range sources {
+		interventions = append(interventions, Intervention{source.Action, source.Subject, source.TimeMicros, source.IdempotencyKey})
+	}
+	return interventions
 }
 
 func convertSentRequests(sources []*reprisev1.SentRequest) (requests []SentRequest) {
@@ -133,6 +155,7 @@ func convertTransaction(source *reprisev1.Transaction) Transaction {
 		Held: source.GetHeld(), Diagnostic: source.Diagnostic, Deployment: source.Deployment,
 		SentRequests: convertSentRequests(source.SideEffects.GetSentRequests()), FollowUpID: source.SideEffects.GetFollowUpId(),
 		CancellationPending: source.GetCancellationPending(), Overdue: source.GetOverdue(),
+		EndTimeMicros: source.GetEndTimeMicros(), Labels: source.Labels, Interventions: convertInterventions(source.Interventions),
 	}
 }
 

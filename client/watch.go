@@ -32,6 +32,10 @@ type OutcomeBatch struct {
 	Transactions []Transaction
 	// Cursor resumes the group's stream after this batch.
 	Cursor uint64
+	// WatermarkMicros is a lower bound for the EndTimeMicros of the group's later outcomes. Zero states nothing.
+	WatermarkMicros int64
+	// GroupCount is the number of groups that can have outcomes below WatermarkMicros.
+	GroupCount int
 }
 
 // WatchOutcomes delivers each outcome of every group once, also across leader changes, until ctx ends
@@ -89,7 +93,10 @@ func (c *Client) watchGroup(ctx context.Context, request *reprisev1.StreamOutcom
 			return nil
 		}
 		lastCursor = batch.Cursor
-		callbackErr = callback(OutcomeBatch{Group: int(request.Group), Transactions: convertTransactions(batch.Transactions), Cursor: batch.Cursor})
+		callbackErr = callback(OutcomeBatch{
+			Group: int(request.Group), Transactions: convertTransactions(batch.Transactions), Cursor: batch.Cursor,
+			WatermarkMicros: batch.WatermarkMicros, GroupCount: int(batch.GroupCount),
+		})
 		if callbackErr == nil && !isEstablished {
 			isEstablished = true
 			onEstablished()

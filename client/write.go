@@ -24,6 +24,8 @@ type StartRequest struct {
 	// Deadline is the time after which the transaction aborts, rounded up to milliseconds. Zero selects
 	// the default of 7 days.
 	Deadline time.Duration
+	// Labels lets lists find the transaction, and appears in its outcome. It has at most 8 entries.
+	Labels map[string]string
 }
 
 // Message is a message for a channel or a topic.
@@ -157,7 +159,7 @@ func newStart(ctx context.Context, start StartRequest) (*pendingWrite, error) {
 	input, err := encodePayload("input", start.Input)
 	return &pendingWrite{ctx: ctx, Write: request.Write{
 		Kind: request.Start, ID: start.ID, Name: start.Program, Payload: input,
-		DurationMs: roundToMilliseconds(start.Deadline),
+		DurationMs: roundToMilliseconds(start.Deadline), Attributes: maps.Clone(start.Labels),
 	}}, err
 }
 

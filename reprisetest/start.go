@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -26,6 +27,11 @@ func WithDeadline(deadline time.Duration) StartOption {
 	return StartOption{func(start *request.Write) {
 		start.DurationMs = (deadline + time.Millisecond - 1).Milliseconds()
 	}}
+}
+
+// WithLabels sets the labels, which appear in the transaction's [Outcome].
+func WithLabels(labels map[string]string) StartOption {
+	return StartOption{func(start *request.Write) { start.Attributes = labels }}
 }
 
 // Start starts a transaction and runs it until it ends or waits. input may be any value that encodes
@@ -66,6 +72,7 @@ func (c *Cluster) admitClientStart(id, program string, input any, options []Star
 	}
 	return c.admitStart(&enginepb.Start{
 		Id: id, Program: program, Input: start.Payload.Join(), Duration: start.DurationMs * 1000,
+		Annotations: annotations.EncodeLabels(annotations.SortLabels(start.Attributes)),
 	}, true)
 }
 

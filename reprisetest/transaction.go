@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -44,6 +45,8 @@ type Outcome struct {
 	SentRequests []reprise.SentRequest
 	// FollowUp is the transaction that the abort has started, or nil.
 	FollowUp *Transaction
+	// Labels are those of the start. A follow-up has those of its parent.
+	Labels map[string]string
 	// Time is the cluster's time at the end.
 	Time   time.Time
 	result []byte
@@ -73,7 +76,7 @@ func (x *Transaction) recordOutcome(outcome *historypb.Outcome) {
 	x.cluster.t.Helper()
 	x.outcome = &Outcome{
 		ErrorCode: strings.Clone(outcome.ErrorCode), ErrorMessage: strings.Clone(outcome.ErrorMessage),
-		Time: x.cluster.Now(), result: bytes.Clone(outcome.Result),
+		Time: x.cluster.Now(), result: bytes.Clone(outcome.Result), Labels: annotations.GetLabels(annotations.Decode(outcome.Annotations)),
 	}
 	x.addSideEffects(outcome.SideEffects)
 	x.replayLastStep(x.cluster.replayCount)

@@ -532,7 +532,9 @@ type StartRequest struct {
 	Program string                 `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
 	Input   *Payload               `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
 	// The time from the start until the transaction aborts with "deadline". Zero selects the default.
-	DeadlineMs    int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	DeadlineMs int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// Lists filter by them, and the outcome has them. Those of a repeated start are ignored.
+	Labels        map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +595,13 @@ func (x *StartRequest) GetDeadlineMs() int64 {
 		return x.DeadlineMs
 	}
 	return 0
+}
+
+func (x *StartRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type MessageRequest struct {
@@ -702,8 +711,10 @@ func (x *MessageRequest) GetConsumers() uint32 {
 }
 
 type CancelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Becomes Intervention.subject. On a cluster with credentials, the subject of the caller's token replaces it.
+	Subject       string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +752,13 @@ func (*CancelRequest) Descriptor() ([]byte, []int) {
 func (x *CancelRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
 	}
 	return ""
 }
@@ -992,7 +1010,7 @@ type Transaction struct {
 	Diagnostic string `protobuf:"bytes,11,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	// The deployment of an open transaction, if it is held or the request includes the audit.
 	Deployment string `protobuf:"bytes,12,opt,name=deployment,proto3" json:"deployment,omitempty"`
-	// The retention period has passed: status, error_code and timestamp remain. The result of a commit is then absent
+	// The retention period has passed: status, error_code and the times remain. The result of a commit is then absent
 	// in JSON, and in protobuf it is the byte 0xff, which no CBOR decoder accepts.
 	Expired bool `protobuf:"varint,13,opt,name=expired,proto3" json:"expired,omitempty"`
 	// The transaction is open, and a Cancel is undecided.
@@ -1000,7 +1018,12 @@ type Transaction struct {
 	// The transaction is open after its deadline, because a request with effects may have been processed.
 	Overdue *bool `protobuf:"varint,15,opt,name=overdue,proto3,oneof" json:"overdue,omitempty"`
 	// Absent if it would be empty, and after the retention period.
-	SideEffects   *SideEffects `protobuf:"bytes,16,opt,name=side_effects,json=sideEffects,proto3" json:"side_effects,omitempty"`
+	SideEffects *SideEffects `protobuf:"bytes,16,opt,name=side_effects,json=sideEffects,proto3" json:"side_effects,omitempty"`
+	// The time of the log entry with the outcome. The timestamp of a commit is above it.
+	EndTimeMicros *int64 `protobuf:"varint,17,opt,name=end_time_micros,json=endTimeMicros,proto3,oneof" json:"end_time_micros,omitempty"`
+	// These two belong to an outcome, until the retention period has passed.
+	Labels        map[string]string `protobuf:"bytes,18,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Interventions []*Intervention   `protobuf:"bytes,19,rep,name=interventions,proto3" json:"interventions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1170,99 @@ func (x *Transaction) GetSideEffects() *SideEffects {
 	return nil
 }
 
+func (x *Transaction) GetEndTimeMicros() int64 {
+	if x != nil && x.EndTimeMicros != nil {
+		return *x.EndTimeMicros
+	}
+	return 0
+}
+
+func (x *Transaction) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Transaction) GetInterventions() []*Intervention {
+	if x != nil {
+		return x.Interventions
+	}
+	return nil
+}
+
+// Intervention is a cancellation, a termination or a resolution that a group has accepted.
+type Intervention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "cancel", "terminate", or "resolve_" followed by the action of a Resolution.
+	Action string `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
+	// The subject of the caller's token. On a cluster without credentials it is empty or unverified.
+	Subject    string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	TimeMicros int64  `protobuf:"varint,3,opt,name=time_micros,json=timeMicros,proto3" json:"time_micros,omitempty"`
+	// The request that a resolution has answered.
+	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Intervention) Reset() {
+	*x = Intervention{}
+	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intervention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intervention) ProtoMessage() {}
+
+func (x *Intervention) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intervention.ProtoReflect.Descriptor instead.
+func (*Intervention) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Intervention) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *Intervention) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Intervention) GetTimeMicros() int64 {
+	if x != nil {
+		return x.TimeMicros
+	}
+	return 0
+}
+
+func (x *Intervention) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
 type SideEffects struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An abort lists all of them. A commit lists those without a reply.
@@ -1159,7 +1275,7 @@ type SideEffects struct {
 
 func (x *SideEffects) Reset() {
 	*x = SideEffects{}
-	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	mi := &file_reprise_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1287,7 @@ func (x *SideEffects) String() string {
 func (*SideEffects) ProtoMessage() {}
 
 func (x *SideEffects) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	mi := &file_reprise_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1300,7 @@ func (x *SideEffects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SideEffects.ProtoReflect.Descriptor instead.
 func (*SideEffects) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SideEffects) GetSentRequests() []*SentRequest {
@@ -1216,7 +1332,7 @@ type SentRequest struct {
 
 func (x *SentRequest) Reset() {
 	*x = SentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[10]
+	mi := &file_reprise_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1344,7 @@ func (x *SentRequest) String() string {
 func (*SentRequest) ProtoMessage() {}
 
 func (x *SentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[10]
+	mi := &file_reprise_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1357,7 @@ func (x *SentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentRequest.ProtoReflect.Descriptor instead.
 func (*SentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SentRequest) GetOperation() uint32 {
@@ -1289,13 +1405,15 @@ type Audit struct {
 	// The committed changes to counters.
 	CounterChanges  []*CounterChange `protobuf:"bytes,8,rep,name=counter_changes,json=counterChanges,proto3" json:"counter_changes,omitempty"`
 	StartTimeMicros int64            `protobuf:"varint,9,opt,name=start_time_micros,json=startTimeMicros,proto3" json:"start_time_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The committed writes to maps.
+	MapChanges    []*MapEntry `protobuf:"bytes,10,rep,name=map_changes,json=mapChanges,proto3" json:"map_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_reprise_v1_api_proto_msgTypes[11]
+	mi := &file_reprise_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1425,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[11]
+	mi := &file_reprise_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1438,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Audit) GetProgram() string {
@@ -1386,6 +1504,74 @@ func (x *Audit) GetStartTimeMicros() int64 {
 	return 0
 }
 
+func (x *Audit) GetMapChanges() []*MapEntry {
+	if x != nil {
+		return x.MapChanges
+	}
+	return nil
+}
+
+type MapEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Map   string                 `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Absent in a change that deletes the entry.
+	Value         *Payload `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapEntry) Reset() {
+	*x = MapEntry{}
+	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapEntry) ProtoMessage() {}
+
+func (x *MapEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapEntry.ProtoReflect.Descriptor instead.
+func (*MapEntry) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MapEntry) GetMap() string {
+	if x != nil {
+		return x.Map
+	}
+	return ""
+}
+
+func (x *MapEntry) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *MapEntry) GetValue() *Payload {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type CounterChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Counter       string                 `protobuf:"bytes,1,opt,name=counter,proto3" json:"counter,omitempty"`
@@ -1397,7 +1583,7 @@ type CounterChange struct {
 
 func (x *CounterChange) Reset() {
 	*x = CounterChange{}
-	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1595,7 @@ func (x *CounterChange) String() string {
 func (*CounterChange) ProtoMessage() {}
 
 func (x *CounterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1608,7 @@ func (x *CounterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterChange.ProtoReflect.Descriptor instead.
 func (*CounterChange) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CounterChange) GetCounter() string {
@@ -1458,7 +1644,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1656,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1669,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WaitRequest) GetId() string {
@@ -1517,7 +1703,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1715,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1728,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRequest) GetIds() []string {
@@ -1569,7 +1755,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1767,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1780,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupResponse) GetTransactions() []*Transaction {
@@ -1619,7 +1805,7 @@ type StreamOutcomesRequest struct {
 
 func (x *StreamOutcomesRequest) Reset() {
 	*x = StreamOutcomesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1817,7 @@ func (x *StreamOutcomesRequest) String() string {
 func (*StreamOutcomesRequest) ProtoMessage() {}
 
 func (x *StreamOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1830,7 @@ func (x *StreamOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*StreamOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamOutcomesRequest) GetGroup() uint32 {
@@ -1677,16 +1863,21 @@ func (x *StreamOutcomesRequest) GetIncludeAudit() bool {
 
 // OutcomeBatch may be empty: a stream starts with an empty batch and sends one each idle second.
 type OutcomeBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transactions  []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Transactions []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Cursor       uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// No outcome of this group after cursor has a lower end_time_micros. It advances while the group is idle. Zero states
+	// nothing.
+	WatermarkMicros int64 `protobuf:"varint,3,opt,name=watermark_micros,json=watermarkMicros,proto3" json:"watermark_micros,omitempty"`
+	// No group with this or a higher number has an outcome with an end time below watermark_micros.
+	GroupCount    uint32 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutcomeBatch) Reset() {
 	*x = OutcomeBatch{}
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1889,7 @@ func (x *OutcomeBatch) String() string {
 func (*OutcomeBatch) ProtoMessage() {}
 
 func (x *OutcomeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1902,7 @@ func (x *OutcomeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeBatch.ProtoReflect.Descriptor instead.
 func (*OutcomeBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutcomeBatch) GetTransactions() []*Transaction {
@@ -1728,6 +1919,20 @@ func (x *OutcomeBatch) GetCursor() uint64 {
 	return 0
 }
 
+func (x *OutcomeBatch) GetWatermarkMicros() int64 {
+	if x != nil {
+		return x.WatermarkMicros
+	}
+	return 0
+}
+
+func (x *OutcomeBatch) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
 type ReadKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exactly one of counter and map is set.
@@ -1740,7 +1945,7 @@ type ReadKey struct {
 
 func (x *ReadKey) Reset() {
 	*x = ReadKey{}
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1957,7 @@ func (x *ReadKey) String() string {
 func (*ReadKey) ProtoMessage() {}
 
 func (x *ReadKey) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1970,7 @@ func (x *ReadKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKey.ProtoReflect.Descriptor instead.
 func (*ReadKey) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadKey) GetCounter() string {
@@ -1798,7 +2003,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +2015,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +2028,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadRequest) GetKeys() []*ReadKey {
@@ -1847,7 +2052,7 @@ type ReadValue struct {
 
 func (x *ReadValue) Reset() {
 	*x = ReadValue{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2064,7 @@ func (x *ReadValue) String() string {
 func (*ReadValue) ProtoMessage() {}
 
 func (x *ReadValue) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2077,7 @@ func (x *ReadValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadValue.ProtoReflect.Descriptor instead.
 func (*ReadValue) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadValue) GetAmount() int64 {
@@ -1907,7 +2112,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2124,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2137,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadResponse) GetValues() []*ReadValue {
@@ -1960,7 +2165,7 @@ type FindNameRequest struct {
 
 func (x *FindNameRequest) Reset() {
 	*x = FindNameRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2177,7 @@ func (x *FindNameRequest) String() string {
 func (*FindNameRequest) ProtoMessage() {}
 
 func (x *FindNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2190,7 @@ func (x *FindNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNameRequest.ProtoReflect.Descriptor instead.
 func (*FindNameRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FindNameRequest) GetCounter() string {
@@ -2011,7 +2216,7 @@ type FindNameResponse struct {
 
 func (x *FindNameResponse) Reset() {
 	*x = FindNameResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2228,7 @@ func (x *FindNameResponse) String() string {
 func (*FindNameResponse) ProtoMessage() {}
 
 func (x *FindNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2241,7 @@ func (x *FindNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNameResponse.ProtoReflect.Descriptor instead.
 func (*FindNameResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindNameResponse) GetExists() bool {
@@ -2054,7 +2259,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2271,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2284,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 type Topology struct {
@@ -2092,7 +2297,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2309,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2322,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Topology) GetClusterId() string {
@@ -2147,7 +2352,7 @@ type GroupAddresses struct {
 
 func (x *GroupAddresses) Reset() {
 	*x = GroupAddresses{}
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2364,7 @@ func (x *GroupAddresses) String() string {
 func (*GroupAddresses) ProtoMessage() {}
 
 func (x *GroupAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2377,7 @@ func (x *GroupAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAddresses.ProtoReflect.Descriptor instead.
 func (*GroupAddresses) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GroupAddresses) GetAddresses() []string {
@@ -2198,7 +2403,7 @@ type DeployRequest struct {
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2415,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2428,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeployRequest) GetExecutable() []byte {
@@ -2243,7 +2448,7 @@ type StageDeploymentRequest struct {
 
 func (x *StageDeploymentRequest) Reset() {
 	*x = StageDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2460,7 @@ func (x *StageDeploymentRequest) String() string {
 func (*StageDeploymentRequest) ProtoMessage() {}
 
 func (x *StageDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2473,7 @@ func (x *StageDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*StageDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StageDeploymentRequest) GetGroup() uint32 {
@@ -2295,7 +2500,7 @@ type ActivateDeploymentRequest struct {
 
 func (x *ActivateDeploymentRequest) Reset() {
 	*x = ActivateDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2512,7 @@ func (x *ActivateDeploymentRequest) String() string {
 func (*ActivateDeploymentRequest) ProtoMessage() {}
 
 func (x *ActivateDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2525,7 @@ func (x *ActivateDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*ActivateDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ActivateDeploymentRequest) GetGroup() uint32 {
@@ -2348,7 +2553,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2565,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2578,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Deployment) GetId() string {
@@ -2400,7 +2605,7 @@ type ListDeploymentsRequest struct {
 
 func (x *ListDeploymentsRequest) Reset() {
 	*x = ListDeploymentsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2617,7 @@ func (x *ListDeploymentsRequest) String() string {
 func (*ListDeploymentsRequest) ProtoMessage() {}
 
 func (x *ListDeploymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2630,7 @@ func (x *ListDeploymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeploymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListDeploymentsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListDeploymentsRequest) GetGroup() uint32 {
@@ -2447,7 +2652,7 @@ type ListDeploymentsResponse struct {
 
 func (x *ListDeploymentsResponse) Reset() {
 	*x = ListDeploymentsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2664,7 @@ func (x *ListDeploymentsResponse) String() string {
 func (*ListDeploymentsResponse) ProtoMessage() {}
 
 func (x *ListDeploymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2677,7 @@ func (x *ListDeploymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeploymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListDeploymentsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListDeploymentsResponse) GetDeployments() []*DeploymentStatus {
@@ -2503,7 +2708,7 @@ type MapSchema struct {
 
 func (x *MapSchema) Reset() {
 	*x = MapSchema{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2720,7 @@ func (x *MapSchema) String() string {
 func (*MapSchema) ProtoMessage() {}
 
 func (x *MapSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2733,7 @@ func (x *MapSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapSchema.ProtoReflect.Descriptor instead.
 func (*MapSchema) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MapSchema) GetName() string {
@@ -2576,7 +2781,7 @@ type DeploymentStatus struct {
 
 func (x *DeploymentStatus) Reset() {
 	*x = DeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2793,7 @@ func (x *DeploymentStatus) String() string {
 func (*DeploymentStatus) ProtoMessage() {}
 
 func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2806,7 @@ func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentStatus.ProtoReflect.Descriptor instead.
 func (*DeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeploymentStatus) GetId() string {
@@ -2685,7 +2890,7 @@ type GroupDeploymentStatus struct {
 
 func (x *GroupDeploymentStatus) Reset() {
 	*x = GroupDeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2902,7 @@ func (x *GroupDeploymentStatus) String() string {
 func (*GroupDeploymentStatus) ProtoMessage() {}
 
 func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2915,7 @@ func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDeploymentStatus.ProtoReflect.Descriptor instead.
 func (*GroupDeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GroupDeploymentStatus) GetGroup() uint32 {
@@ -2800,7 +3005,7 @@ type ChangeDeploymentRequest struct {
 
 func (x *ChangeDeploymentRequest) Reset() {
 	*x = ChangeDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +3017,7 @@ func (x *ChangeDeploymentRequest) String() string {
 func (*ChangeDeploymentRequest) ProtoMessage() {}
 
 func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +3030,7 @@ func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeDeploymentRequest) GetId() string {
@@ -2880,7 +3085,7 @@ type MigrateTransactionsRequest struct {
 
 func (x *MigrateTransactionsRequest) Reset() {
 	*x = MigrateTransactionsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3097,7 @@ func (x *MigrateTransactionsRequest) String() string {
 func (*MigrateTransactionsRequest) ProtoMessage() {}
 
 func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3110,7 @@ func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MigrateTransactionsRequest) GetGroup() uint32 {
@@ -2961,7 +3166,7 @@ type MigrateTransactionsResponse struct {
 
 func (x *MigrateTransactionsResponse) Reset() {
 	*x = MigrateTransactionsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3178,7 @@ func (x *MigrateTransactionsResponse) String() string {
 func (*MigrateTransactionsResponse) ProtoMessage() {}
 
 func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3191,7 @@ func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MigrateTransactionsResponse) GetCursor() string {
@@ -3028,7 +3233,7 @@ type MigrationFailure struct {
 
 func (x *MigrationFailure) Reset() {
 	*x = MigrationFailure{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3245,7 @@ func (x *MigrationFailure) String() string {
 func (*MigrationFailure) ProtoMessage() {}
 
 func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3258,7 @@ func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationFailure.ProtoReflect.Descriptor instead.
 func (*MigrationFailure) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MigrationFailure) GetTransactionId() string {
@@ -3085,7 +3290,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3302,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3315,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 type NodeStatus struct {
@@ -3139,7 +3344,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3356,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3369,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeStatus) GetGroup() uint32 {
@@ -3295,13 +3500,17 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0f_retry_after_msB\b\n" +
 	"\x06_scopeB\x14\n" +
 	"\x12_destination_groupB\x11\n" +
-	"\x0f_refusing_group\"\x84\x01\n" +
+	"\x0f_refusing_group\"\xfd\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12)\n" +
 	"\x05input\x18\x03 \x01(\v2\x13.reprise.v1.PayloadR\x05input\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
-	"deadlineMs\"\xcd\x02\n" +
+	"deadlineMs\x12<\n" +
+	"\x06labels\x18\x05 \x03(\v2$.reprise.v1.StartRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcd\x02\n" +
 	"\x0eMessageRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -3315,9 +3524,10 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\tconsumers\x18\b \x01(\rR\tconsumers\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
 	"\rCancelRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xaa\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\xaa\x01\n" +
 	"\vWriteResult\x12\x1c\n" +
 	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.reprise.v1.ErrorR\x05error\x12\x18\n" +
@@ -3336,7 +3546,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05sends\x18\x02 \x03(\v2\x17.reprise.v1.WriteResultR\x05sends\x12;\n" +
 	"\fpublications\x18\x03 \x03(\v2\x17.reprise.v1.WriteResultR\fpublications\x12=\n" +
 	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\x12;\n" +
-	"\fterminations\x18\x05 \x03(\v2\x17.reprise.v1.WriteResultR\fterminations\"\xff\x04\n" +
+	"\fterminations\x18\x05 \x03(\v2\x17.reprise.v1.WriteResultR\fterminations\"\xf8\x06\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1d.reprise.v1.TransactionStatusR\x06status\x12\x14\n" +
@@ -3359,11 +3569,24 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aexpired\x18\r \x01(\bR\aexpired\x126\n" +
 	"\x14cancellation_pending\x18\x0e \x01(\bH\x01R\x13cancellationPending\x88\x01\x01\x12\x1d\n" +
 	"\aoverdue\x18\x0f \x01(\bH\x02R\aoverdue\x88\x01\x01\x12:\n" +
-	"\fside_effects\x18\x10 \x01(\v2\x17.reprise.v1.SideEffectsR\vsideEffectsB\a\n" +
+	"\fside_effects\x18\x10 \x01(\v2\x17.reprise.v1.SideEffectsR\vsideEffects\x12+\n" +
+	"\x0fend_time_micros\x18\x11 \x01(\x03H\x03R\rendTimeMicros\x88\x01\x01\x12;\n" +
+	"\x06labels\x18\x12 \x03(\v2#.reprise.v1.Transaction.LabelsEntryR\x06labels\x12>\n" +
+	"\rinterventions\x18\x13 \x03(\v2\x18.reprise.v1.InterventionR\rinterventions\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
 	"\x05_heldB\x17\n" +
 	"\x15_cancellation_pendingB\n" +
 	"\n" +
-	"\b_overdue\"m\n" +
+	"\b_overdueB\x12\n" +
+	"\x10_end_time_micros\"\x8a\x01\n" +
+	"\fIntervention\x12\x16\n" +
+	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1f\n" +
+	"\vtime_micros\x18\x03 \x01(\x03R\n" +
+	"timeMicros\x12'\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"m\n" +
 	"\vSideEffects\x12<\n" +
 	"\rsent_requests\x18\x01 \x03(\v2\x17.reprise.v1.SentRequestR\fsentRequests\x12 \n" +
 	"\ffollow_up_id\x18\x02 \x01(\tR\n" +
@@ -3372,7 +3595,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
-	"\thas_reply\x18\x04 \x01(\bR\bhasReply\"\xc6\x02\n" +
+	"\thas_reply\x18\x04 \x01(\bR\bhasReply\"\xfd\x02\n" +
 	"\x05Audit\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x1e\n" +
 	"\n" +
@@ -3386,7 +3609,14 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x04hash\x18\x06 \x01(\tR\x04hash\x12\x1c\n" +
 	"\tattesters\x18\a \x03(\rR\tattesters\x12B\n" +
 	"\x0fcounter_changes\x18\b \x03(\v2\x19.reprise.v1.CounterChangeR\x0ecounterChanges\x12*\n" +
-	"\x11start_time_micros\x18\t \x01(\x03R\x0fstartTimeMicros\"Q\n" +
+	"\x11start_time_micros\x18\t \x01(\x03R\x0fstartTimeMicros\x125\n" +
+	"\vmap_changes\x18\n" +
+	" \x03(\v2\x14.reprise.v1.MapEntryR\n" +
+	"mapChanges\"Y\n" +
+	"\bMapEntry\x12\x10\n" +
+	"\x03map\x18\x01 \x01(\tR\x03map\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x03 \x01(\v2\x13.reprise.v1.PayloadR\x05value\"Q\n" +
 	"\rCounterChange\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\tR\acounter\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -3406,10 +3636,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1f\n" +
 	"\vfrom_latest\x18\x03 \x01(\bR\n" +
 	"fromLatest\x12#\n" +
-	"\rinclude_audit\x18\x04 \x01(\bR\fincludeAudit\"c\n" +
+	"\rinclude_audit\x18\x04 \x01(\bR\fincludeAudit\"\xaf\x01\n" +
 	"\fOutcomeBatch\x12;\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x17.reprise.v1.TransactionR\ftransactions\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"G\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12)\n" +
+	"\x10watermark_micros\x18\x03 \x01(\x03R\x0fwatermarkMicros\x12\x1f\n" +
+	"\vgroup_count\x18\x04 \x01(\rR\n" +
+	"groupCount\"G\n" +
 	"\aReadKey\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\tR\acounter\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\tR\x03map\x12\x10\n" +
@@ -3601,7 +3834,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(PayloadEncoding)(0),                // 0: reprise.v1.PayloadEncoding
 	(ErrorCode)(0),                      // 1: reprise.v1.ErrorCode
@@ -3617,121 +3850,130 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),               // 11: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),              // 12: reprise.v1.SubmitResponse
 	(*Transaction)(nil),                 // 13: reprise.v1.Transaction
-	(*SideEffects)(nil),                 // 14: reprise.v1.SideEffects
-	(*SentRequest)(nil),                 // 15: reprise.v1.SentRequest
-	(*Audit)(nil),                       // 16: reprise.v1.Audit
-	(*CounterChange)(nil),               // 17: reprise.v1.CounterChange
-	(*WaitRequest)(nil),                 // 18: reprise.v1.WaitRequest
-	(*LookupRequest)(nil),               // 19: reprise.v1.LookupRequest
-	(*LookupResponse)(nil),              // 20: reprise.v1.LookupResponse
-	(*StreamOutcomesRequest)(nil),       // 21: reprise.v1.StreamOutcomesRequest
-	(*OutcomeBatch)(nil),                // 22: reprise.v1.OutcomeBatch
-	(*ReadKey)(nil),                     // 23: reprise.v1.ReadKey
-	(*ReadRequest)(nil),                 // 24: reprise.v1.ReadRequest
-	(*ReadValue)(nil),                   // 25: reprise.v1.ReadValue
-	(*ReadResponse)(nil),                // 26: reprise.v1.ReadResponse
-	(*FindNameRequest)(nil),             // 27: reprise.v1.FindNameRequest
-	(*FindNameResponse)(nil),            // 28: reprise.v1.FindNameResponse
-	(*GetTopologyRequest)(nil),          // 29: reprise.v1.GetTopologyRequest
-	(*Topology)(nil),                    // 30: reprise.v1.Topology
-	(*GroupAddresses)(nil),              // 31: reprise.v1.GroupAddresses
-	(*DeployRequest)(nil),               // 32: reprise.v1.DeployRequest
-	(*StageDeploymentRequest)(nil),      // 33: reprise.v1.StageDeploymentRequest
-	(*ActivateDeploymentRequest)(nil),   // 34: reprise.v1.ActivateDeploymentRequest
-	(*Deployment)(nil),                  // 35: reprise.v1.Deployment
-	(*ListDeploymentsRequest)(nil),      // 36: reprise.v1.ListDeploymentsRequest
-	(*ListDeploymentsResponse)(nil),     // 37: reprise.v1.ListDeploymentsResponse
-	(*MapSchema)(nil),                   // 38: reprise.v1.MapSchema
-	(*DeploymentStatus)(nil),            // 39: reprise.v1.DeploymentStatus
-	(*GroupDeploymentStatus)(nil),       // 40: reprise.v1.GroupDeploymentStatus
-	(*ChangeDeploymentRequest)(nil),     // 41: reprise.v1.ChangeDeploymentRequest
-	(*MigrateTransactionsRequest)(nil),  // 42: reprise.v1.MigrateTransactionsRequest
-	(*MigrateTransactionsResponse)(nil), // 43: reprise.v1.MigrateTransactionsResponse
-	(*MigrationFailure)(nil),            // 44: reprise.v1.MigrationFailure
-	(*GetNodeStatusRequest)(nil),        // 45: reprise.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                  // 46: reprise.v1.NodeStatus
-	nil,                                 // 47: reprise.v1.MessageRequest.AttributesEntry
+	(*Intervention)(nil),                // 14: reprise.v1.Intervention
+	(*SideEffects)(nil),                 // 15: reprise.v1.SideEffects
+	(*SentRequest)(nil),                 // 16: reprise.v1.SentRequest
+	(*Audit)(nil),                       // 17: reprise.v1.Audit
+	(*MapEntry)(nil),                    // 18: reprise.v1.MapEntry
+	(*CounterChange)(nil),               // 19: reprise.v1.CounterChange
+	(*WaitRequest)(nil),                 // 20: reprise.v1.WaitRequest
+	(*LookupRequest)(nil),               // 21: reprise.v1.LookupRequest
+	(*LookupResponse)(nil),              // 22: reprise.v1.LookupResponse
+	(*StreamOutcomesRequest)(nil),       // 23: reprise.v1.StreamOutcomesRequest
+	(*OutcomeBatch)(nil),                // 24: reprise.v1.OutcomeBatch
+	(*ReadKey)(nil),                     // 25: reprise.v1.ReadKey
+	(*ReadRequest)(nil),                 // 26: reprise.v1.ReadRequest
+	(*ReadValue)(nil),                   // 27: reprise.v1.ReadValue
+	(*ReadResponse)(nil),                // 28: reprise.v1.ReadResponse
+	(*FindNameRequest)(nil),             // 29: reprise.v1.FindNameRequest
+	(*FindNameResponse)(nil),            // 30: reprise.v1.FindNameResponse
+	(*GetTopologyRequest)(nil),          // 31: reprise.v1.GetTopologyRequest
+	(*Topology)(nil),                    // 32: reprise.v1.Topology
+	(*GroupAddresses)(nil),              // 33: reprise.v1.GroupAddresses
+	(*DeployRequest)(nil),               // 34: reprise.v1.DeployRequest
+	(*StageDeploymentRequest)(nil),      // 35: reprise.v1.StageDeploymentRequest
+	(*ActivateDeploymentRequest)(nil),   // 36: reprise.v1.ActivateDeploymentRequest
+	(*Deployment)(nil),                  // 37: reprise.v1.Deployment
+	(*ListDeploymentsRequest)(nil),      // 38: reprise.v1.ListDeploymentsRequest
+	(*ListDeploymentsResponse)(nil),     // 39: reprise.v1.ListDeploymentsResponse
+	(*MapSchema)(nil),                   // 40: reprise.v1.MapSchema
+	(*DeploymentStatus)(nil),            // 41: reprise.v1.DeploymentStatus
+	(*GroupDeploymentStatus)(nil),       // 42: reprise.v1.GroupDeploymentStatus
+	(*ChangeDeploymentRequest)(nil),     // 43: reprise.v1.ChangeDeploymentRequest
+	(*MigrateTransactionsRequest)(nil),  // 44: reprise.v1.MigrateTransactionsRequest
+	(*MigrateTransactionsResponse)(nil), // 45: reprise.v1.MigrateTransactionsResponse
+	(*MigrationFailure)(nil),            // 46: reprise.v1.MigrationFailure
+	(*GetNodeStatusRequest)(nil),        // 47: reprise.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                  // 48: reprise.v1.NodeStatus
+	nil,                                 // 49: reprise.v1.StartRequest.LabelsEntry
+	nil,                                 // 50: reprise.v1.MessageRequest.AttributesEntry
+	nil,                                 // 51: reprise.v1.Transaction.LabelsEntry
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.Payload.encoding:type_name -> reprise.v1.PayloadEncoding
 	1,  // 1: reprise.v1.Error.code:type_name -> reprise.v1.ErrorCode
 	2,  // 2: reprise.v1.Error.scope:type_name -> reprise.v1.OverloadScope
 	5,  // 3: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
-	5,  // 4: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
-	47, // 5: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
-	6,  // 6: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
-	7,  // 7: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
-	8,  // 8: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
-	8,  // 9: reprise.v1.SubmitRequest.publications:type_name -> reprise.v1.MessageRequest
-	9,  // 10: reprise.v1.SubmitRequest.cancellations:type_name -> reprise.v1.CancelRequest
-	9,  // 11: reprise.v1.SubmitRequest.terminations:type_name -> reprise.v1.CancelRequest
-	10, // 12: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
-	10, // 13: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
-	10, // 14: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
-	10, // 15: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
-	10, // 16: reprise.v1.SubmitResponse.terminations:type_name -> reprise.v1.WriteResult
-	3,  // 17: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
-	5,  // 18: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
-	16, // 19: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
-	14, // 20: reprise.v1.Transaction.side_effects:type_name -> reprise.v1.SideEffects
-	15, // 21: reprise.v1.SideEffects.sent_requests:type_name -> reprise.v1.SentRequest
-	5,  // 22: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
-	17, // 23: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
-	13, // 24: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
-	13, // 25: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
-	23, // 26: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
-	5,  // 27: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
-	25, // 28: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
-	31, // 29: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
-	39, // 30: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
-	38, // 31: reprise.v1.ListDeploymentsResponse.map_fields:type_name -> reprise.v1.MapSchema
-	40, // 32: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
-	38, // 33: reprise.v1.DeploymentStatus.map_schemas:type_name -> reprise.v1.MapSchema
-	4,  // 34: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
-	44, // 35: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
-	7,  // 36: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
-	8,  // 37: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
-	8,  // 38: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
-	9,  // 39: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	9,  // 40: reprise.v1.RepriseService.Terminate:input_type -> reprise.v1.CancelRequest
-	11, // 41: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	18, // 42: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
-	19, // 43: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
-	21, // 44: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
-	24, // 45: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
-	29, // 46: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
-	32, // 47: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
-	33, // 48: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
-	34, // 49: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
-	36, // 50: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
-	41, // 51: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
-	42, // 52: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
-	45, // 53: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
-	27, // 54: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
-	10, // 55: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
-	10, // 56: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
-	10, // 57: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
-	10, // 58: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
-	10, // 59: reprise.v1.RepriseService.Terminate:output_type -> reprise.v1.WriteResult
-	12, // 60: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	13, // 61: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
-	20, // 62: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
-	22, // 63: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
-	26, // 64: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
-	30, // 65: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
-	35, // 66: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
-	35, // 67: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
-	35, // 68: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
-	37, // 69: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
-	35, // 70: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
-	43, // 71: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
-	46, // 72: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
-	28, // 73: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
-	55, // [55:74] is the sub-list for method output_type
-	36, // [36:55] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	49, // 4: reprise.v1.StartRequest.labels:type_name -> reprise.v1.StartRequest.LabelsEntry
+	5,  // 5: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
+	50, // 6: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
+	6,  // 7: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
+	7,  // 8: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
+	8,  // 9: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
+	8,  // 10: reprise.v1.SubmitRequest.publications:type_name -> reprise.v1.MessageRequest
+	9,  // 11: reprise.v1.SubmitRequest.cancellations:type_name -> reprise.v1.CancelRequest
+	9,  // 12: reprise.v1.SubmitRequest.terminations:type_name -> reprise.v1.CancelRequest
+	10, // 13: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
+	10, // 14: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
+	10, // 15: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
+	10, // 16: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
+	10, // 17: reprise.v1.SubmitResponse.terminations:type_name -> reprise.v1.WriteResult
+	3,  // 18: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
+	5,  // 19: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
+	17, // 20: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
+	15, // 21: reprise.v1.Transaction.side_effects:type_name -> reprise.v1.SideEffects
+	51, // 22: reprise.v1.Transaction.labels:type_name -> reprise.v1.Transaction.LabelsEntry
+	14, // 23: reprise.v1.Transaction.interventions:type_name -> reprise.v1.Intervention
+	16, // 24: reprise.v1.SideEffects.sent_requests:type_name -> reprise.v1.SentRequest
+	5,  // 25: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
+	19, // 26: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
+	18, // 27: reprise.v1.Audit.map_changes:type_name -> reprise.v1.MapEntry
+	5,  // 28: reprise.v1.MapEntry.value:type_name -> reprise.v1.Payload
+	13, // 29: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
+	13, // 30: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
+	25, // 31: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
+	5,  // 32: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
+	27, // 33: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
+	33, // 34: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
+	41, // 35: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
+	40, // 36: reprise.v1.ListDeploymentsResponse.map_fields:type_name -> reprise.v1.MapSchema
+	42, // 37: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
+	40, // 38: reprise.v1.DeploymentStatus.map_schemas:type_name -> reprise.v1.MapSchema
+	4,  // 39: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
+	46, // 40: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
+	7,  // 41: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
+	8,  // 42: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
+	8,  // 43: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
+	9,  // 44: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	9,  // 45: reprise.v1.RepriseService.Terminate:input_type -> reprise.v1.CancelRequest
+	11, // 46: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	20, // 47: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
+	21, // 48: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
+	23, // 49: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
+	26, // 50: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
+	31, // 51: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
+	34, // 52: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
+	35, // 53: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
+	36, // 54: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
+	38, // 55: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
+	43, // 56: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
+	44, // 57: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
+	47, // 58: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
+	29, // 59: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
+	10, // 60: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
+	10, // 61: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
+	10, // 62: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
+	10, // 63: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
+	10, // 64: reprise.v1.RepriseService.Terminate:output_type -> reprise.v1.WriteResult
+	12, // 65: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	13, // 66: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
+	22, // 67: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
+	24, // 68: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
+	28, // 69: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
+	32, // 70: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
+	37, // 71: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
+	37, // 72: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
+	37, // 73: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
+	39, // 74: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
+	37, // 75: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
+	45, // 76: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
+	48, // 77: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
+	30, // 78: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
+	60, // [60:79] is the sub-list for method output_type
+	41, // [41:60] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -3742,16 +3984,16 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[31].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   43,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

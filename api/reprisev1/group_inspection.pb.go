@@ -587,8 +587,10 @@ func (x *TransactionListCursor) GetUnreachableGroups() []uint32 {
 type OpenExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen at random by the caller.
-	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Counter       string `protobuf:"bytes,2,opt,name=counter,proto3" json:"counter,omitempty"`
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty selects all counters or all maps.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	ExportsMaps   bool   `protobuf:"varint,3,opt,name=exports_maps,json=exportsMaps,proto3" json:"exports_maps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,11 +632,18 @@ func (x *OpenExportRequest) GetId() uint64 {
 	return 0
 }
 
-func (x *OpenExportRequest) GetCounter() string {
+func (x *OpenExportRequest) GetName() string {
 	if x != nil {
-		return x.Counter
+		return x.Name
 	}
 	return ""
+}
+
+func (x *OpenExportRequest) GetExportsMaps() bool {
+	if x != nil {
+		return x.ExportsMaps
+	}
+	return false
 }
 
 type OpenExportResponse struct {
@@ -687,6 +696,7 @@ type ReadExportRequest struct {
 	Timestamp int64                  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// It must not decrease from one call to the next.
 	FirstShard    uint32 `protobuf:"varint,3,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	FirstAddress  []byte `protobuf:"bytes,4,opt,name=first_address,json=firstAddress,proto3" json:"first_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,13 +752,23 @@ func (x *ReadExportRequest) GetFirstShard() uint32 {
 	return 0
 }
 
+func (x *ReadExportRequest) GetFirstAddress() []byte {
+	if x != nil {
+		return x.FirstAddress
+	}
+	return nil
+}
+
 type ReadExportResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Values []*CounterValue        `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
 	// The first shard of the next call. It is 4,096 or more at the end.
 	NextShard uint32 `protobuf:"varint,2,opt,name=next_shard,json=nextShard,proto3" json:"next_shard,omitempty"`
-	// The shards of this group that the response covers.
-	ShardCount    uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The shards of this group that the response completes.
+	ShardCount uint32      `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Entries    []*MapEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Where the next call begins within next_shard, or empty at the beginning of that shard.
+	NextAddress   []byte `protobuf:"bytes,5,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +822,20 @@ func (x *ReadExportResponse) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *ReadExportResponse) GetEntries() []*MapEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadExportResponse) GetNextAddress() []byte {
+	if x != nil {
+		return x.NextAddress
+	}
+	return nil
 }
 
 type CloseExportRequest struct {
@@ -889,7 +923,7 @@ var File_reprise_v1_group_inspection_proto protoreflect.FileDescriptor
 const file_reprise_v1_group_inspection_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/v1/group_inspection.proto\x12\n" +
-	"reprise.v1\x1a\x1breprise/v1/inspection.proto\"s\n" +
+	"reprise.v1\x1a\x14reprise/v1/api.proto\x1a\x1breprise/v1/inspection.proto\"s\n" +
 	"\x13InspectHomeResponse\x12D\n" +
 	"\vdescription\x18\x01 \x01(\v2\".reprise.v1.TransactionDescriptionR\vdescription\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"H\n" +
@@ -925,23 +959,27 @@ const file_reprise_v1_group_inspection_proto_rawDesc = "" +
 	"filterHash\x12\x1a\n" +
 	"\bfinished\x18\x03 \x01(\bR\bfinished\x126\n" +
 	"\tpositions\x18\x04 \x03(\v2\x18.reprise.v1.ScanPositionR\tpositions\x12-\n" +
-	"\x12unreachable_groups\x18\x05 \x03(\rR\x11unreachableGroups\"=\n" +
+	"\x12unreachable_groups\x18\x05 \x03(\rR\x11unreachableGroups\"Z\n" +
 	"\x11OpenExportRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\acounter\x18\x02 \x01(\tR\acounter\"*\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
+	"\fexports_maps\x18\x03 \x01(\bR\vexportsMaps\"*\n" +
 	"\x12OpenExportResponse\x12\x14\n" +
-	"\x05clock\x18\x01 \x01(\x03R\x05clock\"b\n" +
+	"\x05clock\x18\x01 \x01(\x03R\x05clock\"\x87\x01\n" +
 	"\x11ReadExportRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x1f\n" +
 	"\vfirst_shard\x18\x03 \x01(\rR\n" +
-	"firstShard\"\x86\x01\n" +
+	"firstShard\x12#\n" +
+	"\rfirst_address\x18\x04 \x01(\fR\ffirstAddress\"\xd9\x01\n" +
 	"\x12ReadExportResponse\x120\n" +
 	"\x06values\x18\x01 \x03(\v2\x18.reprise.v1.CounterValueR\x06values\x12\x1d\n" +
 	"\n" +
 	"next_shard\x18\x02 \x01(\rR\tnextShard\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount\"$\n" +
+	"shardCount\x12.\n" +
+	"\aentries\x18\x04 \x03(\v2\x14.reprise.v1.MapEntryR\aentries\x12!\n" +
+	"\fnext_address\x18\x05 \x01(\fR\vnextAddress\"$\n" +
 	"\x12CloseExportRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x15\n" +
 	"\x13CloseExportResponse2\xbd\x06\n" +
@@ -994,9 +1032,10 @@ var file_reprise_v1_group_inspection_proto_goTypes = []any{
 	(*TransactionFilter)(nil),           // 19: reprise.v1.TransactionFilter
 	(*TransactionSummary)(nil),          // 20: reprise.v1.TransactionSummary
 	(*CounterValue)(nil),                // 21: reprise.v1.CounterValue
-	(*DescribeTransactionRequest)(nil),  // 22: reprise.v1.DescribeTransactionRequest
-	(*ListReservationsRequest)(nil),     // 23: reprise.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),    // 24: reprise.v1.ListReservationsResponse
+	(*MapEntry)(nil),                    // 22: reprise.v1.MapEntry
+	(*DescribeTransactionRequest)(nil),  // 23: reprise.v1.DescribeTransactionRequest
+	(*ListReservationsRequest)(nil),     // 24: reprise.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),    // 25: reprise.v1.ListReservationsResponse
 }
 var file_reprise_v1_group_inspection_proto_depIdxs = []int32{
 	16, // 0: reprise.v1.InspectHomeResponse.description:type_name -> reprise.v1.TransactionDescription
@@ -1009,29 +1048,30 @@ var file_reprise_v1_group_inspection_proto_depIdxs = []int32{
 	6,  // 7: reprise.v1.ScanTransactionsResponse.positions:type_name -> reprise.v1.ScanPosition
 	6,  // 8: reprise.v1.TransactionListCursor.positions:type_name -> reprise.v1.ScanPosition
 	21, // 9: reprise.v1.ReadExportResponse.values:type_name -> reprise.v1.CounterValue
-	22, // 10: reprise.v1.GroupInspectionService.InspectHome:input_type -> reprise.v1.DescribeTransactionRequest
-	22, // 11: reprise.v1.GroupInspectionService.ReplayWaits:input_type -> reprise.v1.DescribeTransactionRequest
-	2,  // 12: reprise.v1.GroupInspectionService.InspectParticipant:input_type -> reprise.v1.InspectParticipantRequest
-	4,  // 13: reprise.v1.GroupInspectionService.ResolveTransactions:input_type -> reprise.v1.ResolveTransactionsRequest
-	7,  // 14: reprise.v1.GroupInspectionService.ScanTransactions:input_type -> reprise.v1.ScanTransactionsRequest
-	23, // 15: reprise.v1.GroupInspectionService.ScanReservations:input_type -> reprise.v1.ListReservationsRequest
-	10, // 16: reprise.v1.GroupInspectionService.OpenExport:input_type -> reprise.v1.OpenExportRequest
-	12, // 17: reprise.v1.GroupInspectionService.ReadExport:input_type -> reprise.v1.ReadExportRequest
-	14, // 18: reprise.v1.GroupInspectionService.CloseExport:input_type -> reprise.v1.CloseExportRequest
-	0,  // 19: reprise.v1.GroupInspectionService.InspectHome:output_type -> reprise.v1.InspectHomeResponse
-	1,  // 20: reprise.v1.GroupInspectionService.ReplayWaits:output_type -> reprise.v1.ReplayWaitsResponse
-	3,  // 21: reprise.v1.GroupInspectionService.InspectParticipant:output_type -> reprise.v1.InspectParticipantResponse
-	5,  // 22: reprise.v1.GroupInspectionService.ResolveTransactions:output_type -> reprise.v1.ResolveTransactionsResponse
-	8,  // 23: reprise.v1.GroupInspectionService.ScanTransactions:output_type -> reprise.v1.ScanTransactionsResponse
-	24, // 24: reprise.v1.GroupInspectionService.ScanReservations:output_type -> reprise.v1.ListReservationsResponse
-	11, // 25: reprise.v1.GroupInspectionService.OpenExport:output_type -> reprise.v1.OpenExportResponse
-	13, // 26: reprise.v1.GroupInspectionService.ReadExport:output_type -> reprise.v1.ReadExportResponse
-	15, // 27: reprise.v1.GroupInspectionService.CloseExport:output_type -> reprise.v1.CloseExportResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	22, // 10: reprise.v1.ReadExportResponse.entries:type_name -> reprise.v1.MapEntry
+	23, // 11: reprise.v1.GroupInspectionService.InspectHome:input_type -> reprise.v1.DescribeTransactionRequest
+	23, // 12: reprise.v1.GroupInspectionService.ReplayWaits:input_type -> reprise.v1.DescribeTransactionRequest
+	2,  // 13: reprise.v1.GroupInspectionService.InspectParticipant:input_type -> reprise.v1.InspectParticipantRequest
+	4,  // 14: reprise.v1.GroupInspectionService.ResolveTransactions:input_type -> reprise.v1.ResolveTransactionsRequest
+	7,  // 15: reprise.v1.GroupInspectionService.ScanTransactions:input_type -> reprise.v1.ScanTransactionsRequest
+	24, // 16: reprise.v1.GroupInspectionService.ScanReservations:input_type -> reprise.v1.ListReservationsRequest
+	10, // 17: reprise.v1.GroupInspectionService.OpenExport:input_type -> reprise.v1.OpenExportRequest
+	12, // 18: reprise.v1.GroupInspectionService.ReadExport:input_type -> reprise.v1.ReadExportRequest
+	14, // 19: reprise.v1.GroupInspectionService.CloseExport:input_type -> reprise.v1.CloseExportRequest
+	0,  // 20: reprise.v1.GroupInspectionService.InspectHome:output_type -> reprise.v1.InspectHomeResponse
+	1,  // 21: reprise.v1.GroupInspectionService.ReplayWaits:output_type -> reprise.v1.ReplayWaitsResponse
+	3,  // 22: reprise.v1.GroupInspectionService.InspectParticipant:output_type -> reprise.v1.InspectParticipantResponse
+	5,  // 23: reprise.v1.GroupInspectionService.ResolveTransactions:output_type -> reprise.v1.ResolveTransactionsResponse
+	8,  // 24: reprise.v1.GroupInspectionService.ScanTransactions:output_type -> reprise.v1.ScanTransactionsResponse
+	25, // 25: reprise.v1.GroupInspectionService.ScanReservations:output_type -> reprise.v1.ListReservationsResponse
+	11, // 26: reprise.v1.GroupInspectionService.OpenExport:output_type -> reprise.v1.OpenExportResponse
+	13, // 27: reprise.v1.GroupInspectionService.ReadExport:output_type -> reprise.v1.ReadExportResponse
+	15, // 28: reprise.v1.GroupInspectionService.CloseExport:output_type -> reprise.v1.CloseExportResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_group_inspection_proto_init() }
@@ -1039,6 +1079,7 @@ func file_reprise_v1_group_inspection_proto_init() {
 	if File_reprise_v1_group_inspection_proto != nil {
 		return
 	}
+	file_reprise_v1_api_proto_init()
 	file_reprise_v1_inspection_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

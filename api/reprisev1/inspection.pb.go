@@ -270,7 +270,7 @@ func (x *DescribeTransactionRequest) GetId() string {
 	return ""
 }
 
-// TransactionSummary has no program, deployment and start time once the retention period has passed.
+// TransactionSummary has no program, deployment, labels and start time once the retention period has passed.
 type TransactionSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -290,7 +290,8 @@ type TransactionSummary struct {
 	// Each kind occurs at most once.
 	WaitsFor []WaitKind `protobuf:"varint,10,rep,packed,name=waits_for,json=waitsFor,proto3,enum=reprise.v1.WaitKind" json:"waits_for,omitempty"`
 	// The transaction is open after its deadline.
-	Overdue       *bool `protobuf:"varint,20,opt,name=overdue,proto3,oneof" json:"overdue,omitempty"`
+	Overdue       *bool             `protobuf:"varint,20,opt,name=overdue,proto3,oneof" json:"overdue,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +403,13 @@ func (x *TransactionSummary) GetOverdue() bool {
 	return false
 }
 
+func (x *TransactionSummary) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 // TransactionDescription is not a snapshot: the participants are asked after the home group.
 type TransactionDescription struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -419,8 +427,9 @@ type TransactionDescription struct {
 	// The requests with effects that may have been processed. After a commit, only those without a reply.
 	SentRequests []*SentRequest `protobuf:"bytes,33,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
 	// The program that an abort of this open transaction would start, and the transaction that its abort has started.
-	FollowUpProgram string `protobuf:"bytes,34,opt,name=follow_up_program,json=followUpProgram,proto3" json:"follow_up_program,omitempty"`
-	FollowUpId      string `protobuf:"bytes,35,opt,name=follow_up_id,json=followUpId,proto3" json:"follow_up_id,omitempty"`
+	FollowUpProgram string          `protobuf:"bytes,34,opt,name=follow_up_program,json=followUpProgram,proto3" json:"follow_up_program,omitempty"`
+	FollowUpId      string          `protobuf:"bytes,35,opt,name=follow_up_id,json=followUpId,proto3" json:"follow_up_id,omitempty"`
+	Interventions   []*Intervention `protobuf:"bytes,36,rep,name=interventions,proto3" json:"interventions,omitempty"`
 	// The value and the stack of a panic, or another cause of a hold.
 	Diagnostic string   `protobuf:"bytes,5,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	Input      *Payload `protobuf:"bytes,6,opt,name=input,proto3" json:"input,omitempty"`
@@ -549,6 +558,13 @@ func (x *TransactionDescription) GetFollowUpId() string {
 		return x.FollowUpId
 	}
 	return ""
+}
+
+func (x *TransactionDescription) GetInterventions() []*Intervention {
+	if x != nil {
+		return x.Interventions
+	}
+	return nil
 }
 
 func (x *TransactionDescription) GetDiagnostic() string {
@@ -1643,7 +1659,9 @@ type TransactionFilter struct {
 	// Home groups.
 	Groups []uint32 `protobuf:"varint,9,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// Transactions that are open after their deadline.
-	Overdue       bool `protobuf:"varint,20,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,20,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Transactions that have each of these labels with the same value.
+	Labels        map[string]string `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1764,13 @@ func (x *TransactionFilter) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
+}
+
+func (x *TransactionFilter) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type ListTransactionsRequest struct {
@@ -2297,6 +2322,112 @@ func (x *CounterValue) GetAmount() int64 {
 	return 0
 }
 
+type ExportMapsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty selects all maps.
+	Map           string `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportMapsRequest) Reset() {
+	*x = ExportMapsRequest{}
+	mi := &file_reprise_v1_inspection_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportMapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportMapsRequest) ProtoMessage() {}
+
+func (x *ExportMapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_inspection_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportMapsRequest.ProtoReflect.Descriptor instead.
+func (*ExportMapsRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_inspection_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ExportMapsRequest) GetMap() string {
+	if x != nil {
+		return x.Map
+	}
+	return ""
+}
+
+// MapBatch is like CounterBatch.
+type MapBatch struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp          int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Entries            []*MapEntry            `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	ExportedShardCount uint32                 `protobuf:"varint,3,opt,name=exported_shard_count,json=exportedShardCount,proto3" json:"exported_shard_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *MapBatch) Reset() {
+	*x = MapBatch{}
+	mi := &file_reprise_v1_inspection_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapBatch) ProtoMessage() {}
+
+func (x *MapBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_inspection_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapBatch.ProtoReflect.Descriptor instead.
+func (*MapBatch) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_inspection_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *MapBatch) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *MapBatch) GetEntries() []*MapEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *MapBatch) GetExportedShardCount() uint32 {
+	if x != nil {
+		return x.ExportedShardCount
+	}
+	return 0
+}
+
 var File_reprise_v1_inspection_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_inspection_proto_rawDesc = "" +
@@ -2304,7 +2435,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x1breprise/v1/inspection.proto\x12\n" +
 	"reprise.v1\x1a\x14reprise/v1/api.proto\",\n" +
 	"\x1aDescribeTransactionRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xa4\x03\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa3\x04\n" +
 	"\x12TransactionSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1c.reprise.v1.TransactionStateR\x06status\x12\x14\n" +
@@ -2320,9 +2451,13 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"error_code\x18\t \x01(\tR\terrorCode\x121\n" +
 	"\twaits_for\x18\n" +
 	" \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\x12\x1d\n" +
-	"\aoverdue\x18\x14 \x01(\bH\x00R\aoverdue\x88\x01\x01B\n" +
+	"\aoverdue\x18\x14 \x01(\bH\x00R\aoverdue\x88\x01\x01\x12B\n" +
+	"\x06labels\x18\v \x03(\v2*.reprise.v1.TransactionSummary.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_overdue\"\xab\t\n" +
+	"\b_overdue\"\xeb\t\n" +
 	"\x16TransactionDescription\x128\n" +
 	"\asummary\x18\x01 \x01(\v2\x1e.reprise.v1.TransactionSummaryR\asummary\x126\n" +
 	"\x17observation_time_micros\x18\x02 \x01(\x03R\x15observationTimeMicros\x12+\n" +
@@ -2335,7 +2470,8 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\rsent_requests\x18! \x03(\v2\x17.reprise.v1.SentRequestR\fsentRequests\x12*\n" +
 	"\x11follow_up_program\x18\" \x01(\tR\x0ffollowUpProgram\x12 \n" +
 	"\ffollow_up_id\x18# \x01(\tR\n" +
-	"followUpId\x12\x1e\n" +
+	"followUpId\x12>\n" +
+	"\rinterventions\x18$ \x03(\v2\x18.reprise.v1.InterventionR\rinterventions\x12\x1e\n" +
 	"\n" +
 	"diagnostic\x18\x05 \x01(\tR\n" +
 	"diagnostic\x12)\n" +
@@ -2444,7 +2580,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1f\n" +
 	"\vtime_micros\x18\x03 \x01(\x03R\n" +
 	"timeMicros\x12\x1c\n" +
-	"\tscheduled\x18\x04 \x01(\bR\tscheduled\"\x94\x03\n" +
+	"\tscheduled\x18\x04 \x01(\bR\tscheduled\"\x92\x04\n" +
 	"\x11TransactionFilter\x128\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x1c.reprise.v1.TransactionStateR\bstatuses\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2458,7 +2594,11 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x15started_before_micros\x18\a \x01(\x03R\x13startedBeforeMicros\x121\n" +
 	"\twaits_for\x18\b \x03(\x0e2\x14.reprise.v1.WaitKindR\bwaitsFor\x12\x16\n" +
 	"\x06groups\x18\t \x03(\rR\x06groups\x12\x18\n" +
-	"\aoverdue\x18\x14 \x01(\bR\aoverdueJ\x04\b\n" +
+	"\aoverdue\x18\x14 \x01(\bR\aoverdue\x12A\n" +
+	"\x06labels\x18\v \x03(\v2).reprise.v1.TransactionFilter.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\n" +
 	"\x10\v\"\x85\x01\n" +
 	"\x17ListTransactionsRequest\x125\n" +
 	"\x06filter\x18\x01 \x01(\v2\x1d.reprise.v1.TransactionFilterR\x06filter\x12\x1b\n" +
@@ -2494,7 +2634,13 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\fCounterValue\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\tR\acounter\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount*\xad\x01\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"%\n" +
+	"\x11ExportMapsRequest\x12\x10\n" +
+	"\x03map\x18\x01 \x01(\tR\x03map\"\x8a\x01\n" +
+	"\bMapBatch\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12.\n" +
+	"\aentries\x18\x02 \x03(\v2\x14.reprise.v1.MapEntryR\aentries\x120\n" +
+	"\x14exported_shard_count\x18\x03 \x01(\rR\x12exportedShardCount*\xad\x01\n" +
 	"\x10TransactionState\x12!\n" +
 	"\x1dTRANSACTION_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TRANSACTION_STATE_OPEN\x10\x01\x12\x1a\n" +
@@ -2521,12 +2667,14 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x1aATTESTATION_STATE_ATTESTED\x10\x01\x12\x1f\n" +
 	"\x1bATTESTATION_STATE_DISSENTED\x10\x02\x12\x1f\n" +
 	"\x1bATTESTATION_STATE_ABSTAINED\x10\x03\x12\x1c\n" +
-	"\x18ATTESTATION_STATE_ABSENT\x10\x042\x85\x03\n" +
+	"\x18ATTESTATION_STATE_ABSENT\x10\x042\xca\x03\n" +
 	"\x11InspectionService\x12a\n" +
 	"\x13DescribeTransaction\x12&.reprise.v1.DescribeTransactionRequest\x1a\".reprise.v1.TransactionDescription\x12]\n" +
 	"\x10ListTransactions\x12#.reprise.v1.ListTransactionsRequest\x1a$.reprise.v1.ListTransactionsResponse\x12]\n" +
 	"\x10ListReservations\x12#.reprise.v1.ListReservationsRequest\x1a$.reprise.v1.ListReservationsResponse\x12O\n" +
-	"\x0eExportCounters\x12!.reprise.v1.ExportCountersRequest\x1a\x18.reprise.v1.CounterBatch0\x01B1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
+	"\x0eExportCounters\x12!.reprise.v1.ExportCountersRequest\x1a\x18.reprise.v1.CounterBatch0\x01\x12C\n" +
+	"\n" +
+	"ExportMaps\x12\x1d.reprise.v1.ExportMapsRequest\x1a\x14.reprise.v1.MapBatch0\x01B1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_inspection_proto_rawDescOnce sync.Once
@@ -2541,7 +2689,7 @@ func file_reprise_v1_inspection_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_inspection_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_reprise_v1_inspection_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_reprise_v1_inspection_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_reprise_v1_inspection_proto_goTypes = []any{
 	(TransactionState)(0),              // 0: reprise.v1.TransactionState
 	(WaitKind)(0),                      // 1: reprise.v1.WaitKind
@@ -2570,54 +2718,66 @@ var file_reprise_v1_inspection_proto_goTypes = []any{
 	(*ExportCountersRequest)(nil),      // 24: reprise.v1.ExportCountersRequest
 	(*CounterBatch)(nil),               // 25: reprise.v1.CounterBatch
 	(*CounterValue)(nil),               // 26: reprise.v1.CounterValue
-	(*SentRequest)(nil),                // 27: reprise.v1.SentRequest
-	(*Payload)(nil),                    // 28: reprise.v1.Payload
+	(*ExportMapsRequest)(nil),          // 27: reprise.v1.ExportMapsRequest
+	(*MapBatch)(nil),                   // 28: reprise.v1.MapBatch
+	nil,                                // 29: reprise.v1.TransactionSummary.LabelsEntry
+	nil,                                // 30: reprise.v1.TransactionFilter.LabelsEntry
+	(*SentRequest)(nil),                // 31: reprise.v1.SentRequest
+	(*Intervention)(nil),               // 32: reprise.v1.Intervention
+	(*Payload)(nil),                    // 33: reprise.v1.Payload
+	(*MapEntry)(nil),                   // 34: reprise.v1.MapEntry
 }
 var file_reprise_v1_inspection_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.TransactionSummary.status:type_name -> reprise.v1.TransactionState
 	1,  // 1: reprise.v1.TransactionSummary.waits_for:type_name -> reprise.v1.WaitKind
-	4,  // 2: reprise.v1.TransactionDescription.summary:type_name -> reprise.v1.TransactionSummary
-	27, // 3: reprise.v1.TransactionDescription.sent_requests:type_name -> reprise.v1.SentRequest
-	28, // 4: reprise.v1.TransactionDescription.input:type_name -> reprise.v1.Payload
-	28, // 5: reprise.v1.TransactionDescription.result:type_name -> reprise.v1.Payload
-	8,  // 6: reprise.v1.TransactionDescription.waits:type_name -> reprise.v1.TransactionWait
-	12, // 7: reprise.v1.TransactionDescription.choices:type_name -> reprise.v1.RecordedChoice
-	13, // 8: reprise.v1.TransactionDescription.participants:type_name -> reprise.v1.ParticipantDescription
-	15, // 9: reprise.v1.TransactionDescription.attestations:type_name -> reprise.v1.ReplicaAttestation
-	16, // 10: reprise.v1.TransactionDescription.timeline:type_name -> reprise.v1.TimelineEvent
-	7,  // 11: reprise.v1.ObjectKey.attributes:type_name -> reprise.v1.MessageAttribute
-	1,  // 12: reprise.v1.TransactionWait.kind:type_name -> reprise.v1.WaitKind
-	6,  // 13: reprise.v1.TransactionWait.keys:type_name -> reprise.v1.ObjectKey
-	9,  // 14: reprise.v1.TransactionWait.blockers:type_name -> reprise.v1.BlockingTransaction
-	10, // 15: reprise.v1.TransactionWait.unmatched_messages:type_name -> reprise.v1.UnmatchedMessage
-	11, // 16: reprise.v1.TransactionWait.fetch:type_name -> reprise.v1.FetchProgress
-	6,  // 17: reprise.v1.UnmatchedMessage.key:type_name -> reprise.v1.ObjectKey
-	28, // 18: reprise.v1.UnmatchedMessage.payload:type_name -> reprise.v1.Payload
-	28, // 19: reprise.v1.RecordedChoice.value:type_name -> reprise.v1.Payload
-	14, // 20: reprise.v1.ParticipantDescription.holds:type_name -> reprise.v1.GrantedHold
-	1,  // 21: reprise.v1.GrantedHold.kind:type_name -> reprise.v1.WaitKind
-	6,  // 22: reprise.v1.GrantedHold.key:type_name -> reprise.v1.ObjectKey
-	2,  // 23: reprise.v1.ReplicaAttestation.state:type_name -> reprise.v1.AttestationState
-	0,  // 24: reprise.v1.TransactionFilter.statuses:type_name -> reprise.v1.TransactionState
-	1,  // 25: reprise.v1.TransactionFilter.waits_for:type_name -> reprise.v1.WaitKind
-	17, // 26: reprise.v1.ListTransactionsRequest.filter:type_name -> reprise.v1.TransactionFilter
-	4,  // 27: reprise.v1.ListTransactionsResponse.transactions:type_name -> reprise.v1.TransactionSummary
-	20, // 28: reprise.v1.ListTransactionsResponse.unreachable_groups:type_name -> reprise.v1.UnreachableGroup
-	23, // 29: reprise.v1.ListReservationsResponse.keys:type_name -> reprise.v1.CounterReservations
-	26, // 30: reprise.v1.CounterBatch.values:type_name -> reprise.v1.CounterValue
-	3,  // 31: reprise.v1.InspectionService.DescribeTransaction:input_type -> reprise.v1.DescribeTransactionRequest
-	18, // 32: reprise.v1.InspectionService.ListTransactions:input_type -> reprise.v1.ListTransactionsRequest
-	21, // 33: reprise.v1.InspectionService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	24, // 34: reprise.v1.InspectionService.ExportCounters:input_type -> reprise.v1.ExportCountersRequest
-	5,  // 35: reprise.v1.InspectionService.DescribeTransaction:output_type -> reprise.v1.TransactionDescription
-	19, // 36: reprise.v1.InspectionService.ListTransactions:output_type -> reprise.v1.ListTransactionsResponse
-	22, // 37: reprise.v1.InspectionService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	25, // 38: reprise.v1.InspectionService.ExportCounters:output_type -> reprise.v1.CounterBatch
-	35, // [35:39] is the sub-list for method output_type
-	31, // [31:35] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	29, // 2: reprise.v1.TransactionSummary.labels:type_name -> reprise.v1.TransactionSummary.LabelsEntry
+	4,  // 3: reprise.v1.TransactionDescription.summary:type_name -> reprise.v1.TransactionSummary
+	31, // 4: reprise.v1.TransactionDescription.sent_requests:type_name -> reprise.v1.SentRequest
+	32, // 5: reprise.v1.TransactionDescription.interventions:type_name -> reprise.v1.Intervention
+	33, // 6: reprise.v1.TransactionDescription.input:type_name -> reprise.v1.Payload
+	33, // 7: reprise.v1.TransactionDescription.result:type_name -> reprise.v1.Payload
+	8,  // 8: reprise.v1.TransactionDescription.waits:type_name -> reprise.v1.TransactionWait
+	12, // 9: reprise.v1.TransactionDescription.choices:type_name -> reprise.v1.RecordedChoice
+	13, // 10: reprise.v1.TransactionDescription.participants:type_name -> reprise.v1.ParticipantDescription
+	15, // 11: reprise.v1.TransactionDescription.attestations:type_name -> reprise.v1.ReplicaAttestation
+	16, // 12: reprise.v1.TransactionDescription.timeline:type_name -> reprise.v1.TimelineEvent
+	7,  // 13: reprise.v1.ObjectKey.attributes:type_name -> reprise.v1.MessageAttribute
+	1,  // 14: reprise.v1.TransactionWait.kind:type_name -> reprise.v1.WaitKind
+	6,  // 15: reprise.v1.TransactionWait.keys:type_name -> reprise.v1.ObjectKey
+	9,  // 16: reprise.v1.TransactionWait.blockers:type_name -> reprise.v1.BlockingTransaction
+	10, // 17: reprise.v1.TransactionWait.unmatched_messages:type_name -> reprise.v1.UnmatchedMessage
+	11, // 18: reprise.v1.TransactionWait.fetch:type_name -> reprise.v1.FetchProgress
+	6,  // 19: reprise.v1.UnmatchedMessage.key:type_name -> reprise.v1.ObjectKey
+	33, // 20: reprise.v1.UnmatchedMessage.payload:type_name -> reprise.v1.Payload
+	33, // 21: reprise.v1.RecordedChoice.value:type_name -> reprise.v1.Payload
+	14, // 22: reprise.v1.ParticipantDescription.holds:type_name -> reprise.v1.GrantedHold
+	1,  // 23: reprise.v1.GrantedHold.kind:type_name -> reprise.v1.WaitKind
+	6,  // 24: reprise.v1.GrantedHold.key:type_name -> reprise.v1.ObjectKey
+	2,  // 25: reprise.v1.ReplicaAttestation.state:type_name -> reprise.v1.AttestationState
+	0,  // 26: reprise.v1.TransactionFilter.statuses:type_name -> reprise.v1.TransactionState
+	1,  // 27: reprise.v1.TransactionFilter.waits_for:type_name -> reprise.v1.WaitKind
+	30, // 28: reprise.v1.TransactionFilter.labels:type_name -> reprise.v1.TransactionFilter.LabelsEntry
+	17, // 29: reprise.v1.ListTransactionsRequest.filter:type_name -> reprise.v1.TransactionFilter
+	4,  // 30: reprise.v1.ListTransactionsResponse.transactions:type_name -> reprise.v1.TransactionSummary
+	20, // 31: reprise.v1.ListTransactionsResponse.unreachable_groups:type_name -> reprise.v1.UnreachableGroup
+	23, // 32: reprise.v1.ListReservationsResponse.keys:type_name -> reprise.v1.CounterReservations
+	26, // 33: reprise.v1.CounterBatch.values:type_name -> reprise.v1.CounterValue
+	34, // 34: reprise.v1.MapBatch.entries:type_name -> reprise.v1.MapEntry
+	3,  // 35: reprise.v1.InspectionService.DescribeTransaction:input_type -> reprise.v1.DescribeTransactionRequest
+	18, // 36: reprise.v1.InspectionService.ListTransactions:input_type -> reprise.v1.ListTransactionsRequest
+	21, // 37: reprise.v1.InspectionService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	24, // 38: reprise.v1.InspectionService.ExportCounters:input_type -> reprise.v1.ExportCountersRequest
+	27, // 39: reprise.v1.InspectionService.ExportMaps:input_type -> reprise.v1.ExportMapsRequest
+	5,  // 40: reprise.v1.InspectionService.DescribeTransaction:output_type -> reprise.v1.TransactionDescription
+	19, // 41: reprise.v1.InspectionService.ListTransactions:output_type -> reprise.v1.ListTransactionsResponse
+	22, // 42: reprise.v1.InspectionService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	25, // 43: reprise.v1.InspectionService.ExportCounters:output_type -> reprise.v1.CounterBatch
+	28, // 44: reprise.v1.InspectionService.ExportMaps:output_type -> reprise.v1.MapBatch
+	40, // [40:45] is the sub-list for method output_type
+	35, // [35:40] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_inspection_proto_init() }
@@ -2636,7 +2796,7 @@ func file_reprise_v1_inspection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_inspection_proto_rawDesc), len(file_reprise_v1_inspection_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

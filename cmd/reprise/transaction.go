@@ -18,6 +18,7 @@ func addTransactionCommands(root *cobra.Command) {
 	root.AddCommand(newQuarantineCommand(flags))
 	root.AddCommand(transactions, newCommandGroup(flags, "counter", "Show reserved amounts, and export all counters at one timestamp",
 		newReservedCommand(flags), newCounterExportCommand(flags)))
+	root.AddCommand(newCommandGroup(flags, "map", "Export all maps at one timestamp", newMapExportCommand(flags)))
 	root.AddCommand(newCommandGroup(flags, "message", "List and delete buffered messages",
 		newMessageListCommand(flags), newMessageDeleteCommand(flags)))
 }

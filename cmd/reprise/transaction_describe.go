@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,6 +51,15 @@ type descriptionPrinter struct {
 
 func (p descriptionPrinter) printAll() error {
 	p.printFields()
+	var labels, interventions []string
+	for _, name := range slices.Sorted(maps.Keys(p.Summary.Labels)) {
+		labels = append(labels, name+"="+p.Summary.Labels[name])
+	}
+	p.printSection("Labels", labels)
+	for _, i := range p.Interventions {
+		interventions = append(interventions, formatIntervention(i.Action, i.Subject, i.TimeMicros, i.IdempotencyKey))
+	}
+	p.printSection("Interventions", interventions)
 	p.printWaits()
 	p.printSection("The abort waits for", p.AbortWaits)
 	var requests []string

@@ -51,6 +51,7 @@ func parseEnumFlag[Enum ~int32](flag string, texts, names []string) (values []En
 type transactionListFlags struct {
 	filter               reprisev1.TransactionFilter
 	statuses, waitKinds  []string
+	labels               []string
 	groups               []uint
 	olderThan, newerThan time.Duration
 	limit                uint
@@ -76,6 +77,7 @@ func newTransactionListCommand(flags *clusterFlags) *cobra.Command {
 	options.StringVar(&list.filter.Deployment, "deployment", "", "the deployment's `ID`, or a prefix of it")
 	options.StringVar(&list.filter.IdPrefix, "id-prefix", "", "the `PREFIX` of the transaction ID")
 	options.StringVar(&list.filter.ErrorCode, "error-code", "", "the `CODE` of the abort")
+	options.StringArrayVar(&list.labels, "label", nil, "a label as `NAME=VALUE`; repeatable, and all must match")
 	options.BoolVar(&list.filter.Overdue, "overdue", false, "only those that are open after their deadline")
 	options.Var(durationtext.NewFlag(&list.olderThan, 0), "older-than", "the least time since the start, such as 90m or 2d")
 	options.Var(durationtext.NewFlag(&list.newerThan, 0), "newer-than", "the greatest time since the start")
@@ -98,6 +100,10 @@ func (f *transactionListFlags) completeFilter() (err error) {
 		return err
 	}
 	f.filter.WaitsFor, err = parseEnumFlag[reprisev1.WaitKind]("waits-for", f.waitKinds, waitKindNames)
+	if err != nil {
+		return err
+	}
+	f.filter.Labels, err = parsePairFlags("label", f.labels)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 )
 
 type transactionOutput struct {
@@ -31,6 +32,10 @@ type transactionOutput struct {
 	Overdue             bool                 `json:"overdue,omitempty"`
 	SentRequests        []client.SentRequest `json:"sent_requests,omitempty"`
 	FollowUpID          string               `json:"follow_up_id,omitempty"`
+
+	EndTimeMicros int64                 `json:"end_time_micros,omitempty"`
+	Labels        map[string]string     `json:"labels,omitempty"`
+	Interventions []client.Intervention `json:"interventions,omitempty"`
 }
 
 func newTransactionOutput(t client.Transaction) transactionOutput {
@@ -39,7 +44,7 @@ func newTransactionOutput(t client.Transaction) transactionOutput {
 	}
 	return transactionOutput{
 		t.ID, t.Status, t.Group, t.Result, t.Timestamp, t.ErrorCode, t.ErrorMessage, t.ReleasePending, t.Held, t.Expired,
-		t.CancellationPending, t.Overdue, t.SentRequests, t.FollowUpID,
+		t.CancellationPending, t.Overdue, t.SentRequests, t.FollowUpID, t.EndTimeMicros, t.Labels, t.Interventions,
 	}
 }
 
@@ -73,6 +78,9 @@ func printTransactions(command *cobra.Command, flags *clusterFlags, hasHeader bo
 			for _, request := range t.SentRequests {
 				table.addRow("", "", formatSentRequest(request.Endpoint, request.IdempotencyKey, request.HasReply))
 			}
+			for _, i := range t.Interventions {
+				table.addRow("", "", formatIntervention(i.Action, i.Subject, i.TimeMicros, i.IdempotencyKey))
+			}
 			if t.FollowUpID != "" {
 				table.addRow("", "", "follow-up: "+t.FollowUpID)
 			}
@@ -87,6 +95,18 @@ func formatSentRequest(endpoint, idempotencyKey string, hasReply bool) string {
 		return fmt.Sprintf("endpoint %s has processed the request with key %s", endpoint, idempotencyKey)
 	}
 	return fmt.Sprintf("endpoint %s may have processed the request with key %s", endpoint, idempotencyKey)
+}
+
+func formatIntervention(action, subject string, timeMicros int64, idempotencyKey string) string {
+	text := action
+	if subject != "" {
+		text += fmt.Sprintf(" by %q", subject)
+	}
+	text += " at " + programtext.FormatTime(timeMicros)
+	if idempotencyKey != "" {
+		text += ", for the request with key " + idempotencyKey
+	}
+	return text
 }
 
 func getFirstLine(text string) string {

@@ -1,12 +1,12 @@
 package main
 
 import (
+	"encoding/csv"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -63,8 +63,11 @@ func TestCSVKeyIsNotAFormula(t *testing.T) {
 	for key, expected := range map[string]string{
 		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@a": "'@a", "\t=1": "'\t=1", "'a": "''a", "a=1": "a=1", "": "",
 	} {
-		row := newCounterRow(&reprisev1.CounterValue{Counter: "points", Key: key, Amount: 5}, "7")
-		if !slices.Equal(row, []string{"points", expected, "5", "7"}) {
+		var output strings.Builder
+		export := &valueExport{format: formatCSV, rows: csv.NewWriter(&output)}
+		export.writeRow("points", key, "5", 7)
+		export.rows.Flush()
+		if row, _ := csv.NewReader(strings.NewReader(output.String())).Read(); !slices.Equal(row, []string{"points", expected, "5", "7"}) {
 			t.Errorf("the row of key %q is %q, expected the key %q", key, row, expected)
 		}
 	}

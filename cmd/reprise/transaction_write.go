@@ -99,12 +99,17 @@ func newStartCommand(flags *clusterFlags) *cobra.Command {
 	var request client.StartRequest
 	var input valueFlags
 	var waits bool
+	var labels []string
 	command := &cobra.Command{
 		Use: "start PROGRAM ID", Short: "Start a transaction; a repeated ID has no second effect", Args: cobra.ExactArgs(2),
 		Example:           `  reprise tx start deposit d-1 --input '{"account": "acme", "amount": 500000}' --wait`,
 		ValidArgsFunction: completeFirstArgument(flags, listProgramNames),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			request.Program, request.ID = arguments[0], arguments[1]
+			request.Labels, err = parsePairFlags("label", labels)
+			if err != nil {
+				return err
+			}
 			request.Input, err = input.readValue(command)
 			if err != nil {
 				return err
@@ -127,6 +132,7 @@ func newStartCommand(flags *clusterFlags) *cobra.Command {
 	input.registerFlags(command, "input")
 	command.Flags().Var(durationtext.NewFlag(&request.Deadline, 0), "deadline",
 		"the time after which the transaction aborts (default 7 days, which a longer wait extends)")
+	command.Flags().StringArrayVar(&labels, "label", nil, "a label as `NAME=VALUE`; repeatable")
 	command.Flags().BoolVar(&waits, "wait", false, "wait for the outcome, like 'tx wait'")
 	return command
 }
@@ -150,7 +156,7 @@ func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		message.Name, message.Key = arguments[0], arguments[1:]
-		message.Attributes, err = parseAttributeFlags(attributes)
+		message.Attributes, err = parsePairFlags("attribute", attributes)
 		if err != nil {
 			return err
 		}
@@ -187,18 +193,19 @@ func explainMessageError(err error, id string, hasRandomID bool) error {
 	return err
 }
 
-func parseAttributeFlags(texts []string) (map[string]string, error) {
-	attributes := map[string]string{}
+// parsePairFlags returns the values of a repeatable flag of the form NAME=VALUE.
+func parsePairFlags(flag string, texts []string) (map[string]string, error) {
+	values := map[string]string{}
 	for _, text := range texts {
 		name, value, hasValue := strings.Cut(text, "=")
-		if _, isRepeated := attributes[name]; isRepeated {
-			return nil, fmt.Errorf("--attribute defines %q twice", name)
+		if _, isRepeated := values[name]; isRepeated {
+			return nil, fmt.Errorf("--%s defines %q twice", flag, name)
 		} else if !hasValue {
-			return nil, fmt.Errorf("--attribute is %q, expected NAME=VALUE", text)
+			return nil, fmt.Errorf("--%s is %q, expected NAME=VALUE", flag, text)
 		}
-		attributes[name] = value
+		values[name] = value
 	}
-	return attributes, nil
+	return values, nil
 }
 
 func newCancelCommand(flags *clusterFlags) *cobra.Command {

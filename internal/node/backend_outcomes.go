@@ -92,7 +92,10 @@ func (b backend) StreamOutcomes(
 	})
 	batch, stream := &outcomeBatch{end: position}, &outcomeStream{backend: b}
 	for err == nil {
-		err = send(&reprisev1.OutcomeBatch{Transactions: batch.transactions, Cursor: batch.end.GetCursor()})
+		err = send(&reprisev1.OutcomeBatch{
+			Transactions: batch.transactions, Cursor: batch.end.GetCursor(), WatermarkMicros: batch.watermark,
+			GroupCount: uint32(len(b.config.Topology.Groups)),
+		})
 		if err == nil {
 			batch, err = stream.readOutcomeBatch(ctx, batch.end, request.IncludeAudit)
 		}
@@ -104,6 +107,8 @@ func (b backend) StreamOutcomes(
 type outcomeBatch struct {
 	transactions []*reprisev1.Transaction
 	end          outcomecursor.Position
+	// watermark is a lower bound for the end times of the outcomes after end.
+	watermark int64
 }
 
 // outcomeStream takes its blocks from a subscription while it is current, and otherwise from the history.
@@ -115,13 +120,17 @@ type outcomeStream struct {
 // readOutcomeBatch returns once it has an outcome, or a heartbeat is due.
 func (s *outcomeStream) readOutcomeBatch(ctx context.Context, start outcomecursor.Position, includeAudit bool) (*outcomeBatch, error) {
 	deadline := time.Now().Add(streamHeartbeatInterval)
-	for {
+	for time.Now().Before(deadline) {
 		batch, err := s.waitForBlocks(ctx, start, includeAudit, deadline)
-		if err != nil || len(batch.transactions) > 0 || !time.Now().Before(deadline) {
+		if err != nil || len(batch.transactions) > 0 {
 			return batch, err
 		}
 		start = batch.end
 	}
+	watermark, err := callReplica(ctx, s.backend.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[int64]) {
+		done(r.Outcomes.GetWatermark(outcomecursor.GetSequence(start.BlockCursor)), nil)
+	})
+	return &outcomeBatch{end: start, watermark: watermark}, err
 }
 
 // waitForBlocks returns the batch of the blocks that follow start. It may have none, at the latest at deadline.
@@ -175,7 +184,7 @@ func (b backend) convertBlocks(start outcomecursor.Position, blocks []*historypb
 		return outcomecursor.Position{BlockCursor: outcomecursor.NewChecked(block.Sequence, historyhash.HashBlock(block)), Offset: offset}
 	}
 	var blockStartIndex, endIndex, endBlockCount, endOffset int
-	byteCount := (&reprisev1.OutcomeBatch{Cursor: math.MaxUint64}).SizeVT()
+	byteCount := (&reprisev1.OutcomeBatch{Cursor: math.MaxUint64, WatermarkMicros: math.MaxInt64, GroupCount: math.MaxUint32}).SizeVT()
 	addPart := func(partEndIndex, blockCount, offset int) {
 		if byteCount > maxOutcomeBatchBytes {
 			return
@@ -199,6 +208,7 @@ func (b backend) convertBlocks(start outcomecursor.Position, blocks []*historypb
 	batch := &outcomeBatch{end: getPosition(endBlockCount, endOffset)}
 	if len(blocks) > 0 {
 		batch.transactions = slices.Clone(transactions[start.Offset:endIndex])
+		batch.watermark = blocks[min(endBlockCount, len(blocks)-1)].Time
 	}
 	return batch, nil
 }

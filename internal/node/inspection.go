@@ -40,3 +40,7 @@ func (s inspectionService) ListReservations(ctx context.Context, request *repris
 func (s inspectionService) ExportCounters(ctx context.Context, request *reprisev1.ExportCountersRequest, stream *connect.ServerStream[reprisev1.CounterBatch]) error {
 	return server.EncodeError(s.coordinator.ExportCounters(ctx, request, stream.Send))
 }
+
+func (s inspectionService) ExportMaps(ctx context.Context, request *reprisev1.ExportMapsRequest, stream *connect.ServerStream[reprisev1.MapBatch]) error {
+	return server.EncodeError(s.coordinator.ExportMaps(ctx, request, stream.Send))
+}

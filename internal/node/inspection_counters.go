@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/node/groupview"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -58,7 +59,7 @@ func (s groupInspectionService) scanReservations(
 			return nil, validation.NewError("cursor", "it is not from a response of ListReservations")
 		}
 	}
-	response, prefix := &reprisev1.ListReservationsResponse{}, groupview.GetCounterPrefix(request.Counter)
+	response, prefix := &reprisev1.ListReservationsResponse{}, groupview.GetAddressPrefix(keyspace.Counter, request.Counter)
 	for startTime := time.Now(); !cursor.IsAtEnd(); {
 		if len(response.Keys) >= maxSliceItems || time.Since(startTime) >= scanDuration {
 			response.Cursor = fmt.Sprintf(reservationsCursorFormat, cursor.Term, cursor.NextPart)
@@ -82,11 +83,15 @@ func (s groupInspectionService) scanReservations(
 func (s groupInspectionService) OpenExport(
 	ctx context.Context, request *reprisev1.OpenExportRequest,
 ) (*reprisev1.OpenExportResponse, error) {
-	if err := validation.CheckCounterName(request.Counter); err != nil {
+	if err := validation.CheckCounterName(request.Name); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
+	kind := keyspace.Counter
+	if request.ExportsMaps {
+		kind = keyspace.Map
+	}
 	clock, err := callInspector(ctx, s.node, false, func(i *replica.Inspector, done callback[int64]) {
-		i.GetExportServer().OpenExport(request.Id, groupview.GetCounterPrefix(request.Counter), done)
+		i.GetExportServer().OpenExport(request.Id, groupview.GetAddressPrefix(kind, request.Name), done)
 	})
 	return server.EncodeResult(&reprisev1.OpenExportResponse{Clock: clock}, err)
 }
@@ -94,8 +99,9 @@ func (s groupInspectionService) OpenExport(
 func (s groupInspectionService) ReadExport(
 	ctx context.Context, request *reprisev1.ReadExportRequest,
 ) (response *reprisev1.ReadExportResponse, err error) {
+	first := datastore.ScanPosition{Shard: int(request.FirstShard), Address: request.FirstAddress}
 	page, err := callInspector(ctx, s.node, false, func(i *replica.Inspector, done callback[*read.ExportPage]) {
-		i.GetExportServer().ReadExport(request.Id, request.Timestamp, int(request.FirstShard), done)
+		i.GetExportServer().ReadExport(request.Id, request.Timestamp, first, done)
 	})
 	if err == nil {
 		response = groupview.ConvertExportPage(page)

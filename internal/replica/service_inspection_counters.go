@@ -73,5 +73,5 @@ func (i *Inspector) ScanTentativeCounters(
 	})
 }
 
-// GetExportServer returns the server of the current term, for its exports of counters.
+// GetExportServer returns the server of the current term, for its exports.
 func (i *Inspector) GetExportServer() *read.Server { return i.leadership.leader.GetReadServer() }

@@ -24,8 +24,10 @@ type OutcomeService struct {
 	machine    *stateMachine
 	history    *history.Store
 	watchers   watcherSet
-	// confirmedSequence is a history position that a confirmation to confirmedLeader has covered.
+	// confirmedSequence is a history position that a confirmation to confirmedLeader has covered. No later block has a
+	// time below confirmedTime.
 	confirmedSequence uint64
+	confirmedTime     int64
 	confirmedLeader   weak.Pointer[leader.Leader]
 }
 
@@ -193,13 +195,30 @@ func (s *OutcomeService) ReadOutcomes(
 			// A round of replication for each batch would limit a stream to less than the group's rate of commits.
 			done(blocks, nil)
 		default:
-			lastSequence := s.GetOutcomeCursor()
-			serving.AwaitConfirmation(func(isConfirmed bool) {
-				if isConfirmed && l.leader == serving {
-					s.confirmedSequence, s.confirmedLeader = lastSequence, weak.Make(serving)
-				}
-			})
+			s.confirmPosition()
 			holdBlocks(blocks, nil)
+		}
+	})
+}
+
+// GetWatermark returns a lower bound for the times of the blocks behind a plain cursor, or zero. It does not wait: the
+// bound is that of the last confirmation, and each call requests one for a later call.
+func (s *OutcomeService) GetWatermark(cursor uint64) int64 {
+	if s.leadership.isServing() {
+		s.confirmPosition()
+	}
+	if cursor < s.confirmedSequence {
+		return 0
+	}
+	return s.confirmedTime
+}
+
+// confirmPosition records the present end of the history and the log time, once a peer has confirmed them.
+func (s *OutcomeService) confirmPosition() {
+	serving, lastSequence, logTime := s.leadership.leader, s.GetOutcomeCursor(), s.machine.state.GetTime()
+	serving.AwaitConfirmation(func(isConfirmed bool) {
+		if isConfirmed && s.leadership.leader == serving {
+			s.confirmedSequence, s.confirmedTime, s.confirmedLeader = lastSequence, logTime, weak.Make(serving)
 		}
 	})
 }

@@ -54,21 +54,21 @@ func (s *ReadService) FindName(name string, isMap bool, done func(bool, *request
 				return
 			}
 		}
-		s.findAnyItem(s.machine.data.BeginScan(keyspace.NewAddress(kind, name, "")), 0, done)
+		s.findAnyItem(s.machine.data.BeginScan(keyspace.NewAddress(kind, name, "")), datastore.ScanPosition{}, done)
 	})
 }
 
-func (s *ReadService) findAnyItem(scan *datastore.Scan, firstShard int, done func(bool, *request.Error)) {
-	const stride, maxItemCount = 1, 1
-	handlePage := func(items []datastore.Item, nextShard int, err error) {
+func (s *ReadService) findAnyItem(scan *datastore.Scan, first datastore.ScanPosition, done func(bool, *request.Error)) {
+	const stride = 1
+	handlePage := func(items []datastore.Item, next datastore.ScanPosition, err error) {
 		switch {
 		case err != nil:
 			done(false, s.leadership.newUnavailableError(err))
-		case len(items) > 0 || nextShard >= keyspace.ShardCount:
+		case len(items) > 0 || next.Shard >= keyspace.ShardCount:
 			done(len(items) > 0, nil)
 		default:
-			s.findAnyItem(scan, nextShard, done)
+			s.findAnyItem(scan, next, done)
 		}
 	}
-	scan.ReadShards(firstShard, stride, nameSearchShardsPerJob, maxItemCount, handlePage)
+	scan.ReadPage(first, stride, datastore.PageLimits{ShardCount: nameSearchShardsPerJob, ItemCount: 1, ByteCount: 1}, handlePage)
 }

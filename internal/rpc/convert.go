@@ -59,7 +59,7 @@ func FromAPIError(err *reprisev1.Error) *request.Error {
 func FromStartRequest(start *reprisev1.StartRequest) request.Write {
 	return request.Write{
 		Kind: request.Start, ID: start.GetId(), Name: start.GetProgram(),
-		Payload: apipayload.GetParts(start.GetInput()), DurationMs: start.GetDeadlineMs(),
+		Payload: apipayload.GetParts(start.GetInput()), DurationMs: start.GetDeadlineMs(), Attributes: start.GetLabels(),
 	}
 }
 
@@ -70,6 +70,11 @@ func FromMessageRequest(kind request.WriteKind, message *reprisev1.MessageReques
 		Payload: apipayload.GetParts(message.GetPayload()), DurationMs: message.GetTtlMs(),
 		Attributes: message.GetAttributes(), Consumers: message.GetConsumers(),
 	}
+}
+
+// FromCancelRequest returns the write of an abort. kind is request.Cancellation or request.Termination.
+func FromCancelRequest(kind request.WriteKind, abort *reprisev1.CancelRequest) request.Write {
+	return request.Write{Kind: kind, ID: abort.GetId(), Sender: abort.GetSubject()}
 }
 
 // FromSubmitRequest returns the writes of batch, in the order of their kinds.
@@ -85,10 +90,10 @@ func FromSubmitRequest(batch *reprisev1.SubmitRequest) []request.Write {
 		writes = append(writes, FromMessageRequest(request.Publication, message))
 	}
 	for _, cancellation := range batch.Cancellations {
-		writes = append(writes, request.Write{Kind: request.Cancellation, ID: cancellation.GetId()})
+		writes = append(writes, FromCancelRequest(request.Cancellation, cancellation))
 	}
 	for _, termination := range batch.Terminations {
-		writes = append(writes, request.Write{Kind: request.Termination, ID: termination.GetId()})
+		writes = append(writes, FromCancelRequest(request.Termination, termination))
 	}
 	return writes
 }

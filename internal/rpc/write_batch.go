@@ -24,6 +24,9 @@ func GetWriteSize(write *request.Write) int {
 	if write.IsMessage() {
 		return tagBytes + protowire.SizeBytes(fillMessage(&reprisev1.MessageRequest{Payload: content}, write).SizeVT())
 	}
+	if write.Kind.IsAbort() {
+		return tagBytes + protowire.SizeBytes(newCancelRequest(write).SizeVT())
+	}
 	return tagBytes + protowire.SizeBytes(fillStart(&reprisev1.StartRequest{Input: content}, write).SizeVT())
 }
 
@@ -55,6 +58,9 @@ func marshalWrite(buffer []byte, write *request.Write) (int, error) {
 	if write.IsMessage() {
 		return fillMessage(&reprisev1.MessageRequest{Payload: content}, write).MarshalToSizedBufferVT(buffer)
 	}
+	if write.Kind.IsAbort() {
+		return newCancelRequest(write).MarshalToSizedBufferVT(buffer)
+	}
 	return fillStart(&reprisev1.StartRequest{Input: content}, write).MarshalToSizedBufferVT(buffer)
 }
 
@@ -68,9 +74,8 @@ func fillPayload(content *reprisev1.Payload, write *request.Write) *reprisev1.Pa
 }
 
 // fillStart and fillMessage leave the payload to the caller. A pointer that they stored would escape to the heap.
-// fillStart also serves a cancellation, which has the encoding of a start with only an ID.
 func fillStart(start *reprisev1.StartRequest, write *request.Write) *reprisev1.StartRequest {
-	start.Id, start.Program, start.DeadlineMs = write.ID, write.Name, write.DurationMs
+	start.Id, start.Program, start.DeadlineMs, start.Labels = write.ID, write.Name, write.DurationMs, write.Attributes
 	return start
 }
 
@@ -78,6 +83,10 @@ func fillMessage(message *reprisev1.MessageRequest, write *request.Write) *repri
 	message.Id, message.Name, message.Key, message.Sender = write.ID, write.Name, write.Key, write.Sender
 	message.Attributes, message.TtlMs, message.Consumers = write.Attributes, write.DurationMs, write.Consumers
 	return message
+}
+
+func newCancelRequest(write *request.Write) *reprisev1.CancelRequest {
+	return &reprisev1.CancelRequest{Id: write.ID, Subject: write.Sender}
 }
 
 // UnmarshalVT sets b to the writes in data, in the order of their kinds. Their strings and payloads alias one copy
@@ -145,7 +154,7 @@ func (d *writeDecoder) decodeWrite(write *request.Write, kind request.WriteKind,
 	case request.Cancellation, request.Termination:
 		d.cancellation = reprisev1.CancelRequest{}
 		err = d.cancellation.UnmarshalVTUnsafe(encoded)
-		*write = request.Write{Kind: kind, ID: d.cancellation.Id}
+		*write = FromCancelRequest(kind, &d.cancellation)
 	default:
 		d.message = reprisev1.MessageRequest{Payload: &d.content, Key: d.freeKeyParts}
 		err = d.message.UnmarshalVTUnsafe(encoded)

@@ -200,6 +200,21 @@ func TestConsoleRequiresTheScopeInspect(t *testing.T) {
 	b.waitForCount("main *", 0)
 	signIn(validToken)
 	b.waitForTexts("#health", "healthy")
+
+	_, err = h.client.Start(h.ctx, client.StartRequest{
+		ID: "c-1", Program: "settle", Input: settlement.Contract{Shipper: "acme", Carrier: "carrier", Escrow: 1}, Labels: map[string]string{"shipper": "<b>=acme"},
+	})
+	h.requireNoError(err)
+	_, err = h.connectWithToken(issueToken(token.Cancel, time.Hour)).Cancel(h.ctx, "c-1")
+	h.requireNoError(err)
+	b.openLink("#/transactions")
+	b.waitForCount("main tbody tr", 2)
+	b.typeText("[name=label]", "shipper=<b>=acme\r")
+	b.waitForCount("main tbody tr", 1)
+	b.checkLayout("labels")
+	b.clickElement("main tbody a")
+	b.waitForTexts("main", "shipper=<b>=acme", "Interventions", "canceloperator")
+	b.checkLayout("interventions")
 	runAction(b, chromedp.Reload())
 	b.waitForTexts("#sign-in", "Sign in")
 	b.requireCleanLog(baseURL, "status of 401", "status of 403")

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os/exec"
@@ -156,6 +157,42 @@ func TestExportConservesTheSumUnderCrossGroupTransfers(t *testing.T) {
 	}
 	if stream.Err() != nil || streamedCount != len(amounts) {
 		t.Fatalf("the stream has %d keys and the error %v, expected %d keys", streamedCount, stream.Err(), len(amounts))
+	}
+}
+
+// Each write gives its number to half of the keys and deletes the others, so a mixture of two writes is visible.
+func TestExportOfAMapShowsOneTransactionInAllGroups(t *testing.T) {
+	t.Parallel()
+	const keyCount = 40
+	c := startProgramCluster(t, inspectedProgram, localcluster.Config{GroupCount: 2})
+	writeCount := 0
+	writeSlots := func() (stored map[string]string) {
+		writeCount++
+		values, stored := map[string]int{}, map[string]string{}
+		for number := range keyCount {
+			key := strconv.Itoa(number)
+			values[key] = (number + writeCount) % 2 * writeCount
+			if values[key] != 0 {
+				stored[key] = strconv.Itoa(writeCount)
+			}
+		}
+		c.runTransaction(fmt.Sprint("store-", writeCount), "store", values, "")
+		return stored
+	}
+	for laterWriteCount := range 3 {
+		expected, actual := writeSlots(), map[string]string{}
+		testkit.RequireNoError(t, c.client.ExportMaps(c.ctx, "slots", func(batch client.MapBatch) error {
+			for _, entry := range batch.Entries {
+				actual[entry.Key] += entry.Value.String()
+			}
+			for ; laterWriteCount > 0; laterWriteCount-- {
+				writeSlots()
+			}
+			return nil
+		}))
+		if !maps.Equal(actual, expected) {
+			t.Fatalf("the export is %v, expected %v", actual, expected)
+		}
 	}
 }
 

@@ -83,6 +83,12 @@ func TestOperatorResolvesRequestsWithoutAUsableReply(t *testing.T) {
 		}
 	}
 	c.waitForUnresolvedKeys(0)
+	for id, action := range map[string]string{"job": "reply", "null": "unknown", "wrong text": "failed", "resent": "send"} {
+		outcome, err := c.client.Wait(c.ctx, id)
+		if list := outcome.Interventions; len(list) != 1 || list[0].Action != "resolve_"+action || list[0].IdempotencyKey != keys[id] {
+			t.Errorf("%s has the interventions %+v and the error %v, expected one resolve_%s", id, list, err, action)
+		}
+	}
 
 	executable, err := programbuild.Load(c.ctx, fetchProgramPath)
 	testkit.RequireNoError(t, err)

@@ -78,9 +78,9 @@ type GroupInspectionServiceClient interface {
 	ScanTransactions(context.Context, *reprisev1.ScanTransactionsRequest) (*reprisev1.ScanTransactionsResponse, error)
 	// Is ListReservations for the keys of this group.
 	ScanReservations(context.Context, *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error)
-	// Samples the counters and returns the group's clock: the first phase of a snapshot read.
+	// Samples the counters or maps, and returns the group's clock: the first phase of a snapshot read.
 	OpenExport(context.Context, *reprisev1.OpenExportRequest) (*reprisev1.OpenExportResponse, error)
-	// Returns the counters of the next shards at the highest clock of all groups.
+	// Returns the values of the next shards at the highest clock of all groups.
 	ReadExport(context.Context, *reprisev1.ReadExportRequest) (*reprisev1.ReadExportResponse, error)
 	CloseExport(context.Context, *reprisev1.CloseExportRequest) (*reprisev1.CloseExportResponse, error)
 }
@@ -262,9 +262,9 @@ type GroupInspectionServiceHandler interface {
 	ScanTransactions(context.Context, *reprisev1.ScanTransactionsRequest) (*reprisev1.ScanTransactionsResponse, error)
 	// Is ListReservations for the keys of this group.
 	ScanReservations(context.Context, *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error)
-	// Samples the counters and returns the group's clock: the first phase of a snapshot read.
+	// Samples the counters or maps, and returns the group's clock: the first phase of a snapshot read.
 	OpenExport(context.Context, *reprisev1.OpenExportRequest) (*reprisev1.OpenExportResponse, error)
-	// Returns the counters of the next shards at the highest clock of all groups.
+	// Returns the values of the next shards at the highest clock of all groups.
 	ReadExport(context.Context, *reprisev1.ReadExportRequest) (*reprisev1.ReadExportResponse, error)
 	CloseExport(context.Context, *reprisev1.CloseExportRequest) (*reprisev1.CloseExportResponse, error)
 }

@@ -48,6 +48,9 @@ const (
 	// InspectionServiceExportCountersProcedure is the fully-qualified name of the InspectionService's
 	// ExportCounters RPC.
 	InspectionServiceExportCountersProcedure = "/reprise.v1.InspectionService/ExportCounters"
+	// InspectionServiceExportMapsProcedure is the fully-qualified name of the InspectionService's
+	// ExportMaps RPC.
+	InspectionServiceExportMapsProcedure = "/reprise.v1.InspectionService/ExportMaps"
 )
 
 // InspectionServiceClient is a client for the reprise.v1.InspectionService service.
@@ -62,6 +65,8 @@ type InspectionServiceClient interface {
 	// Streams the committed counters of all groups as of one timestamp. The export is complete only if the
 	// stream ends without an error.
 	ExportCounters(context.Context, *reprisev1.ExportCountersRequest) (*connect.ServerStreamForClient[reprisev1.CounterBatch], error)
+	// Is ExportCounters for the entries of maps.
+	ExportMaps(context.Context, *reprisev1.ExportMapsRequest) (*connect.ServerStreamForClient[reprisev1.MapBatch], error)
 }
 
 // NewInspectionServiceClient constructs a client for the reprise.v1.InspectionService service. By
@@ -99,6 +104,12 @@ func NewInspectionServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(inspectionServiceMethods.ByName("ExportCounters")),
 			connect.WithClientOptions(opts...),
 		),
+		exportMaps: connect.NewClient[reprisev1.ExportMapsRequest, reprisev1.MapBatch](
+			httpClient,
+			baseURL+InspectionServiceExportMapsProcedure,
+			connect.WithSchema(inspectionServiceMethods.ByName("ExportMaps")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -108,6 +119,7 @@ type inspectionServiceClient struct {
 	listTransactions    *connect.Client[reprisev1.ListTransactionsRequest, reprisev1.ListTransactionsResponse]
 	listReservations    *connect.Client[reprisev1.ListReservationsRequest, reprisev1.ListReservationsResponse]
 	exportCounters      *connect.Client[reprisev1.ExportCountersRequest, reprisev1.CounterBatch]
+	exportMaps          *connect.Client[reprisev1.ExportMapsRequest, reprisev1.MapBatch]
 }
 
 // DescribeTransaction calls reprise.v1.InspectionService.DescribeTransaction.
@@ -142,6 +154,11 @@ func (c *inspectionServiceClient) ExportCounters(ctx context.Context, req *repri
 	return c.exportCounters.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ExportMaps calls reprise.v1.InspectionService.ExportMaps.
+func (c *inspectionServiceClient) ExportMaps(ctx context.Context, req *reprisev1.ExportMapsRequest) (*connect.ServerStreamForClient[reprisev1.MapBatch], error) {
+	return c.exportMaps.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // InspectionServiceHandler is an implementation of the reprise.v1.InspectionService service.
 type InspectionServiceHandler interface {
 	// Explains an open or finished transaction. It needs the home group only; other groups may be unreachable.
@@ -154,6 +171,8 @@ type InspectionServiceHandler interface {
 	// Streams the committed counters of all groups as of one timestamp. The export is complete only if the
 	// stream ends without an error.
 	ExportCounters(context.Context, *reprisev1.ExportCountersRequest, *connect.ServerStream[reprisev1.CounterBatch]) error
+	// Is ExportCounters for the entries of maps.
+	ExportMaps(context.Context, *reprisev1.ExportMapsRequest, *connect.ServerStream[reprisev1.MapBatch]) error
 }
 
 // NewInspectionServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -187,6 +206,12 @@ func NewInspectionServiceHandler(svc InspectionServiceHandler, opts ...connect.H
 		connect.WithSchema(inspectionServiceMethods.ByName("ExportCounters")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inspectionServiceExportMapsHandler := connect.NewServerStreamHandlerSimple(
+		InspectionServiceExportMapsProcedure,
+		svc.ExportMaps,
+		connect.WithSchema(inspectionServiceMethods.ByName("ExportMaps")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/reprise.v1.InspectionService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case InspectionServiceDescribeTransactionProcedure:
@@ -197,6 +222,8 @@ func NewInspectionServiceHandler(svc InspectionServiceHandler, opts ...connect.H
 			inspectionServiceListReservationsHandler.ServeHTTP(w, r)
 		case InspectionServiceExportCountersProcedure:
 			inspectionServiceExportCountersHandler.ServeHTTP(w, r)
+		case InspectionServiceExportMapsProcedure:
+			inspectionServiceExportMapsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -220,4 +247,8 @@ func (UnimplementedInspectionServiceHandler) ListReservations(context.Context, *
 
 func (UnimplementedInspectionServiceHandler) ExportCounters(context.Context, *reprisev1.ExportCountersRequest, *connect.ServerStream[reprisev1.CounterBatch]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.InspectionService.ExportCounters is not implemented"))
+}
+
+func (UnimplementedInspectionServiceHandler) ExportMaps(context.Context, *reprisev1.ExportMapsRequest, *connect.ServerStream[reprisev1.MapBatch]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.InspectionService.ExportMaps is not implemented"))
 }

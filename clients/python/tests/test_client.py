@@ -117,9 +117,11 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_cancels_a_waiting_transaction(self) -> None:
         id = "py-cancelled"
-        await self.client.start_transaction(id, "receive", "unused")
+        await self.client.start_transaction(id, "receive", "unused", labels={"shipper": "acme"})
         await self.client.cancel_transaction(id)
-        self.assertEqual((await self.client.wait_for_outcome(id)).error_code, "cancelled")
+        outcome = await self.client.wait_for_outcome(id)
+        self.assertEqual((outcome.error_code, outcome.labels), ("cancelled", {"shipper": "acme"}))
+        self.assertEqual([(item.action, item.subject) for item in outcome.interventions], [("cancel", "local-cluster")])
         self.assertTrue((await self.client.cancel_transaction(id)).duplicate)
 
     async def test_paces_refused_starts_and_no_others(self) -> None:

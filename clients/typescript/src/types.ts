@@ -19,6 +19,7 @@ export interface StartRequest {
   program: string;
   input?: unknown;
   deadline_ms?: number | bigint;
+  labels?: Readonly<Record<string, string>>;
 }
 
 export interface Publication {
@@ -57,12 +58,23 @@ export interface Audit {
   start_time_micros: bigint;
 }
 
+/** A cancellation, a termination or a resolution, with the subject of its caller's token. */
+export interface Intervention {
+  action: string;
+  subject?: string;
+  time_micros: bigint;
+  idempotency_key?: string;
+}
+
 interface OutcomeFields {
   id: string;
   group: bigint;
   timestamp: bigint;
   side_effects?: { sent_requests: SentRequest[]; follow_up_id?: string };
   audit?: Audit;
+  end_time_micros: bigint;
+  labels?: Record<string, string>;
+  interventions?: Intervention[];
 }
 
 /** An expired outcome is past the cluster's retention period, and has no result. */

@@ -117,10 +117,12 @@ describe("Client", { concurrency: true }, () => {
 
   test("cancels a waiting transaction", async () => {
     const id = "ts-cancelled";
-    await client.startTransaction({ id, program: "receive", input: "unused" });
+    await client.startTransaction({ id, program: "receive", input: "unused", labels: { shipper: "acme" } });
     await client.cancelTransaction(id);
     const outcome = await client.waitForOutcome(id);
     assert(outcome.status === "aborted" && outcome.error_code === "cancelled");
+    assert.deepEqual({ ...outcome.labels }, { shipper: "acme" });
+    assert.equal(outcome.interventions?.map(({ action, subject }) => `${action} by ${subject}`).join(), "cancel by local-cluster");
     assert((await client.cancelTransaction(id)).duplicate);
   });
 

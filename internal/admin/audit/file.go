@@ -54,6 +54,9 @@ type Outcome struct {
 
 	SentRequests []client.SentRequest `json:"sent_requests,omitempty"`
 	FollowUpID   string               `json:"follow_up_id,omitempty"`
+
+	Labels        map[string]string     `json:"labels,omitempty"`
+	Interventions []client.Intervention `json:"interventions,omitempty"`
 }
 
 // FormatStatus returns "committed", or "aborted:" and the error code.
@@ -92,6 +95,7 @@ func NewFile(clusterID string, transaction client.Transaction) (*File, error) {
 			Status: transaction.Status, ErrorCode: transaction.ErrorCode, ErrorMessage: transaction.ErrorMessage,
 			StartTimeMicros: source.StartTimeMicros, Timestamp: transaction.Timestamp, Group: transaction.Group, Attesters: source.Attesters,
 			SentRequests: transaction.SentRequests, FollowUpID: transaction.FollowUpID,
+			Labels: transaction.Labels, Interventions: transaction.Interventions,
 		},
 	}
 	record, completion, err := file.decodeFields()

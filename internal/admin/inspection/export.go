@@ -16,13 +16,31 @@ import (
 // closeTimeout is short because a leader also ends an idle export by itself.
 const closeTimeout = time.Second
 
-// ExportCounters implements InspectionService as a snapshot read: it opens a session in each group, and reads all
-// of them at the highest clock. Calls of send are sequential, and an error of send is returned unchanged.
+// ExportCounters implements InspectionService. Calls of send are sequential, and an error of send is returned unchanged.
 func (c Coordinator) ExportCounters(ctx context.Context, request *reprisev1.ExportCountersRequest, send func(*reprisev1.CounterBatch) error) error {
-	err := routing.NewNameChecker(c.Router).CheckCounter(ctx, request.Counter)
-	if err != nil {
+	if err := routing.NewNameChecker(c.Router).CheckCounter(ctx, request.Counter); err != nil {
 		return err
 	}
+	return c.exportValues(ctx, request.Counter, false, func(page *reprisev1.ReadExportResponse, timestamp int64, shardCount uint32) error {
+		return send(&reprisev1.CounterBatch{Timestamp: timestamp, Values: page.Values, ExportedShardCount: shardCount})
+	})
+}
+
+// ExportMaps is ExportCounters for maps.
+func (c Coordinator) ExportMaps(ctx context.Context, request *reprisev1.ExportMapsRequest, send func(*reprisev1.MapBatch) error) error {
+	if err := routing.NewNameChecker(c.Router).CheckMap(ctx, request.Map); err != nil {
+		return err
+	}
+	return c.exportValues(ctx, request.Map, true, func(page *reprisev1.ReadExportResponse, timestamp int64, shardCount uint32) error {
+		return send(&reprisev1.MapBatch{Timestamp: timestamp, Entries: page.Entries, ExportedShardCount: shardCount})
+	})
+}
+
+// exportValues is a snapshot read: it opens a session in each group, and reads all of them at the highest clock. send
+// gets the number of shards that all pages so far have completed.
+func (c Coordinator) exportValues(
+	ctx context.Context, name string, exportsMaps bool, send func(page *reprisev1.ReadExportResponse, timestamp int64, shardCount uint32) error,
+) error {
 	id := rand.Uint64()
 	defer c.Router.CallAllGroups(func(group int) error {
 		_, err := callGroup(context.WithoutCancel(ctx), c, group, closeTimeout, groupClient.CloseExport, &reprisev1.CloseExportRequest{Id: id})
@@ -30,7 +48,7 @@ func (c Coordinator) ExportCounters(ctx context.Context, request *reprisev1.Expo
 	})
 	clocks := make([]int64, c.Router.GetGroupCount())
 	if err := c.callAllGroups(func(group int) error {
-		response, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.OpenExport, &reprisev1.OpenExportRequest{Id: id, Counter: request.Counter})
+		response, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.OpenExport, &reprisev1.OpenExportRequest{Id: id, Name: name, ExportsMaps: exportsMaps})
 		clocks[group] = response.GetClock()
 		return err
 	}); err != nil {
@@ -51,7 +69,7 @@ func (c Coordinator) ExportCounters(ctx context.Context, request *reprisev1.Expo
 				return taskContext.Err()
 			case page := <-pages:
 				shardCount += page.ShardCount
-				if err := send(&reprisev1.CounterBatch{Timestamp: timestamp, Values: page.Values, ExportedShardCount: shardCount}); err != nil {
+				if err := send(page, timestamp, shardCount); err != nil {
 					return err
 				}
 			}
@@ -71,7 +89,7 @@ func (c Coordinator) readExport(ctx context.Context, group int, request *reprise
 		case <-ctx.Done():
 			return ctx.Err()
 		case pages <- page:
-			request.FirstShard = page.NextShard
+			request.FirstShard, request.FirstAddress = page.NextShard, page.NextAddress
 		}
 	}
 	return nil

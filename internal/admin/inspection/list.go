@@ -67,7 +67,8 @@ func (l *listing) loadCursor(text string) *reprisev1.Error {
 	// The bounds of the start time may move, as those of a filter by age do.
 	fixed := proto.CloneOf(l.filter)
 	fixed.StartedAfterMicros, fixed.StartedBeforeMicros = 0, 0
-	filterHash := xxh3.Hash(wire.Encode(fixed))
+	encodedFilter, _ := proto.MarshalOptions{Deterministic: true}.Marshal(fixed) // Its texts are valid UTF-8.
+	filterHash := xxh3.Hash(encodedFilter)
 	if text == "" {
 		l.cursor.Version, l.cursor.FilterHash = listCursorVersion, filterHash
 		l.beginPhase()

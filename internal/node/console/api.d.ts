@@ -72,6 +72,7 @@ interface DeploymentStatus {
 }
 interface TransactionSummary {
   overdue?: boolean;
+  labels?: Record<string, string>;
   id: string;
   status: string;
   group: number;
@@ -100,6 +101,7 @@ interface TransactionDescription {
   sent_requests: { operation: number; endpoint: string; idempotency_key: string; has_reply: boolean }[];
   follow_up_program?: string;
   follow_up_id?: string;
+  interventions?: { action: string; subject?: string; time_micros: Int64; idempotency_key?: string }[];
   diagnostic?: string;
   input?: unknown;
   result?: unknown;

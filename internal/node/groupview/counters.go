@@ -6,18 +6,19 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/read"
+	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 )
 
-// GetCounterPrefix returns the prefix of the addresses of one counter, or of all counters if name is empty.
-func GetCounterPrefix(name string) []byte {
+// GetAddressPrefix returns the prefix of the addresses of one counter or map, or of all of that kind if name is empty.
+func GetAddressPrefix(kind keyspace.Kind, name string) []byte {
 	if name == "" {
-		return keyspace.NewAddress(keyspace.Counter, "")
+		return keyspace.NewAddress(kind, "")
 	}
-	return keyspace.NewAddress(keyspace.Counter, name, "")
+	return keyspace.NewAddress(kind, name, "")
 }
 
-// splitCounterAddress relies on every counter key having one part.
-func splitCounterAddress(address []byte) (name, key string) {
+// splitValueAddress relies on every key of a counter or map having one part.
+func splitValueAddress(address []byte) (name, key string) {
 	name, keyParts := keyspace.SplitAddress(address)
 	if len(keyParts) > 0 {
 		key = keyParts[0]
@@ -28,7 +29,7 @@ func splitCounterAddress(address []byte) (name, key string) {
 // AppendReservations appends the API form of counters to keys.
 func AppendReservations(keys []*reprisev1.CounterReservations, group int, counters []replica.CounterCopy) []*reprisev1.CounterReservations {
 	for _, counter := range counters {
-		_, key := splitCounterAddress(counter.Address)
+		_, key := splitValueAddress(counter.Address)
 		keys = append(keys, &reprisev1.CounterReservations{
 			Key: key, Amount: counter.Amount, Reserved: counter.Reserved, PreparedCredit: counter.PreparedCredit, Group: uint32(group),
 		})
@@ -36,26 +37,27 @@ func AppendReservations(keys []*reprisev1.CounterReservations, group int, counte
 	return keys
 }
 
-// ConvertExportPage returns the values of a page that are not zero.
+// ConvertExportPage returns the counters of a page that are not zero, and its map entries.
 func ConvertExportPage(page *read.ExportPage) *reprisev1.ReadExportResponse {
-	values := make([]reprisev1.CounterValue, len(page.Stored)+len(page.Changed))
 	response := &reprisev1.ReadExportResponse{
-		Values: make([]*reprisev1.CounterValue, 0, len(values)), NextShard: uint32(page.NextShard), ShardCount: uint32(page.ShardCount),
+		NextShard: uint32(page.Next.Shard), NextAddress: page.Next.Address, ShardCount: uint32(page.ShardCount),
 	}
-	addValue := func(address []byte, amount int64) {
-		if amount != 0 {
-			value := &values[len(response.Values)]
-			value.Counter, value.Key = splitCounterAddress(address)
-			value.Amount, response.Values = amount, append(response.Values, value)
+	addValue := func(address, value []byte) {
+		switch name, key := splitValueAddress(address); {
+		case len(value) == 0:
+		case keyspace.GetKind(address) == keyspace.Map:
+			response.Entries = append(response.Entries, &reprisev1.MapEntry{Map: name, Key: key, Value: apipayload.New(value)})
+		case engine.DecodeCounter(value) != 0:
+			response.Values = append(response.Values, &reprisev1.CounterValue{Counter: name, Key: key, Amount: engine.DecodeCounter(value)})
 		}
 	}
 	for _, item := range page.Stored {
 		if _, isChanged := page.Changed[string(item.Address)]; !isChanged {
-			addValue(item.Address, engine.DecodeCounter(item.Value))
+			addValue(item.Address, item.Value)
 		}
 	}
-	for address, amount := range page.Changed {
-		addValue([]byte(address), amount)
+	for address, value := range page.Changed {
+		addValue([]byte(address), value)
 	}
 	return response
 }

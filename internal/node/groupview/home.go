@@ -22,7 +22,7 @@ import (
 // DescribeHome returns the home group's share of the description of the transaction with the given id.
 func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.InspectHomeResponse, error) {
 	description := &reprisev1.TransactionDescription{ObservationTimeMicros: home.Time}
-	var input, record, completion []byte
+	var input, record, completion, annotations []byte
 	switch t, outcome, audit := home.Open, home.Finished.Outcome, home.Finished.Audit; {
 	case t != nil:
 		description.Summary = summarizeOpen(group, t, hex.EncodeToString(home.Deployment.Digest), home.Deployment.Paused)
@@ -39,18 +39,19 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		for _, participant := range t.Participants {
 			description.Participants = append(description.Participants, &reprisev1.ParticipantDescription{Group: participant})
 		}
-		input, record, completion = t.Input, t.Record, t.Ending.GetCompletion()
+		input, record, completion, annotations = t.Input, t.Record, t.Ending.GetCompletion(), t.Annotations
 	case outcome != nil:
 		description.Summary = summarizeFinished(group, outcome, audit, home.Finished.Time)
 		description.Result, description.ErrorMessage = apipayload.New(outcome.Result), toValidText(outcome.ErrorMessage)
 		description.Timestamp, description.ReleasePending, description.DetailsExpired = outcome.Timestamp, outcome.ReleasePending, audit == nil
 		details := rpc.DecodeSideEffects(outcome)
 		description.SentRequests, description.FollowUpId = details.GetSentRequests(), details.GetFollowUpId()
-		input, record, completion = audit.GetInput(), audit.GetRecord(), audit.GetCompletion()
+		input, record, completion, annotations = audit.GetInput(), audit.GetRecord(), audit.GetCompletion(), outcome.Annotations
 	default:
 		return nil, reprisev1.NewError(rpc.NotFound, "no transaction has the ID %q", id)
 	}
 	description.Input = apipayload.New(input)
+	_, description.Interventions = rpc.DecodeAnnotations(annotations)
 	if home.Attestations != nil {
 		description.Hash = hex.EncodeToString(home.Hash[:])
 		for slot, answer := range home.Attestations {

@@ -32,6 +32,7 @@ func summarizeOpen(group int, t *enginepb.Transaction, deployment string, isPaus
 		StartTimeMicros: t.StartTime, DeadlineMicros: cmp.Or(t.MissedDeadline, t.StartTime+t.Duration), ErrorCode: t.Ending.GetFailure().GetCode(),
 		Overdue: rpc.ToOptionalFlag(t.MissedDeadline != 0),
 	}
+	summary.Labels, _ = rpc.DecodeAnnotations(t.Annotations)
 	if t.Phase == enginepb.Phase_PHASE_HELD {
 		summary.Status = stateHeld
 	}
@@ -52,8 +53,9 @@ func getOutcomeState(outcome *historypb.Outcome) reprisev1.TransactionState {
 
 // summarizeFinished accepts a nil audit.
 func summarizeFinished(group int, outcome *historypb.Outcome, audit *historypb.Audit, endTime int64) *reprisev1.TransactionSummary {
+	labels, _ := rpc.DecodeAnnotations(outcome.Annotations)
 	return &reprisev1.TransactionSummary{
-		Id: outcome.Id, Status: getOutcomeState(outcome), Group: uint32(group), ErrorCode: outcome.ErrorCode, EndTimeMicros: endTime,
+		Id: outcome.Id, Status: getOutcomeState(outcome), Group: uint32(group), ErrorCode: outcome.ErrorCode, EndTimeMicros: endTime, Labels: labels,
 		Program: audit.GetProgram(), Deployment: hex.EncodeToString(audit.GetDeployment()), StartTimeMicros: audit.GetStartTime(),
 	}
 }
@@ -105,6 +107,11 @@ func (s *Scan) matchesOutcome(id string, state reprisev1.TransactionState, error
 
 func (s *Scan) matchesSummary(summary *reprisev1.TransactionSummary) bool {
 	filter, startTime := s.filter, summary.StartTimeMicros
+	for name, expected := range filter.GetLabels() {
+		if value, exists := summary.Labels[name]; !exists || value != expected {
+			return false
+		}
+	}
 	return s.matchesOutcome(summary.Id, summary.Status, summary.ErrorCode) &&
 		(filter.GetProgram() == "" || filter.GetProgram() == summary.Program) &&
 		strings.HasPrefix(summary.Deployment, strings.ToLower(filter.GetDeployment())) &&

@@ -40,6 +40,7 @@ func convertTransactionStatus(group int, id string, status replica.TransactionSt
 		transaction.Held, transaction.Diagnostic = new(true), strings.ToValidUTF8(status.Diagnostic, "\ufffd")
 	}
 	if finished := status.Finished; finished.Outcome != nil {
+		transaction.EndTimeMicros = new(finished.Time)
 		fillTransaction(transaction, finished.Outcome, finished.Audit)
 	}
 	return transaction
@@ -51,7 +52,7 @@ func ConvertBlocks(group int, cursor uint64, blocks []*historypb.Block) (*repris
 	batch := &reprisev1.OutcomeBatch{Cursor: cursor}
 	for _, block := range blocks {
 		batch.Cursor = block.Sequence
-		transactions := make([]reprisev1.Transaction, len(block.Outcomes))
+		transactions, endTime := make([]reprisev1.Transaction, len(block.Outcomes)), new(block.Time)
 		for i, outcome := range block.Outcomes {
 			var audit *historypb.Audit
 			if i < len(block.Audits) {
@@ -61,7 +62,7 @@ func ConvertBlocks(group int, cursor uint64, blocks []*historypb.Block) (*repris
 						"the audit of transaction %q does not decode: %v", outcome.Id, err)
 				}
 			}
-			transactions[i].Id, transactions[i].Group = outcome.Id, uint32(group)
+			transactions[i].Id, transactions[i].Group, transactions[i].EndTimeMicros = outcome.Id, uint32(group), endTime
 			fillTransaction(&transactions[i], outcome, audit)
 			batch.Transactions = append(batch.Transactions, &transactions[i])
 		}
@@ -79,6 +80,7 @@ func fillTransaction(transaction *reprisev1.Transaction, outcome *historypb.Outc
 	transaction.Result, transaction.Timestamp = apipayload.New(outcome.Result), outcome.Timestamp
 	transaction.ErrorCode, transaction.ErrorMessage = outcome.ErrorCode, outcome.ErrorMessage
 	transaction.ReleasePending, transaction.SideEffects = outcome.ReleasePending, rpc.DecodeSideEffects(outcome)
+	transaction.Labels, transaction.Interventions = rpc.DecodeAnnotations(outcome.Annotations)
 	if audit != nil {
 		transaction.Audit = convertAudit(outcome, audit)
 	} else if replica.MayBeExpired(outcome) {
@@ -112,9 +114,14 @@ func convertAudit(outcome *historypb.Outcome, audit *historypb.Audit) *reprisev1
 	}
 	for _, effect := range completion.Effects {
 		name, keyParts := keyspace.SplitAddress(effect.Address)
-		if effect.Kind == programpb.EffectKind_EFFECT_KIND_ADD && len(keyParts) == 1 {
+		switch {
+		case len(keyParts) != 1:
+		case effect.Kind == programpb.EffectKind_EFFECT_KIND_ADD:
 			converted.CounterChanges = append(converted.CounterChanges,
 				&reprisev1.CounterChange{Counter: name, Key: keyParts[0], Delta: effect.Delta})
+		case effect.Kind == programpb.EffectKind_EFFECT_KIND_WRITE:
+			converted.MapChanges = append(converted.MapChanges,
+				&reprisev1.MapEntry{Map: name, Key: keyParts[0], Value: apipayload.New(effect.Value)})
 		}
 	}
 	return converted

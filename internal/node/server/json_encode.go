@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -37,9 +38,12 @@ func appendMessage(output []byte, message protoreflect.Message) (_ []byte, err e
 			output = append(output, ',')
 		}
 		output = append(appendString(output, string(field.Name())), ':')
-		if field.IsList() {
+		switch {
+		case field.IsList():
 			output, err = appendList(output, message.Get(field).List(), field)
-		} else {
+		case field.IsMap():
+			output = appendStringMap(output, message.Get(field).Map())
+		default:
 			output, err = appendValue(output, message.Get(field), field)
 		}
 		if err != nil {
@@ -61,6 +65,24 @@ func appendList(output []byte, list protoreflect.List, field protoreflect.FieldD
 		}
 	}
 	return append(output, ']'), nil
+}
+
+// appendStringMap encodes a map<string, string> in the order of its keys.
+func appendStringMap(output []byte, entries protoreflect.Map) []byte {
+	var names []string
+	for name := range entries.Range {
+		names = append(names, name.String())
+	}
+	slices.Sort(names)
+	output = append(output, '{')
+	for index, name := range names {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		output = append(appendString(output, name), ':')
+		output = appendString(output, entries.Get(protoreflect.ValueOfString(name).MapKey()).String())
+	}
+	return append(output, '}')
 }
 
 func appendValue(output []byte, value protoreflect.Value, field protoreflect.FieldDescriptor) ([]byte, error) {

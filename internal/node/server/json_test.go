@@ -75,7 +75,7 @@ func TestJSONCalls(t *testing.T) {
 	requireResponse("Cancel", `{"id":"c-1"}`, `{"duplicate":true}`)
 	requireResponse("Lookup", `{"ids":["c-1"]}`, `{"transactions":[`+committed+`]}`)
 	requireResponse("Lookup", `{"ids":["x"],"include_audit":true}`, `{"transactions":[{"id":"x","status":"not_found","group":0,"timestamp":0,`+
-		`"release_pending":false,"audit":{"program":"settle","record":"AQ==","attesters":[0,2],"counter_changes":[],"start_time_micros":0}}]}`)
+		`"release_pending":false,"audit":{"program":"settle","record":"AQ==","attesters":[0,2],"counter_changes":[],"start_time_micros":0,"map_changes":[]}}]}`)
 	requireResponse("Read", `{"keys":[{"counter":"accounts","key":""}]}`, `{"values":[{"amount":0,"group":0}],"timestamp":4611686018427387905}`)
 	requireResponse("Submit", `{"starts":[{"id":""},{"id":"c-2","program":"settle"}],"cancellations":[{"id":"c-1"}]}`,
 		`{"starts":[{"duplicate":false,"error":{"code":"invalid_argument","message":"id: must not be empty"}},{"duplicate":false}],`+
@@ -102,7 +102,7 @@ func TestBadJSONRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 		{"Start", start + `"input":{"a":`, `field "input.a": malformed JSON at byte 42`},
 		{"Start", start + `"input":1} 2`, "unexpected data after the value"},
 		{"Start", `[]`, "expected an object, got an array"},
-		{"Start", start + `"deadline":1}`, `field "deadline": unknown field; the fields are [id, program, input, deadline_ms]`},
+		{"Start", start + `"deadline":1}`, `field "deadline": unknown field; the fields are [id, program, input, deadline_ms, labels]`},
 		{"Start", start + `"id":"y"}`, `duplicate key "id"`},
 		{"Start", start + `"deadline_ms":1,"deadlineMs":2}`, `field "deadlineMs": occurs more than once`},
 		{"Start", `{"id":7}`, `field "id": expected a string, got 7`},

@@ -13,10 +13,12 @@ func isOmittedFromJSON(message protoreflect.Message, field protoreflect.FieldDes
 	switch {
 	case transaction.GetExpired() && field.Name() == "result":
 		return true
-	case message.Has(field) || field.IsList():
+	case message.Has(field):
 		return false
-	case field.HasPresence() || field.Name() == "expired":
+	case field.HasPresence() || field.IsMap() || field.Name() == "expired" || field.Name() == "interventions":
 		return true
+	case field.IsList():
+		return false
 	case field.Kind() == protoreflect.StringKind:
 		return field.Name() != "key"
 	}

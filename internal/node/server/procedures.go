@@ -39,6 +39,7 @@ var accessByProcedure = map[string]access{
 	reprisev1connect.InspectionServiceListTransactionsProcedure:         accessInspect,
 	reprisev1connect.InspectionServiceListReservationsProcedure:         accessInspect,
 	reprisev1connect.InspectionServiceExportCountersProcedure:           accessInspect,
+	reprisev1connect.InspectionServiceExportMapsProcedure:               accessInspect,
 	reprisev1connect.GroupInspectionServiceInspectHomeProcedure:         accessInspect,
 	reprisev1connect.GroupInspectionServiceReplayWaitsProcedure:         accessInspect,
 	reprisev1connect.GroupInspectionServiceInspectParticipantProcedure:  accessInspect,

@@ -46,7 +46,7 @@ var methodClasses = []struct {
 	// Read-only methods that show the data of all users.
 	{[]access{accessInspect, accessDiagnosis}, map[string][]string{
 		"AdminService":           {"ListDeployments", "FindName"},
-		"InspectionService":      {"DescribeTransaction", "ListTransactions", "ListReservations", "ExportCounters"},
+		"InspectionService":      {"DescribeTransaction", "ListTransactions", "ListReservations", "ExportCounters", "ExportMaps"},
 		"GroupInspectionService": {"InspectHome", "ReplayWaits", "InspectParticipant", "ResolveTransactions", "ScanTransactions", "ScanReservations"},
 		"BufferService":          {"ListMessages"},
 		"GroupBufferService":     {"ScanMessages"},

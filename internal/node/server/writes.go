@@ -36,6 +36,10 @@ func (s *service) performWrites(ctx context.Context, batch *submission) ([]reque
 		if results[index].Error != nil {
 			continue
 		}
+		// A node that forwards an abort has already set its subject.
+		if writes[index].Kind.IsAbort() && origin != trustedCaller {
+			writes[index].Sender = origin.subject
+		}
 		// Authorization comes first, so that the payload of a denied write is not validated.
 		err := origin.checkWrite(&writes[index])
 		if err == nil {
@@ -61,11 +65,11 @@ func (s *service) Publish(ctx context.Context, message *reprisev1.MessageRequest
 }
 
 func (s *service) Cancel(ctx context.Context, cancellation *reprisev1.CancelRequest) (*reprisev1.WriteResult, error) {
-	return s.performWrite(ctx, request.Write{Kind: request.Cancellation, ID: cancellation.Id})
+	return s.performWrite(ctx, rpc.FromCancelRequest(request.Cancellation, cancellation))
 }
 
 func (s *service) Terminate(ctx context.Context, termination *reprisev1.CancelRequest) (*reprisev1.WriteResult, error) {
-	return s.performWrite(ctx, request.Write{Kind: request.Termination, ID: termination.Id})
+	return s.performWrite(ctx, rpc.FromCancelRequest(request.Termination, termination))
 }
 
 // performWrite is performWrites for a single write, whose error becomes that of the call.

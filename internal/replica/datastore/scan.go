@@ -1,6 +1,8 @@
 package datastore
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -68,13 +70,26 @@ func (scan *Scan) requestWrite() {
 	}
 }
 
-// ReadShards reads whole shards, firstShard and every stride-th after it, until it has read maxShardCount shards
-// or maxItemCount items. nextShard is the one that would have followed.
-func (scan *Scan) ReadShards(
-	firstShard, stride, maxShardCount, maxItemCount int, done func(items []Item, nextShard int, err error),
+// ScanPosition is where a page of a Scan begins. An empty Address is the beginning of the shard.
+type ScanPosition struct {
+	Shard   int
+	Address []byte
+}
+
+// Compare returns the order in which a Scan visits p and other.
+func (p ScanPosition) Compare(other ScanPosition) int {
+	return cmp.Or(cmp.Compare(p.Shard, other.Shard), bytes.Compare(p.Address, other.Address))
+}
+
+// PageLimits end a page of a Scan as soon as it has reached one of them.
+type PageLimits struct{ ShardCount, ItemCount, ByteCount int }
+
+// ReadPage reads from first on, in its shard and in every stride-th after it. The following page begins at next.
+func (scan *Scan) ReadPage(
+	first ScanPosition, stride int, limits PageLimits, done func(items []Item, next ScanPosition, err error),
 ) {
 	s := scan.store
-	fail := func(err error) { s.config.Loop.After(0, func() { done(nil, 0, err) }) }
+	fail := func(err error) { s.config.Loop.After(0, func() { done(nil, first, err) }) }
 	switch isUnwritten := scan.batchNumber > s.cache.writtenBatchNumber; {
 	case s.checkReadable() != nil:
 		fail(s.checkReadable())
@@ -84,26 +99,37 @@ func (scan *Scan) ReadShards(
 		return
 	case isUnwritten:
 		scan.requestWrite()
-		s.config.Loop.After(scanRetryDelay, func() {
-			scan.ReadShards(firstShard, stride, maxShardCount, maxItemCount, done)
-		})
+		s.config.Loop.After(scanRetryDelay, func() { scan.ReadPage(first, stride, limits, done) })
 		return
 	}
 	s.config.Loop.Submit(platform.QueueData, func() func() {
-		var items []Item
-		var buffer []byte
-		var err error
-		shard, endShard := firstShard, min(keyspace.ShardCount, firstShard+stride*maxShardCount)
-		for ; shard < endShard && len(items) < maxItemCount && err == nil; shard += stride {
-			start := append(appendKeyPrefix(nil, shard), scan.prefix...)
-			err = s.database.Scan(start, slices.Concat(start, []byte{0xff}), func(key, value []byte) bool {
-				addressStart := len(buffer)
-				buffer = append(append(buffer, key[keyPrefixBytes:]...), value...)
-				valueStart := len(buffer) - len(value)
-				items = append(items, Item{buffer[addressStart:valueStart], buffer[valueStart:]})
-				return true
-			})
-		}
-		return func() { done(items, shard, err) }
+		items, next, err := scan.readItems(first, stride, limits)
+		return func() { done(items, next, err) }
 	})
+}
+
+// readItems runs in a job.
+func (scan *Scan) readItems(first ScanPosition, stride int, limits PageLimits) (items []Item, next ScanPosition, err error) {
+	var buffer []byte
+	endShard := min(keyspace.ShardCount, first.Shard+stride*limits.ShardCount)
+	for next = first; next.Shard < endShard; next.Shard += stride {
+		keyPrefix := appendKeyPrefix(nil, next.Shard)
+		start := slices.Concat(keyPrefix, slices.MaxFunc([][]byte{scan.prefix, next.Address}, bytes.Compare))
+		next.Address = nil
+		err = scan.store.database.Scan(start, slices.Concat(keyPrefix, scan.prefix, []byte{0xff}), func(key, value []byte) bool {
+			if len(items) >= limits.ItemCount || len(buffer) >= limits.ByteCount {
+				next.Address = slices.Clone(key[keyPrefixBytes:])
+				return false
+			}
+			addressStart := len(buffer)
+			buffer = append(append(buffer, key[keyPrefixBytes:]...), value...)
+			valueStart := len(buffer) - len(value)
+			items = append(items, Item{buffer[addressStart:valueStart], buffer[valueStart:]})
+			return true
+		})
+		if err != nil || next.Address != nil {
+			break
+		}
+	}
+	return items, next, err
 }

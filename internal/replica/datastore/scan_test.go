@@ -17,22 +17,22 @@ func TestScanIncludesUnwrittenChangesAndOnlyItsPrefix(t *testing.T) {
 			expected[string(getAddress(number))] = value
 		}
 	}
-	var readFrom func(*Scan, int)
-	readFrom = func(scan *Scan, shard int) {
-		scan.ReadShards(shard, 1, 1000, 7, func(items []Item, nextShard int, err error) {
+	var readFrom func(*Scan, ScanPosition)
+	readFrom = func(scan *Scan, first ScanPosition) {
+		scan.ReadPage(first, 1, PageLimits{ShardCount: 1000, ItemCount: 7, ByteCount: 1}, func(items []Item, next ScanPosition, err error) {
 			f.checkError(err)
 			for _, item := range items {
 				actual[string(item.Address)] += string(item.Value)
 			}
-			if nextShard < keyspace.ShardCount {
-				readFrom(scan, nextShard)
+			if next.Shard < keyspace.ShardCount {
+				readFrom(scan, next)
 			}
 		})
 	}
 	f.machine.Call(func() {
 		f.store.Put(keyspace.NewAddress(keyspace.Counter, "accounts2", "account-1"), []byte("other counter"))
 		f.store.Put(keyspace.NewAddress(keyspace.Map, "accounts", "account-1"), []byte("map"))
-		readFrom(f.store.BeginScan(keyspace.NewAddress(keyspace.Counter, "accounts", "")), 0)
+		readFrom(f.store.BeginScan(keyspace.NewAddress(keyspace.Counter, "accounts", "")), ScanPosition{})
 	})
 	f.world.RunFor(time.Minute)
 	if !maps.Equal(actual, expected) {

@@ -13,8 +13,8 @@
 //
 // If one group owns all addresses, T is its clock, and its Server completes the read without a second request.
 //
-// A timeout or a change of leader restarts the read under a new ID. An export is a session over all counters with one
-// prefix, whose caller acts as the coordinator and reads the values in pages; see counterExport.
+// A timeout or a change of leader restarts the read under a new ID. An export is a session over all addresses with one
+// prefix, whose caller acts as the coordinator and reads the values in pages; see valueExport.
 //
 // # Safety
 //

@@ -18,18 +18,18 @@ const (
 	maxConcurrentExports = 4
 	// exportIdleTimeout ends an export whose caller has left or does not keep up.
 	exportIdleTimeout = time.Minute
-	// maxExportChanges bounds the addresses and the changes that one export keeps.
-	maxExportChanges = 1 << 21
-	// A page ends with the shard that reaches one of these limits.
-	maxExportPageShards = 256
-	maxExportPageItems  = 8192
+	// These bound the changed values and the changes that one export keeps.
+	maxExportChanges     = 1 << 21
+	maxExportChangeBytes = 256 << 20
 )
 
-// counterExport is a snapshot read of all addresses with one prefix. A readSession gives it the timestamp and the
+var exportPageLimits = datastore.PageLimits{ShardCount: 256, ItemCount: 8192, ByteCount: 2 << 20}
+
+// valueExport is a snapshot read of all addresses with one prefix. A readSession gives it the timestamp and the
 // waits for prepared transactions. Its sample is copy-on-write: the data store has the sampled value of an address
 // unless changed has the address. The changes at or below the timestamp are added to changed when the session
 // completes.
-type counterExport struct {
+type valueExport struct {
 	server *Server
 	id     uint64
 	prefix []byte
@@ -44,24 +44,27 @@ type counterExport struct {
 
 	// scan is nil until the sample is taken.
 	scan *datastore.Scan
-	// changed is indexed by shard, and is nil below firstShard.
-	changed      [keyspace.ShardCount]map[string]int64
-	changedCount int
-	firstShard   int
+	// changed has stored values. It is indexed by shard, and is nil below firstShard.
+	changed    [keyspace.ShardCount]map[string][]byte
+	firstShard int
 	// changes lists the changes since the sample while the session lasts.
 	changes []engine.Change
+	// These are the number and the size of the values in changed and changes.
+	changeCount, changeBytes int
 }
 
-// ExportPage holds the counters of some shards. Changed takes precedence over Stored, and may hold zeros.
+// ExportPage holds the values between two positions. Changed takes precedence over Stored, and may hold empty values.
 type ExportPage struct {
-	Stored                []datastore.Item
-	Changed               map[string]int64
-	NextShard, ShardCount int
+	Stored  []datastore.Item
+	Changed map[string][]byte
+	Next    datastore.ScanPosition
+	// ShardCount is the number of shards that the page completes.
+	ShardCount int
 }
 
 // useExport returns the export with id, or nil, and restarts its idle timeout.
-func (s *Server) useExport(id uint64) *counterExport {
-	index := slices.IndexFunc(s.exports, func(e *counterExport) bool { return e.id == id })
+func (s *Server) useExport(id uint64) *valueExport {
+	index := slices.IndexFunc(s.exports, func(e *valueExport) bool { return e.id == id })
 	if index >= 0 {
 		s.exports[index].lastUseTime = s.config.Loop.Now()
 		return s.exports[index]
@@ -84,7 +87,7 @@ func answerExport[T any](s *Server, answer T, err *request.Error, done func(T, *
 	})
 }
 
-// OpenExport samples the counters whose addresses begin with prefix, and returns the clock. It may be repeated.
+// OpenExport samples the values whose addresses begin with prefix, and returns the clock. It may be repeated.
 func (s *Server) OpenExport(id uint64, prefix []byte, done func(clock int64, err *request.Error)) {
 	e := s.useExport(id)
 	if e == nil && (len(s.exports) >= maxConcurrentExports || s.sessions[id] != nil) {
@@ -92,7 +95,7 @@ func (s *Server) OpenExport(id uint64, prefix []byte, done func(clock int64, err
 			"group %d has reached its limit of %d exports", s.config.Self.Group, maxConcurrentExports))
 		return
 	} else if e == nil {
-		e = &counterExport{
+		e = &valueExport{
 			server: s, id: id, prefix: prefix, lastUseTime: s.config.Loop.Now(), firstShard: s.config.Self.Group,
 		}
 		e.session = &readSession{id: id, export: e}
@@ -104,9 +107,9 @@ func (s *Server) OpenExport(id uint64, prefix []byte, done func(clock int64, err
 	})
 }
 
-// ReadExport returns the page that begins at or after firstShard, as of timestamp, and forgets the earlier shards.
+// ReadExport returns the page that begins at or after first, as of timestamp, and forgets the earlier shards.
 // It may be repeated.
-func (s *Server) ReadExport(id uint64, timestamp int64, firstShard int, done func(*ExportPage, *request.Error)) {
+func (s *Server) ReadExport(id uint64, timestamp int64, first datastore.ScanPosition, done func(*ExportPage, *request.Error)) {
 	e := s.useExport(id)
 	if e == nil {
 		failure := fmt.Sprintf("its leader has changed, or the export was idle for %v", exportIdleTimeout)
@@ -117,18 +120,17 @@ func (s *Server) ReadExport(id uint64, timestamp int64, firstShard int, done fun
 		s.beginCompletion(e.session, timestamp)
 	}
 	e.waitUntil(func() bool { return e.session == nil }, func(err *request.Error) {
-		for ; err == nil && e.firstShard < min(firstShard, keyspace.ShardCount); e.firstShard += s.config.GroupCount {
-			e.changedCount -= len(e.changed[e.firstShard])
-			e.changed[e.firstShard] = nil
+		for ; err == nil && e.firstShard < min(first.Shard, keyspace.ShardCount); e.firstShard += s.config.GroupCount {
+			e.forgetShard(e.firstShard)
 		}
-		if err == nil && (timestamp != e.timestamp || e.firstShard >= firstShard+s.config.GroupCount) {
+		if err == nil && (timestamp != e.timestamp || e.firstShard >= first.Shard+s.config.GroupCount) {
 			err = s.newExportError(fmt.Sprintf("it is at timestamp %d and shard %d, not at %d and %d",
-				e.timestamp, e.firstShard, timestamp, firstShard))
+				e.timestamp, e.firstShard, timestamp, first.Shard))
 		}
 		if err != nil {
 			done(nil, err)
 		} else {
-			e.readPage(done)
+			e.readPage(first.Address, done)
 		}
 	})
 }
@@ -138,19 +140,19 @@ func (s *Server) CloseExport(id uint64) {
 	e := s.useExport(id)
 	if e != nil {
 		e.failExport("it was closed")
-		s.exports = slices.DeleteFunc(s.exports, func(other *counterExport) bool { return other == e })
+		s.exports = slices.DeleteFunc(s.exports, func(other *valueExport) bool { return other == e })
 	}
 }
 
 func (s *Server) expireExports(now time.Duration) {
-	index := slices.IndexFunc(s.exports, func(e *counterExport) bool { return now-e.lastUseTime >= exportIdleTimeout })
+	index := slices.IndexFunc(s.exports, func(e *valueExport) bool { return now-e.lastUseTime >= exportIdleTimeout })
 	if index >= 0 {
 		s.CloseExport(s.exports[index].id)
 	}
 }
 
 // waitUntil calls done once the export has failed or isReady holds.
-func (e *counterExport) waitUntil(isReady func() bool, done func(*request.Error)) {
+func (e *valueExport) waitUntil(isReady func() bool, done func(*request.Error)) {
 	switch {
 	case e.isDataLoss:
 		done(request.NewError(request.DataLoss, "%s", e.failure))
@@ -163,7 +165,7 @@ func (e *counterExport) waitUntil(isReady func() bool, done func(*request.Error)
 	}
 }
 
-func (e *counterExport) failExport(failure string) {
+func (e *valueExport) failExport(failure string) {
 	if e.session != nil {
 		e.server.failSession(e.session, failure)
 	} else {
@@ -172,7 +174,7 @@ func (e *counterExport) failExport(failure string) {
 }
 
 // handleReply follows the session, which replies when it has sampled, completed or failed.
-func (e *counterExport) handleReply(reply *peerpb.ReadReply) {
+func (e *valueExport) handleReply(reply *peerpb.ReadReply) {
 	switch {
 	case reply.Failure != "":
 		e.session, e.failure, e.isDataLoss, e.changes = nil, reply.Failure, reply.IsDataLoss, nil
@@ -182,8 +184,10 @@ func (e *counterExport) handleReply(reply *peerpb.ReadReply) {
 	default:
 		e.timestamp = e.session.timestamp
 		for _, change := range e.changes {
+			e.changeCount, e.changeBytes = e.changeCount-1, e.changeBytes-len(change.Value)
 			if change.Timestamp <= e.timestamp {
-				e.changed[keyspace.GetShard(change.Address)][string(change.Address)] += change.Delta
+				values := e.changed[keyspace.GetShard(change.Address)]
+				e.setValue(values, change.Address, change.ApplyTo(values[string(change.Address)]))
 			}
 		}
 		e.session, e.changes = nil, nil
@@ -195,8 +199,26 @@ func (e *counterExport) handleReply(reply *peerpb.ReadReply) {
 	}
 }
 
+func (e *valueExport) setValue(values map[string][]byte, address, value []byte) {
+	e.changeBytes += len(value) - len(values[string(address)])
+	values[string(address)] = value
+}
+
+func (e *valueExport) forgetShard(shard int) {
+	e.changeCount -= len(e.changed[shard])
+	for _, address := range slices.Sorted(maps.Keys(e.changed[shard])) {
+		e.changeBytes -= len(e.changed[shard][address])
+	}
+	e.changed[shard] = nil
+}
+
+// copyPreviousValue returns the stored value that change has replaced.
+func copyPreviousValue(change engine.Change) []byte {
+	return engine.Change{Address: change.Address, Delta: change.PreviousAmount, Value: bytes.Clone(change.PreviousValue)}.ApplyTo(nil)
+}
+
 // recordChanges saves the sampled value of each address that the entry just applied has changed for the first time.
-func (e *counterExport) recordChanges(changes []engine.Change) {
+func (e *valueExport) recordChanges(changes []engine.Change) {
 	if e.scan == nil || e.failure != "" {
 		return
 	}
@@ -206,26 +228,27 @@ func (e *counterExport) recordChanges(changes []engine.Change) {
 			continue
 		}
 		if e.changed[shard] == nil {
-			e.changed[shard] = map[string]int64{}
+			e.changed[shard] = map[string][]byte{}
 		}
 		if _, exists := e.changed[shard][string(change.Address)]; !exists {
-			e.changed[shard][string(change.Address)] = change.PreviousAmount
-			e.changedCount++
+			e.setValue(e.changed[shard], change.Address, copyPreviousValue(change))
+			e.changeCount++
 		}
 		if e.session != nil {
-			change.Address = slices.Clone(change.Address)
+			change.Address, change.Value, change.PreviousValue = bytes.Clone(change.Address), bytes.Clone(change.Value), nil
 			e.changes = append(e.changes, change)
+			e.changeCount, e.changeBytes = e.changeCount+1, e.changeBytes+len(change.Value)
 		}
 	}
-	if e.changedCount+len(e.changes) > maxExportChanges {
-		e.failExport(fmt.Sprintf("more than the limit of %d counters have changed before they were exported",
-			maxExportChanges))
+	if e.changeCount > maxExportChanges || e.changeBytes > maxExportChangeBytes {
+		e.failExport(fmt.Sprintf("more than the limit of %d values or %d bytes have changed before they were exported",
+			maxExportChanges, maxExportChangeBytes))
 	}
 }
 
-func (e *counterExport) readPage(done func(*ExportPage, *request.Error)) {
-	s, firstShard := e.server, e.firstShard
-	handleItems := func(items []datastore.Item, nextShard int, err error) {
+func (e *valueExport) readPage(firstAddress []byte, done func(*ExportPage, *request.Error)) {
+	s, first := e.server, datastore.ScanPosition{Shard: e.firstShard, Address: firstAddress}
+	handleItems := func(items []datastore.Item, next datastore.ScanPosition, err error) {
 		for i := 0; i < len(items) && err == nil; i++ {
 			err = engine.CheckStoredValue(items[i].Address, items[i].Value)
 		}
@@ -237,16 +260,26 @@ func (e *counterExport) readPage(done func(*ExportPage, *request.Error)) {
 			done(nil, s.newExportError(leaderChangeFailure))
 		case e.failure != "":
 			done(nil, s.newExportError(e.failure))
-		case e.firstShard != firstShard:
+		case e.firstShard != first.Shard:
 			done(nil, s.newExportError("a later page was requested meanwhile"))
 		default:
-			page := &ExportPage{Stored: items, Changed: map[string]int64{}, NextShard: nextShard}
-			for shard := firstShard; shard < nextShard; shard += s.config.GroupCount {
-				page.ShardCount++
-				maps.Copy(page.Changed, e.changed[shard])
-			}
-			answerExport(s, page, nil, done)
+			shardCount := (next.Shard - first.Shard) / s.config.GroupCount
+			answerExport(s, &ExportPage{items, e.listChanged(first, next), next, shardCount}, nil, done)
 		}
 	}
-	e.scan.ReadShards(firstShard, s.config.GroupCount, maxExportPageShards, maxExportPageItems, handleItems)
+	e.scan.ReadPage(first, s.config.GroupCount, exportPageLimits, handleItems)
+}
+
+// listChanged returns the part of changed from first up to next.
+func (e *valueExport) listChanged(first, next datastore.ScanPosition) map[string][]byte {
+	values := map[string][]byte{}
+	for shard := first.Shard; shard <= min(next.Shard, keyspace.ShardCount-1); shard += e.server.config.GroupCount {
+		for _, address := range slices.Sorted(maps.Keys(e.changed[shard])) {
+			position := datastore.ScanPosition{Shard: shard, Address: []byte(address)}
+			if position.Compare(first) >= 0 && position.Compare(next) < 0 {
+				values[address] = e.changed[shard][address]
+			}
+		}
+	}
+	return values
 }

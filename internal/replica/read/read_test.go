@@ -3,6 +3,7 @@ package read
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -272,12 +273,67 @@ func TestExportReturnsTheValuesAtItsTimestamp(t *testing.T) {
 	g.commitChange(5, 15)
 	g.commitChange(1000, 16)
 	var page *ExportPage
-	g.server.ReadExport(1, 15, keyspace.GetShard(accounts[0]), func(result *ExportPage, err *request.Error) {
+	g.server.ReadExport(1, 15, datastore.ScanPosition{Shard: keyspace.GetShard(accounts[0])}, func(result *ExportPage, err *request.Error) {
 		page, f.err = result, err
 	})
 	f.world.RunFor(time.Second)
-	if page == nil || page.Changed[string(accounts[0])] != 105 {
+	if page == nil || engine.DecodeCounter(page.Changed[string(accounts[0])]) != 105 {
 		t.Errorf("the page is %+v and the error %v, expected the amount 105", page, f.err)
+	}
+}
+
+// All entries are in one shard, and each write follows the sample. Those at timestamp 16 must not be exported.
+func TestExportOfAMapSplitsAShardIntoPagesAtOneTimestamp(t *testing.T) {
+	const entryCount, shard = 200, 7
+	f := newFixture(t)
+	g := &f.groups[0]
+	var addresses [][]byte
+	for number := 0; len(addresses) < entryCount; number++ {
+		if address := keyspace.NewAddress(keyspace.Map, "values", strconv.Itoa(number)); keyspace.GetShard(address) == shard {
+			addresses = append(addresses, address)
+		}
+	}
+	expected := map[string]string{}
+	writeValues := func(stride int, value string, timestamp int64) {
+		for index := 0; index < entryCount; index += stride {
+			change := engine.Change{Address: addresses[index], Value: []byte(value), PreviousValue: g.GetValue(addresses[index]), Timestamp: timestamp}
+			g.data.Put(change.Address, change.Value)
+			g.clock = max(g.clock, timestamp)
+			g.server.HandleApplied([]engine.Change{change})
+			if timestamp <= 15 {
+				expected[string(change.Address)] = value
+			}
+		}
+	}
+	writeValues(2, strings.Repeat("x", limits.MaxPayloadBytes), 1)
+	g.server.OpenExport(1, keyspace.NewAddress(keyspace.Map, ""), func(int64, *request.Error) {})
+	writeValues(7, "early", 14)
+	writeValues(11, "", 15)
+	writeValues(13, "late", 16)
+	actual, pageCount := map[string]string{}, 0
+	for position := (datastore.ScanPosition{Shard: shard}); position.Shard == shard; pageCount++ {
+		g.server.ReadExport(1, 15, position, func(page *ExportPage, err *request.Error) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, item := range page.Stored {
+				if _, isChanged := page.Changed[string(item.Address)]; !isChanged {
+					actual[string(item.Address)] += string(item.Value)
+				}
+			}
+			for address, value := range page.Changed {
+				actual[address] += string(value)
+			}
+			position = page.Next
+		})
+		f.world.RunFor(time.Second)
+		writeValues(9, "", 16)
+	}
+	for _, values := range []map[string]string{actual, expected} {
+		maps.DeleteFunc(values, func(_, value string) bool { return value == "" })
+	}
+	if pageCount < 2 || !maps.Equal(actual, expected) {
+		t.Errorf("%d pages have %d entries, expected several pages with the %d entries at timestamp 15", pageCount, len(actual), len(expected))
 	}
 }
 

@@ -68,7 +68,7 @@ type Server struct {
 	changes        *changeLogs
 	addressCount   int
 	// exports outlive their sessions.
-	exports []*counterExport
+	exports []*valueExport
 }
 
 type readPhase uint8
@@ -88,8 +88,8 @@ type readSession struct {
 	addresses   [][]byte
 	// isOnlyGroup is set if the read has no other session, so that its timestamp is the sampled clock.
 	isOnlyGroup bool
-	// export is set instead of coordinator and addresses if the session covers all counters.
-	export   *counterExport
+	// export is set instead of coordinator and addresses if the session covers a prefix.
+	export   *valueExport
 	openTime time.Duration
 	phase    readPhase
 	// timestamp bounds the prepares to wait for.

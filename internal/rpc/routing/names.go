@@ -39,6 +39,17 @@ func (c *NameChecker) CheckCounter(ctx context.Context, name string) error {
 	return c.checkName(ctx, objectName{counterName: name})
 }
 
+// CheckMap is CheckCounter for a map.
+func (c *NameChecker) CheckMap(ctx context.Context, name string) error {
+	if err := validation.CheckMapName(name); err != nil {
+		return err
+	}
+	if name == "" {
+		return nil
+	}
+	return c.checkName(ctx, objectName{mapName: name})
+}
+
 // CheckRead is CheckCounter for the keys of a read. values are its results, and a stored one proves its name.
 func (c *NameChecker) CheckRead(ctx context.Context, keys []*reprisev1.ReadKey, values []*reprisev1.ReadValue) error {
 	isChecked := map[objectName]bool{}

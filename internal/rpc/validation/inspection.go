@@ -25,6 +25,9 @@ func CheckCounterName(name string) *reprisev1.Error {
 	return checkText("counter", name, limits.MaxNameBytes)
 }
 
+// CheckMapName accepts an empty name.
+func CheckMapName(name string) *reprisev1.Error { return checkText("map", name, limits.MaxNameBytes) }
+
 // CheckReservationsRequest checks everything but the content of the cursor.
 func CheckReservationsRequest(request *reprisev1.ListReservationsRequest) *reprisev1.Error {
 	if request.Counter == "" {
@@ -55,6 +58,7 @@ func CheckTransactionFilter(filter *reprisev1.TransactionFilter, pageSize uint32
 		checkText("filter.program", filter.GetProgram(), limits.MaxNameBytes),
 		checkText("filter.id_prefix", filter.GetIdPrefix(), limits.MaxIDBytes),
 		checkText("filter.error_code", filter.GetErrorCode(), limits.MaxErrorMessageBytes),
+		CheckLabels("filter.labels", filter.GetLabels()),
 		checkCount("filter.statuses", len(filter.GetStatuses()), "items", maxFilterItems),
 		checkCount("filter.waits_for", len(filter.GetWaitsFor()), "items", maxFilterItems),
 	)

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -34,9 +35,10 @@ func CheckWrite(write *request.Write) *reprisev1.Error {
 			checkRequiredText("program", write.Name, limits.MaxNameBytes),
 			checkPayload("input", write.Payload),
 			checkDuration("deadline_ms", write.DurationMs, limits.MaxDuration),
+			CheckLabels("labels", write.Attributes),
 		)
 	case write.Kind.IsAbort():
-		return CheckID(write.ID)
+		return cmp.Or(CheckID(write.ID), checkText("subject", write.Sender, limits.MaxIDBytes))
 	case write.Kind == request.Publication && write.Consumers != 0:
 		return NewError("consumers", "must be 0 for a publication, got %d", write.Consumers)
 	case write.Consumers > limits.MaxConsumers:
@@ -48,7 +50,7 @@ func CheckWrite(write *request.Write) *reprisev1.Error {
 		checkKey(write.Key),
 		checkText("sender", write.Sender, limits.MaxIDBytes),
 		checkPayload("payload", write.Payload),
-		checkAttributes(write.Attributes),
+		checkTextMap("attributes", write.Attributes, limits.MaxAttributes),
 		checkDuration("ttl_ms", write.DurationMs, limits.MaxDuration),
 	)
 }
@@ -65,13 +67,26 @@ func checkKey(parts []string) *reprisev1.Error {
 	return nil
 }
 
-func checkAttributes(attributes map[string]string) *reprisev1.Error {
-	if err := checkCount("attributes", len(attributes), "entries", limits.MaxAttributes); err != nil {
+// CheckLabels checks the labels of a start or of a filter.
+func CheckLabels(field string, labels map[string]string) *reprisev1.Error {
+	if len(labels) == 0 {
+		return nil
+	}
+	for name := range labels {
+		if strings.Contains(name, limits.LabelSeparator) {
+			return NewError(field, "the name %q contains %q", payload.Abbreviate(name), limits.LabelSeparator)
+		}
+	}
+	return checkTextMap(field, labels, limits.MaxLabels)
+}
+
+func checkTextMap(field string, entries map[string]string, maxCount int) *reprisev1.Error {
+	if err := checkCount(field, len(entries), "entries", maxCount); err != nil {
 		return err
 	}
-	for name, value := range attributes {
+	for name, value := range entries {
 		if err := cmp.Or(checkRequiredText(" name", name, limits.MaxIDBytes), checkText("", value, limits.MaxIDBytes)); err != nil {
-			err.Message = fmt.Sprintf("attributes[%q]%s", payload.Abbreviate(name), err.Message)
+			err.Message = fmt.Sprintf("%s[%q]%s", field, payload.Abbreviate(name), err.Message)
 			return err
 		}
 	}

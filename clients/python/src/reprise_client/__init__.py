@@ -2,7 +2,7 @@
 
 from ._client import Client
 from ._errors import ErrorCode, RepriseError
-from ._types import Audit, CounterChange, CounterKey, MapKey, OutcomeBatch, SentRequest, Snapshot, Transaction, WriteResult
+from ._types import Audit, CounterChange, CounterKey, Intervention, MapKey, OutcomeBatch, SentRequest, Snapshot, Transaction, WriteResult
 
 __all__ = [
     "Audit",
@@ -10,6 +10,7 @@ __all__ = [
     "CounterChange",
     "CounterKey",
     "ErrorCode",
+    "Intervention",
     "MapKey",
     "OutcomeBatch",
     "RepriseError",

@@ -64,10 +64,18 @@ class Client:
         await self._transport.close()
 
     async def start_transaction(
-        self, id: str, program: str, input: object = None, *, deadline_ms: int = 0, timeout_ms: float | None = None
+        self,
+        id: str,
+        program: str,
+        input: object = None,
+        *,
+        deadline_ms: int = 0,
+        labels: Mapping[str, str] | None = None,
+        timeout_ms: float | None = None,
     ) -> WriteResult:
         """Starts `program`, and returns once the start is durable. A repeated `id` has no second effect."""
-        return await self._submit_write("starts", {"id": id, "program": program, "input": input, "deadline_ms": deadline_ms}, timeout_ms)
+        request = {"id": id, "program": program, "input": input, "deadline_ms": deadline_ms, "labels": dict(labels) if labels else None}
+        return await self._submit_write("starts", request, timeout_ms)
 
     async def send_message(
         self,

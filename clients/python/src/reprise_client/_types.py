@@ -44,6 +44,16 @@ class SentRequest:
 
 
 @dataclass(slots=True)
+class Intervention:
+    """A cancellation, a termination or a resolution, with the subject of its caller's token."""
+
+    action: str
+    subject: str | None
+    time_micros: int
+    idempotency_key: str | None
+
+
+@dataclass(slots=True)
 class CounterChange:
     counter: str
     key: str
@@ -78,6 +88,9 @@ class Transaction:
     sent_requests: list[SentRequest]
     follow_up_id: str | None
     audit: Audit | None
+    end_time_micros: int | None
+    labels: dict[str, str]
+    interventions: list[Intervention]
 
 
 @dataclass(slots=True)
@@ -114,4 +127,10 @@ def decode_transaction(fields: dict[str, Any]) -> Transaction:
         ],
         follow_up_id=side_effects.get("follow_up_id"),
         audit=decode_audit(fields["audit"]) if "audit" in fields else None,
+        end_time_micros=fields.get("end_time_micros"),
+        labels=fields.get("labels", {}),
+        interventions=[
+            Intervention(item["action"], item.get("subject"), item["time_micros"], item.get("idempotency_key"))
+            for item in fields.get("interventions", ())
+        ],
     )

@@ -24,6 +24,10 @@ export const renderMuted = (...content) => createElement("span", { class: "muted
 /** Isolates the direction of a user's text from its surroundings. @param {string | undefined} text */
 export const renderName = (text) => text && createElement("bdi", { class: "name" }, text);
 
+/** @param {Record<string, string> | undefined} labels */
+export const renderLabels = (labels) =>
+  labels && Object.entries(labels).map(([name, value]) => createElement("div", {}, renderName(name), "=", renderName(value)));
+
 /** @param {string | undefined} hash */
 export const renderHash = (hash) => hash && createElement("code", { title: hash }, hash.slice(0, 16));
 

@@ -7,6 +7,7 @@ import {
   renderCard,
   renderEmpty,
   renderGroupLink,
+  renderLabels,
   renderLink,
   renderMuted,
   renderName,
@@ -33,6 +34,7 @@ const SECONDS_BY_AGE = new Map([
 /** @type {[name: string, label: string, options?: string[]][]} */
 const FILTER_FIELDS = [
   ["id_prefix", "ID prefix"],
+  ["label", "Label (name=value)"],
   ["status", "Status", ["open", "held", "committed", "aborted"]],
   [
     "waits_for",
@@ -82,8 +84,17 @@ function renderFilterForm(parameters, navigate) {
   return form;
 }
 
+/** @param {string | undefined} label */
+function parseLabelFilter(label) {
+  if (!label) return {};
+  const separatorIndex = label.indexOf("=");
+  if (separatorIndex <= 0) throw new Error(`The label is "${label}", expected name=value.`);
+  return { [label.slice(0, separatorIndex)]: label.slice(separatorIndex + 1) };
+}
+
 /** @param {Record<string, string>} parameters @param {number} referenceTimeMs the time from which ages count */
-function buildFilter({ id_prefix, status, waits_for, program, error_code, deployment, group, older_than, newer_than }, referenceTimeMs) {
+function buildFilter(parameters, referenceTimeMs) {
+  const { id_prefix, label, status, waits_for, program, error_code, deployment, group, older_than, newer_than } = parameters;
   if (group && !/^\s*\d+\s*$/.test(group)) throw new Error(`The home group is "${group}", expected a group number.`);
   const getStartBound = (/** @type {string | undefined} */ age) => {
     const seconds = age ? SECONDS_BY_AGE.get(age) : 0;
@@ -94,6 +105,7 @@ function buildFilter({ id_prefix, status, waits_for, program, error_code, deploy
     id_prefix,
     program,
     error_code,
+    labels: parseLabelFilter(label),
     deployment: deployment?.trim(),
     statuses: status ? [status] : [],
     waits_for: waits_for ? [waits_for] : [],
@@ -142,6 +154,7 @@ export function showSearch({ container, parameters, signal, loadContent, navigat
       ["ID", ({ id }) => renderTransactionLink(id), "text"],
       ["Status", ({ status }) => renderBadge(status)],
       ["Program", ({ program }) => renderName(program)],
+      ["Labels", ({ labels }) => renderLabels(labels)],
       ["Waits for / error", ({ waits_for, error_code }) => [...waits_for, error_code].filter(Boolean).join(", ")],
       ["Home", ({ group }) => renderGroupLink(group)],
       ["Started", (row) => formatTime(row.start_time_micros)],

@@ -8,6 +8,7 @@ import {
   renderFields,
   renderGroupLink,
   renderHash,
+  renderLabels,
   renderLink,
   renderMuted,
   renderName,
@@ -137,6 +138,7 @@ function renderDescription(description) {
     Status: renderBadge(summary.status),
     Error: summary.error_code && [renderName(summary.error_code), " ", description.error_message],
     Program: renderName(summary.program),
+    Labels: renderLabels(summary.labels),
     Deployment: summary.deployment && [
       renderLink("deployments", {}, renderHash(summary.deployment)),
       " ",
@@ -182,6 +184,16 @@ function renderDescription(description) {
               ["Endpoint", ({ endpoint }) => (endpoint ? renderName(endpoint) : "unknown")],
               ["Idempotency key", ({ idempotency_key }) => createElement("code", {}, idempotency_key)],
               ["State", ({ has_reply }) => (has_reply ? "processed" : "may have been processed")],
+            ]),
+          ),
+        description.interventions &&
+          renderCard(
+            "Interventions",
+            renderTable(description.interventions, [
+              ["Time", ({ time_micros }) => formatTime(time_micros)],
+              ["Action", ({ action }) => renderBadge(action)],
+              ["Subject", ({ subject }) => renderName(subject) || renderMuted("unknown"), "text"],
+              ["Idempotency key", ({ idempotency_key }) => renderHash(idempotency_key)],
             ]),
           ),
         holds.length > 0 &&

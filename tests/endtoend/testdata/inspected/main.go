@@ -31,6 +31,20 @@ func lock(tx *reprise.Tx, key string) (struct{}, error) {
 	return struct{}{}, slots.Set(tx, key, signals.Key(tx.ID()).Receive(tx).Value)
 }
 
+// store sets slots, and deletes those with the value zero.
+func store(tx *reprise.Tx, values map[string]int64) (struct{}, error) {
+	for key, value := range reprise.SortByKey(values) {
+		err := slots.Set(tx, key, value)
+		if err == nil && value == 0 {
+			err = slots.Delete(tx, key)
+		}
+		if err != nil {
+			return struct{}{}, err
+		}
+	}
+	return struct{}{}, nil
+}
+
 func sleep(tx *reprise.Tx, _ struct{}) (struct{}, error) {
 	tx.Sleep(time.Hour)
 	return struct{}{}, nil
@@ -72,5 +86,6 @@ func move(tx *reprise.Tx, m movement) (struct{}, error) {
 func main() {
 	reprise.Serve(append(settlement.Programs,
 		reprise.NewProgram("await", await), reprise.NewProgram("lock", lock), reprise.NewProgram("sleep", sleep),
-		reprise.NewProgram("hold", hold), reprise.NewProgram("fill", fill), reprise.NewProgram("move", move))...)
+		reprise.NewProgram("hold", hold), reprise.NewProgram("fill", fill), reprise.NewProgram("move", move),
+		reprise.NewProgram("store", store))...)
 }

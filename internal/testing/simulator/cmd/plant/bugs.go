@@ -29,6 +29,7 @@ var scriptedTests = map[string]scriptedTest{
 	"grant-shortest-lease":              {"consensus", "TestLeaseGrowsWithTheRoundTrip"},
 	"forget-long-grant":                 {"consensus", "TestLeaseGrowsWithTheRoundTrip"},
 
+	"early-watermark":                   {schedules, "TestWatermarkAdvancesInAnIdleGroupAndPassesNoUndeliveredOutcome"},
 	"publish-unloadable-snapshot":       {schedules, "TestUnloadableSnapshotDoesNotReplaceTheLog"},
 	"offer-unloadable-checkpoint":       {schedules, "TestUnloadableCheckpointIsNotOfferedToABackup"},
 	"payment-before-logged-hash":        {schedules, "TestOnlyReadOnlyRequestPrecedesItsLoggedHash"},
@@ -509,6 +510,7 @@ var bugs = []bug{
 	{"unsynced-history-pages", "replica/history/pagelog/file.go", "err = file.Sync()", ""},
 	{"remove-segments-before-manifest", "replica/history/storage.go", "stored.Segments[p], err = log.Sync()",
 		"log.RemoveRetired()\nstored.Segments[p], err = log.Sync()"},
+	{"early-watermark", "replica/service_outcomes.go", "if cursor < s.confirmedSequence {", "if false {"},
 	{"unflushed-memory-dump", "replica/state_loader.go", "err = writer.Sync()", "err = file.Sync()"},
 	{"unconfirmed-snapshot", "replica/snapshot.go",
 		"r.confirmation.awaitConfirmation(r.appliedIndex, frozen.GetHash(), finishPart)", "finishPart(nil)"},
