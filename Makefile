@@ -5,7 +5,7 @@ SOAK_FLAGS :=
 PACKAGE_DIRECTORY := bin/packages
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build bridge clients demo dist test test-race promise-check soak lint lint-go lint-python lint-shell lint-typescript generate clean
+.PHONY: build bridge clients demo dist postgres test test-race promise-check soak lint lint-go lint-python lint-shell lint-typescript generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -27,15 +27,23 @@ demo: build
 dist:
 	$(GO) run ./internal/distribution -version '$(VERSION)'
 
+# Installs the PostgreSQL server that tests start, unless there is one. The tests of root run it as another user, who may
+# have no access to bin/, so root gets Debian's package.
+postgres:
+	@if command -v initdb >/dev/null || test -n '$(wildcard /usr/lib/postgresql/*/bin/initdb bin/postgres/bin/initdb)'; then :; \
+	elif test "$$(id -u)" -eq 0; then apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends postgresql; \
+	elif command -v micromamba >/dev/null; then micromamba create --quiet --yes --prefix '$(CURDIR)/bin/postgres' --channel conda-forge postgresql; \
+	else sudo apt-get update && sudo apt-get install --yes --no-install-recommends postgresql; fi
+
 # Tests that start clusters run after the others, so that they have the machine to themselves.
-test:
+test: postgres
 	$(GO) test $$($(GO) list ./... | grep -v -e /tests/ -e /cmd/freight)
 	$(GO) test -p 1 -timeout 30m ./cmd/freight ./tests/...
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
 # The packages whose code or tests run several goroutines.
 RACE_PACKAGES := . ./client ./reprisetest $(addprefix ./internal/, \
-	admin/backup admin/inspection admin/restore auth/registry consensus/transfer consensus/wal \
+	admin/backup admin/inspection admin/restore admin/sqlcopy auth/registry consensus/transfer consensus/wal \
 	freight/checker freight/feed freight/parallel freight/player freight/trace localcluster \
 	node node/fetch node/monitoring node/server node/transport \
 	platform/disk platform/eventloop platform/kv/pebblekv platform/socketloop platform/timerslack \
@@ -46,7 +54,7 @@ RACE_CLUSTER_TESTS := TestBackupUnderLoadRestores|TestJSONLogOfFailoverAndRebuil
 
 # Needs a C compiler. GOFLAGS also reaches the builds of the nodes, and a report of any process fails the run.
 # The client runs alone, because some of its tests use the real clock.
-test-race:
+test-race: postgres
 	$(GO) test -race -short $(filter-out ./client,$(RACE_PACKAGES))
 	$(GO) test -race -short ./client
 	reports=$$(mktemp -d) && trap 'find "$$reports" -type f -exec cat {} +; rm -rf "$$reports"' EXIT && \

@@ -11,7 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// logFlags configure the log of a node.
+// logFlags configure the log of a node or an exporter.
 type logFlags struct {
 	level, format string
 }
@@ -23,6 +23,14 @@ func (f *logFlags) registerFlags(flags *pflag.FlagSet) {
 
 // newLogger returns a logger whose every line names the node self.
 func (f logFlags) newLogger(output io.Writer, self platform.NodeID) (*slog.Logger, error) {
+	logger, err := f.newPlainLogger(output)
+	if err != nil {
+		return nil, err
+	}
+	return logger.With("node", self), nil
+}
+
+func (f logFlags) newPlainLogger(output io.Writer) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(f.level)); err != nil {
 		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", f.level)
@@ -30,9 +38,9 @@ func (f logFlags) newLogger(output io.Writer, self platform.NodeID) (*slog.Logge
 	options := &slog.HandlerOptions{Level: level, ReplaceAttr: formatAttribute}
 	switch strings.ToLower(f.format) {
 	case "text":
-		return slog.New(slog.NewTextHandler(output, options)).With("node", self), nil
+		return slog.New(slog.NewTextHandler(output, options)), nil
 	case "json":
-		return slog.New(slog.NewJSONHandler(output, options)).With("node", self), nil
+		return slog.New(slog.NewJSONHandler(output, options)), nil
 	default:
 		return nil, fmt.Errorf("--log-format is %q, expected text or json", f.format)
 	}

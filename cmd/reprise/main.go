@@ -56,7 +56,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.AddCommand(newDevCommand(), newDeployCommand(), newDeploymentCommand(), newNodeCommand(), newConvertStateCommand(), newExportBackupCommand())
-	root.AddCommand(newVetCommand(), newBuildCommand(), newExportCommand(), newVerifyCommand())
+	root.AddCommand(newVetCommand(), newBuildCommand(), newExportCommand(), newVerifyCommand(), newSyncCommand())
 	addTransactionCommands(root)
 	addBackupCommands(root)
 	addClusterCommands(root)

@@ -92,6 +92,7 @@ var layers = []struct{ name, imports string }{
 	{"format/payload/payloadtest", sdkLayer},
 	{"program/execution/executiontest", "program"},
 	{"testing", "node examples"},
+	{"testing/postgrestest", "testing localcluster"},
 	{"node/server/servertest", "testing"},
 	{"tests", "testing client"},
 }
