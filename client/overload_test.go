@@ -74,6 +74,9 @@ func TestOverloadKeepsGoodputAndOrder(t *testing.T) {
 		{request.ScopeDestination, 1, 1}, {request.ScopeWrite, 1, 1.5},
 	} {
 		t.Run(fmt.Sprintf("scope=%d/clients=%d", test.scope, test.clientCount), func(t *testing.T) {
+			if testing.Short() && test.scope != request.ScopeDestination {
+				t.Skip("each case takes about 10 s with the race detector")
+			}
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				cluster, handlersByAddress := newInMemoryCluster(t, 1)
