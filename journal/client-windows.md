@@ -62,3 +62,9 @@ Neither is visible at 150,000/s (26 to 27 µs). There the player's limit of five
 Recovery and goodput are relative to the capacity, and a search for it takes minutes. The benchmark uses closed loops instead. A single loop directly after the load
 gave goodputs of up to 142% with JSON, so it was too low; I suspect the cold cluster, but the machine was too noisy to tell. The best of three loops is used.
 Loops with 1,024, 2,048 and 8,192 outstanding per group reached 30,700, 35,300 and 53,500 contracts/s with the Go client.
+
+## Result
+
+With the leader's new admission rule and `--scale 0.2`, at load averages of 50 to 70, the Go client's goodput was 64% and 70%, **which misses the 90%**.
+The cause is not isolated. The second run had 25,000 refusals in 12 s for over 500,000 accepted writes, so it is no retry storm, and the best of three loops favors
+a quiet moment of a shared machine. Single JSON calls reached 94% in one run.
