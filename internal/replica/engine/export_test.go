@@ -103,15 +103,15 @@ func describeDurableState(s *State) (lines []string) {
 			}
 		}
 	}
-	tables.ScanSorted(getTransactions(s), func(t *home.Transaction) {
+	getTransactions(s).ScanShard(tables.AllShards, func(t *home.Transaction) {
 		stored := proto.CloneOf(&t.Transaction)
 		stored.Cancellation, stored.DeadlockCheck, stored.DeadlineExtensions = nil, nil, nil
 		isCancelling := t.Cancellation.GetIsRequested() || s.timers.Contains(timers.New(0, timers.ImportedCancellation, 1, t.Number))
 		addLine(t.Number, stored, isCancelling, t.DeadlockCheck != nil, s.timers.FindDueTime(timers.New(0, timers.Deadline, 0, t.Number)))
 		describeHolds(s.home.PeekParticipation(t.Number))
 	})
-	tables.ScanSorted(s.registry.Find("holds.participations").(*tables.RecordTable[holds.RemoteParticipation, *holds.RemoteParticipation]), func(p *holds.RemoteParticipation) { describeHolds(&p.Participation) })
-	tables.ScanSorted(getMessages(s), func(m *channel.StoredMessage) {
+	s.registry.Find("holds.participations").(*tables.RecordTable[holds.RemoteParticipation, *holds.RemoteParticipation]).ScanShard(tables.AllShards, func(p *holds.RemoteParticipation) { describeHolds(&p.Participation) })
+	getMessages(s).ScanShard(tables.AllShards, func(m *channel.StoredMessage) {
 		if m.Listed {
 			describeMessage(m)
 		}

@@ -118,8 +118,7 @@ func (s *State) loadDump(source io.Reader) error {
 		}
 	}
 	s.home.BuildIndexes()
-	s.holds.ScanRemoteParticipations(s.participant.AddIndexPrefetch, s.participant.IndexHolds)
-	s.channel.BuildIndexes()
+	s.participant.BuildIndexes()
 	if stateHash := s.GetHash(); stateHash != header.StateHash {
 		return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
 			platform.ErrCorrupt, stateHash, header.StateHash)

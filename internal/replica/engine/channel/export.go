@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -20,7 +20,7 @@ func (s *State) ExportMessages(e *core.Exporter) {
 	var owned []*StoredMessage
 	collectOwned := func(p *holds.Participation) {
 		for _, h := range p.Holds {
-			if h.Owned.Content != nil {
+			if h.Owned.Content != nil && e.IncludesShard(keyspace.GetShard(h.Owned.Content.Address)) {
 				m := &StoredMessage{}
 				m.Number, m.Content, m.HeldCount = h.Message, h.Owned.Content, 1
 				m.ExpiryTime, m.AcceptTime, m.HasDefaultTtl = h.Owned.ExpiryTime, h.Owned.AcceptTime, h.Owned.HasDefaultTTL
@@ -28,9 +28,9 @@ func (s *State) ExportMessages(e *core.Exporter) {
 			}
 		}
 	}
-	s.holds.ScanParticipations(collectOwned)
+	s.holds.ScanParticipations(e.Shard, collectOwned)
 	slices.SortFunc(owned, func(a, b *StoredMessage) int { return cmp.Compare(a.Number, b.Number) })
-	tables.ScanSorted(&s.messages, func(m *StoredMessage) {
+	s.messages.ScanShard(e.Shard, func(m *StoredMessage) {
 		for ; len(owned) > 0 && owned[0].Number < m.Number; owned = owned[1:] {
 			s.exportMessage(e, owned[0])
 		}
@@ -62,7 +62,8 @@ func (s *State) exportMessage(e *core.Exporter, m *StoredMessage) {
 	core.AddRow(e, &e.Batch.Messages, row, content.SizeVT())
 }
 
-func (s *State) ExportTopics(e *core.Exporter) {
+// ExportSubscriptions adds the subscriptions of this group.
+func (s *State) ExportSubscriptions(e *core.Exporter) {
 	for _, address := range s.subscriptions.ListKeys() {
 		var subscription enginepb.Subscription
 		s.subscriptions.Read(address, &subscription)
@@ -71,7 +72,11 @@ func (s *State) ExportTopics(e *core.Exporter) {
 			IdleTimeoutTime: subscription.IdleTimeoutTime,
 		}, len(address))
 	}
-	for _, address := range s.subscribers.ListKeys() {
+}
+
+// ExportSubscribers adds the subscribers of this group's topic keys.
+func (s *State) ExportSubscribers(e *core.Exporter) {
+	for _, address := range s.subscribedByShard.ListAddresses(e.Shard) {
 		var list enginepb.Subscribers
 		s.subscribers.Read(address, &list)
 		slices.SortFunc(list.Subscribers, func(a, b *enginepb.Subscriber) int { return cmp.Compare(a.Group, b.Group) })
@@ -105,9 +110,15 @@ func (s *State) ImportMessage(row *exportpb.Message) {
 	s.messages.EvictRecord(m)
 }
 
-// ImportGrant sets the timers of a granted SELECT, whose message has been imported.
+// ImportGrant sets the timers of a granted SELECT, whose message has been imported unless it is rejected.
 func (s *State) ImportGrant(p *holds.Participation, h *holds.Hold) {
 	m := s.messages.FindRecord(h.Message)
+	if m != nil {
+		h.SetMessageAddress(m.Content.Address)
+	}
+	if h.IsRejected {
+		return
+	}
 	s.addWithdrawableGrant(p, h, m)
 	if m.HasDefaultTtl {
 		s.setRenewalTime(p, h, m.ExpiryTime)
@@ -158,5 +169,5 @@ func (s *State) ImportSubscriber(row *exportpb.Subscriber) {
 	var list enginepb.Subscribers
 	s.subscribers.Read(row.Address, &list)
 	list.Subscribers = append(list.Subscribers, &enginepb.Subscriber{Group: row.Group, Generation: row.Generation})
-	s.subscribers.Write(row.Address, &list)
+	s.writeSubscribers(row.Address, &list)
 }

@@ -124,6 +124,7 @@ func (s *State) grantMessage(p *holds.Participation, h *holds.Hold, cases []prog
 				core.DescribeAddress(m.Content.Address))
 		}
 		p.GrantHold(h, m.Number)
+		h.SetMessageAddress(m.Content.Address)
 		s.addTentativeGrant(p, h, m)
 		s.addWithdrawableGrant(p, h, m)
 		if m.HasDefaultTtl {

@@ -33,6 +33,8 @@ type State struct {
 	// subscriptions has this group's, and subscribers those to its keys. Both are keyed by address.
 	subscriptions tables.Map[*enginepb.Subscription]
 	subscribers   tables.Map[*enginepb.Subscribers]
+	// subscribedByShard has the keys of subscribers.
+	subscribedByShard tables.AddressIndex
 	// idleSubscriptions maps the generation of a subscription without waiters to its address.
 	idleSubscriptions tables.NumberMap
 
@@ -115,8 +117,11 @@ func (s *State) IndexHold(p *holds.Participation, h *holds.Hold) {
 	}
 }
 
-// BuildIndexes lists the messages of a snapshot.
+// BuildIndexes lists the messages and subscribers of a snapshot.
 func (s *State) BuildIndexes() {
+	for _, address := range s.subscribers.ListKeys() {
+		s.subscribedByShard.Update(tables.Insert, address)
+	}
 	s.messages.ScanRecords(func(m *StoredMessage) {
 		if m.Listed {
 			s.listed.addMessage(m)

@@ -109,7 +109,7 @@ func (s *State) HandleSubscribe(source int, request *enginepb.TopicMessage) {
 	s.subscribers.Read(c.Address, &list)
 	added := &enginepb.Subscriber{Group: c.Group, Generation: request.Generation, NextSequence: 1, StartTime: s.GetTimerTime()}
 	list.Subscribers = append(list.Subscribers, added)
-	s.subscribers.Write(c.Address, &list)
+	s.writeSubscribers(c.Address, &list)
 	s.SendRetainedPublications(c)
 }
 
@@ -120,7 +120,7 @@ func (s *State) SendRetainedPublications(c timers.Continuation) {
 	for _, subscriber := range list.Subscribers {
 		if subscriber.Group == c.Group && subscriber.NextSequence != 0 {
 			subscriber.NextSequence = s.sendPublicationsFrom(c, subscriber)
-			s.subscribers.Write(c.Address, &list)
+			s.writeSubscribers(c.Address, &list)
 		}
 	}
 }
@@ -150,7 +150,7 @@ func (s *State) HandleUnsubscribe(source int, request *enginepb.TopicMessage) {
 	list.Subscribers = slices.DeleteFunc(list.Subscribers, func(subscriber *enginepb.Subscriber) bool {
 		return int(subscriber.Group) == source
 	})
-	s.subscribers.Write(request.Content.Address, &list)
+	s.writeSubscribers(request.Content.Address, &list)
 }
 
 // hasReachedPublication reports whether subscriber will not get m by catching up.

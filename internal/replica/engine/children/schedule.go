@@ -3,6 +3,7 @@ package children
 import (
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
@@ -22,6 +23,7 @@ func (s *State) ScheduleStart(start *enginepb.Start) {
 func (s *State) storeScheduledStart(sequence uint64, start *enginepb.Start) {
 	s.scheduledStarts.Write(tables.EncodeKey(sequence), start)
 	s.scheduledSequences.Insert(sequence)
+	s.scheduledByShard.Toggle(keyspace.GetTransactionShard(start.Id), sequence)
 }
 
 // GetScheduledStart returns a copy of a scheduled start, or nil if it is resolved.
@@ -40,11 +42,12 @@ func (s *State) RemoveScheduledStart(sequence uint64) {
 	s.releaseID(start)
 	s.scheduledStarts.Delete(tables.EncodeKey(sequence))
 	s.scheduledSequences.Delete(sequence)
+	s.scheduledByShard.Toggle(keyspace.GetTransactionShard(start.Id), sequence)
 }
 
 // ExportScheduledStarts adds the starts that committed transactions have requested.
 func (s *State) ExportScheduledStarts(e *core.Exporter) {
-	for _, sequence := range s.ListScheduledStarts() {
+	for _, sequence := range s.listShardSequences(e.Shard) {
 		row := core.ExportStart(s.GetScheduledStart(sequence))
 		row.Sequence = sequence
 		core.AddRow(e, &e.Batch.ScheduledStarts, row, len(row.Input)+len(row.Annotations))

@@ -28,6 +28,8 @@ type State struct {
 	reservedIDs     tables.Map[*enginepb.IDReservation]
 	// These let a new leader find its work in order.
 	uncheckedSequences, scheduledSequences tables.Set[uint64]
+	// scheduledByShard is derived, and has the sequences of scheduledStarts.
+	scheduledByShard tables.ShardIndex
 }
 
 // Config has what the role uses.

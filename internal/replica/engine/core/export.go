@@ -5,6 +5,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
 // exportBatchBytes is the size at which a batch is complete. ExportRowBytes is charged for the fixed fields of a row.
@@ -15,6 +16,8 @@ const (
 
 // Exporter collects rows, which share memory with the state.
 type Exporter struct {
+	// Shard selects the rows, and may be tables.AllShards.
+	Shard     int
 	add       func(*exportpb.Batch) error
 	Batch     *exportpb.Batch
 	byteCount int
@@ -23,8 +26,8 @@ type Exporter struct {
 }
 
 // NewExporter passes header to add, and later each batch of rows.
-func NewExporter(header *exportpb.Header, add func(*exportpb.Batch) error) *Exporter {
-	e := &Exporter{add: add, Batch: &exportpb.Batch{Header: header}}
+func NewExporter(header *exportpb.Header, shard int, add func(*exportpb.Batch) error) *Exporter {
+	e := &Exporter{Shard: shard, add: add, Batch: &exportpb.Batch{Header: header}}
 	e.flushBatch()
 	return e
 }
@@ -68,4 +71,9 @@ func ImportStart(row *exportpb.ScheduledStart) *enginepb.Start {
 	return &enginepb.Start{
 		Id: row.Id, Program: row.Program, Input: row.Input, Duration: row.Duration, Deployment: row.Deployment, Annotations: row.Annotations,
 	}
+}
+
+// IncludesShard reports whether the rows of shard are exported.
+func (e *Exporter) IncludesShard(shard int) bool {
+	return e.Shard == tables.AllShards || e.Shard == shard
 }

@@ -79,7 +79,7 @@ func (h *Hold) appendFields(buffer []byte) []byte {
 		}
 	}
 	if h.Message != 0 {
-		buffer = tables.AppendNumber(buffer, h.Message)
+		buffer = tables.AppendNumber(tables.AppendNumber(buffer, h.Message), int(h.messageShard))
 	}
 	if h.Owned.Content != nil {
 		buffer = tables.AppendMessage(tables.AppendWord(tables.AppendWord(buffer, h.Owned.ExpiryTime), h.Owned.AcceptTime), h.Owned.Content)
@@ -109,7 +109,7 @@ func (h *Hold) readFields(r *tables.CellReader) {
 		}
 	}
 	if flags&holdHasMessage != 0 {
-		h.Message = r.ReadNumber()
+		h.Message, h.messageShard = r.ReadNumber(), uint16(r.ReadNumber())
 	}
 	if flags&holdOwnsMessage != 0 {
 		h.Owned.ExpiryTime, h.Owned.AcceptTime = int64(r.ReadWord()), int64(r.ReadWord())

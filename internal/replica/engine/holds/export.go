@@ -7,30 +7,35 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 // ExportParticipations adds the holds of other groups' transactions.
 func (s *State) ExportParticipations(e *core.Exporter) {
-	tables.ScanSorted(&s.participations, func(p *RemoteParticipation) { s.exportParticipation(e, &p.Participation) })
+	s.participations.ScanShard(e.Shard, func(p *RemoteParticipation) { s.ExportParticipation(e, &p.Participation) })
 }
 
-func (s *State) exportParticipation(e *core.Exporter, p *Participation) {
+// ExportParticipation adds the holds of p without their transaction.
+func (s *State) ExportParticipation(e *core.Exporter, p *Participation) {
 	if p.PrepareTimestamp != 0 {
 		e.RecordError(fmt.Errorf("transaction %d of group %d is prepared, expected a settled one", p.Number, p.Home))
 	}
-	if holds := s.ExportHolds(p); len(holds) > 0 {
+	if holds := s.ExportHolds(p, NewShardFilter(e.Shard, false)); len(holds) > 0 {
 		row := &exportpb.Participation{Number: p.Number, Home: uint32(p.Home), Holds: holds}
 		core.AddRow(e, &e.Batch.Participations, row, core.ExportRowBytes*len(holds))
 	}
 }
 
-func (s *State) ExportHolds(p *Participation) []*exportpb.Hold {
-	rows, storage := make([]*exportpb.Hold, len(p.Holds)), make([]exportpb.Hold, len(p.Holds))
-	for i, h := range p.Holds {
+// ExportHolds returns the rows of the parts of the holds of p that filter selects.
+func (s *State) ExportHolds(p *Participation, filter ShardFilter) (rows []*exportpb.Hold) {
+	storage := make([]exportpb.Hold, len(p.Holds))
+	for i, whole := range p.Holds {
+		h, isSelected := filter.SelectPart(whole)
+		if !isSelected {
+			continue
+		}
 		row := &storage[i]
-		rows[i], row.Operation, row.Kind, row.Address = row, h.ID, uint32(h.Kind), h.Address
+		rows, row.Operation, row.Kind, row.Address = append(rows, row), h.ID, uint32(h.Kind), h.Address
 		if h.Kind == progress.OperationSelect {
 			row.Cases, row.Message, row.IsRejected = h.Cases, h.Message, h.IsRejected
 			row.IsWithdrawable, row.HasOtherOwners = h.IsWithdrawable(), h.Position != 0 && h.NeedsConfirmation()

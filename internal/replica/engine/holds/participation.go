@@ -50,7 +50,9 @@ type Hold struct {
 	// Selectors is empty, or has one byte per case of a waiting SELECT; see waiterIndex.
 	Selectors  string
 	IsRejected bool
-	Owned      OwnedMessage
+	// messageShard is zero, or 1 plus the shard of Message.
+	messageShard uint16
+	Owned        OwnedMessage
 	// DeadlineTime is zero, or when the wait of another group's transaction ends without an answer.
 	DeadlineTime int64
 	// StartTime is when a SELECT began to wait. A granted one has the due time of its HeldMessage instead, or zero.

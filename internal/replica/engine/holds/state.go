@@ -36,7 +36,7 @@ type Home interface {
 	AddPrefetch(number uint64)
 	FindParticipation(number uint64) *Participation
 	PeekParticipation(number uint64) *Participation
-	ScanParticipations(visit func(*Participation))
+	ScanParticipations(shard int, visit func(*Participation))
 }
 
 // SetHome must precede any other use of s.
@@ -126,11 +126,11 @@ func (s *State) EvictParticipation(p *Participation) {
 	s.participations.EvictRecord(s.participations.FindRecord(p.GetReference()))
 }
 
-// ScanParticipations visits those of all stored transactions, in an order that must not affect replicated state. Each is
+// ScanParticipations visits those of the stored transactions with a row in shard, which may be tables.AllShards. Each is
 // valid only during the call.
-func (s *State) ScanParticipations(visit func(*Participation)) {
-	s.home.ScanParticipations(visit)
-	s.ScanRemoteParticipations(func(*memory.PrefetchQueue, *Participation) {}, visit)
+func (s *State) ScanParticipations(shard int, visit func(*Participation)) {
+	s.home.ScanParticipations(shard, visit)
+	s.participations.ScanShard(shard, func(p *RemoteParticipation) { visit(&p.Participation) })
 }
 
 // ScanRemoteParticipations is ScanParticipations for other groups' transactions, which it first passes to prefetch.

@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -43,7 +42,9 @@ func TestCellsKeepEveryField(t *testing.T) {
 			original.local.Holds = append(original.local.Holds, h)
 		}
 
-		decoded := tables.DecodeRecord(&Transaction{}, 1, original.AppendCell(nil))
+		decoded := &Transaction{}
+		decoded.InitializeFields()
+		decoded.DecodeCell(original.AppendCell(nil))
 		local := convertParticipation(&decoded.local)
 		if !proto.Equal(&decoded.Transaction, expected) || !proto.Equal(local, expectedLocal) {
 			t.Fatalf("seed %d: the cell has %v and %v, expected %v and %v", seed, decoded, local, expected,

@@ -244,9 +244,7 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	}
 	s.History.AddOutcome(outcome, audit)
 	s.report.Ended = append(s.report.Ended, t.Number)
-	s.catalog.CountTransaction(t.Deployment, t.StartTime, -1)
-	s.transactions.DeleteRecord(t)
-	s.ended.addTransaction(t)
+	s.deleteTransaction(t)
 }
 
 // ExpireRelease reports an abort whose participants have not answered within ReleaseTimeout.

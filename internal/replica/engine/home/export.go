@@ -4,17 +4,28 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
-// ExportTransactions adds the open transactions, with their holds in this group.
+// ExportTransactions adds the open transactions with their holds. Of a transaction in another shard, it adds only the holds.
 func (s *State) ExportTransactions(e *core.Exporter) {
-	tables.ScanSorted(&s.transactions, func(t *Transaction) { s.exportTransaction(e, t) })
+	var otherNumbers []uint64
+	s.transactions.ScanShard(e.Shard, func(t *Transaction) {
+		if e.IncludesShard(keyspace.GetTransactionShard(t.Id)) {
+			s.exportTransaction(e, t)
+		} else {
+			otherNumbers = append(otherNumbers, t.Number)
+		}
+	})
+	for _, number := range otherNumbers {
+		s.holds.ExportParticipation(e, s.PeekParticipation(number))
+	}
 }
 
 func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
@@ -24,7 +35,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 	row := &exportpb.Transaction{
 		Number: t.Number, Id: t.Id, Program: t.Program, Deployment: t.Deployment, Input: t.Input, Record: t.Record,
 		StartTime: t.StartTime, Deadline: t.GetDeadline(), DeadlineMonotonicTime: s.timers.GetMonotonicTime(timers.Deadline, 0, t.Number),
-		Holds: s.holds.ExportHolds(&t.local), Participants: slices.Clone(t.Participants), OperationCount: t.OperationCount,
+		Holds: s.holds.ExportHolds(&t.local, holds.NewShardFilter(e.Shard, true)), Participants: slices.Clone(t.Participants), OperationCount: t.OperationCount,
 		StartDigest: t.StartDigest, UsesFetchIds: t.UsesFetchIds, HasDefaultDeadline: t.HasDefaultDeadline, IsRunnable: t.Runnable,
 		CancellationCount: t.CancellationCount, CancellationHash: t.CancellationHash, CancellationDisabled: t.CancellationDisabled,
 		RejectedOperations: t.RejectedOperations, TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,

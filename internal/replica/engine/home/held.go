@@ -76,7 +76,7 @@ func (s *State) HandleUnprepared(source int, number uint64) {
 // ListFinishedTransactions returns the ascending numbers of those whose programs have ended, and that are undecided.
 func (s *State) ListFinishedTransactions() (numbers []uint64) {
 	s.transactions.FlushRecords()
-	tables.ScanSorted(&s.transactions, func(t *Transaction) {
+	s.transactions.ScanShard(tables.AllShards, func(t *Transaction) {
 		if t.Phase == phaseFinished {
 			numbers = append(numbers, t.Number)
 		}

@@ -36,6 +36,7 @@ func (s *State) getTransactionID(number uint64) string {
 		return t.Id
 	}
 	if content := s.transactions.Cells.Get(number); content != nil {
+		_, content = tables.SplitCell(content)
 		return readTransactionID(content)
 	}
 	return s.ended.findID(number)

@@ -161,9 +161,9 @@ func (s *State) PeekParticipation(number uint64) *holds.Participation {
 	return nil
 }
 
-// ScanParticipations visits that of each stored transaction, which is valid only during the call.
-func (s *State) ScanParticipations(visit func(*holds.Participation)) {
-	s.transactions.ScanRecords(func(t *Transaction) { visit(&t.local) })
+// ScanParticipations visits that of each stored transaction with a row in shard. It is valid only during the call.
+func (s *State) ScanParticipations(shard int, visit func(*holds.Participation)) {
+	s.transactions.ScanShard(shard, func(t *Transaction) { visit(&t.local) })
 }
 
 // indexTransaction adds t to the derived indexes of this role.

@@ -181,3 +181,10 @@ func HashTransaction(execution Digest, completion []byte) Digest {
 func (s *State) HashExecution(t *Transaction) Digest {
 	return HashExecution(s.catalog.GetDeployment(t.Deployment).GetDigest(), t.Id, t.Program, t.Input, t.Record)
 }
+
+// deleteTransaction removes the record of t, which has no timer and no hold any more.
+func (s *State) deleteTransaction(t *Transaction) {
+	s.catalog.CountTransaction(t.Deployment, t.StartTime, -1)
+	s.transactions.DeleteRecord(t)
+	s.ended.addTransaction(t)
+}

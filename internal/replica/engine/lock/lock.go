@@ -211,17 +211,7 @@ func (s *State) recordEndedLockWait(h *holds.Hold) {
 func (s *State) ReleaseHold(p *holds.Participation, h *holds.Hold) {
 	if h.Position == 0 {
 		var lock enginepb.LockState
-		s.locks.Read(h.Address, &lock)
-		if lock.HoldCount == 0 || (h.Exclusive && lock.ExclusiveHoldCount == 0) {
-			s.FailAssertion("%s has %d holds, %d of them exclusive, but a hold with exclusive=%t is released",
-				core.DescribeAddress(h.Address), lock.HoldCount, lock.ExclusiveHoldCount, h.Exclusive)
-		}
-		s.holders.Delete(s.newHolderItem(p, h))
-		s.updateWaitingHolder(p, h, tables.Delete)
-		lock.HoldCount--
-		if h.Exclusive {
-			lock.ExclusiveHoldCount--
-		}
+		s.removeHolder(&lock, p, h)
 		// A prepared holder may have committed at any time since its prepare.
 		releaseTime := cmp.Or(p.PrepareTime, s.GetTimerTime())
 		lock.ReleaseTime, lock.LastHolder = max(lock.ReleaseTime, releaseTime), p.GetReference()
@@ -272,4 +262,19 @@ func (s *State) MayGrantLock(p *holds.Participation, h *holds.Hold, cut *enginep
 		s.exchange.SendBarrier(home)
 	}
 	return len(homes) > 0
+}
+
+// removeHolder reads the lock of the granted hold h, and subtracts h from it. The caller writes it.
+func (s *State) removeHolder(lock *enginepb.LockState, p *holds.Participation, h *holds.Hold) {
+	s.locks.Read(h.Address, lock)
+	if lock.HoldCount == 0 || (h.Exclusive && lock.ExclusiveHoldCount == 0) {
+		s.FailAssertion("%s has %d holds, %d of them exclusive, but a hold with exclusive=%t is released",
+			core.DescribeAddress(h.Address), lock.HoldCount, lock.ExclusiveHoldCount, h.Exclusive)
+	}
+	s.holders.Delete(s.newHolderItem(p, h))
+	s.updateWaitingHolder(p, h, tables.Delete)
+	lock.HoldCount--
+	if h.Exclusive {
+		lock.ExclusiveHoldCount--
+	}
 }

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
@@ -12,8 +13,15 @@ import (
 
 // ExportQuarantinedKeys adds the quarantined keys in the order of their numbers.
 func (s *State) ExportQuarantinedKeys(e *core.Exporter) {
-	for address, amount, number := s.SeekQuarantinedKey(0); address != nil; address, amount, number = s.SeekQuarantinedKey(number + 1) {
-		core.AddRow(e, &e.Batch.QuarantinedKeys, &exportpb.QuarantinedKey{Address: address, InitialAmount: new(amount)}, len(address))
+	var numbers []uint64
+	for _, address := range s.quarantinedByShard.ListAddresses(e.Shard) {
+		number, _, _ := s.findQuarantinedKey(address)
+		numbers = append(numbers, number)
+	}
+	slices.Sort(numbers)
+	for _, number := range numbers {
+		address, amount, _ := s.SeekQuarantinedKey(number)
+		core.AddRow(e, &e.Batch.QuarantinedKeys, &exportpb.QuarantinedKey{Address: address, InitialAmount: &amount}, len(address))
 	}
 }
 
@@ -75,7 +83,7 @@ func (s *State) importGrant(p *holds.Participation, h *holds.Hold) {
 		a := s.accounts.GetAccount(h.Address)
 		a.Reserved += h.Amount
 		s.coverReservations(a)
-	case h.Kind == progress.OperationSelect && !h.IsRejected:
+	case h.Kind == progress.OperationSelect:
 		s.channel.ImportGrant(p, h)
 	}
 }

@@ -51,6 +51,7 @@ func (s *State) quarantineKey(address []byte, amount int64) {
 		number = s.TakeSequence()
 	}
 	s.quarantinedKeys.Put(address, tables.AppendWord(tables.AppendWord(nil, number), amount))
+	s.quarantinedByShard.Update(tables.Insert, address)
 	s.quarantinedAddresses.Put(number, address)
 	s.quarantinedNumbers.Insert(number)
 }
@@ -85,6 +86,7 @@ func (s *State) CheckReleasedValue(release *enginepb.QuarantineRelease) error {
 func (s *State) ReleaseQuarantinedKey(release *enginepb.QuarantineRelease) {
 	number, initialAmount, _ := s.findQuarantinedKey(release.Address)
 	s.quarantinedKeys.Delete(release.Address)
+	s.quarantinedByShard.Update(tables.Delete, release.Address)
 	s.quarantinedAddresses.Delete(number)
 	s.quarantinedNumbers.Delete(number)
 	if release.KeepsValue {

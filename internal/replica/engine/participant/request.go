@@ -60,15 +60,7 @@ func (s *State) removeHold(p *holds.Participation, h *holds.Hold) {
 func (s *State) releaseHolds(p *holds.Participation, committed bool) {
 	// The waiters go first, so that nothing released below is granted to this transaction again.
 	for _, h := range p.Holds {
-		switch {
-		case h.Position == 0:
-		case h.Kind == progress.OperationSelect:
-			s.channel.RemoveWaiter(p, h)
-		case h.Kind == progress.OperationLock:
-			s.lock.RemoveWaiter(p, h)
-		default:
-			s.counter.RemoveWaiter(p, h)
-		}
+		s.removeWaiter(p, h)
 	}
 	for _, h := range p.Holds {
 		switch h.Kind {
@@ -94,5 +86,18 @@ func (s *State) reportLongWait(home int, request *exchange.Message) {
 		reply := s.exchange.NewMessage(exchange.KindStarted, request.Transaction)
 		reply.OperationID, reply.Timeout = request.Request.ID, request.Timeout
 		s.exchange.SendMessage(home, reply)
+	}
+}
+
+// removeWaiter takes h out of its queues if it is waiting.
+func (s *State) removeWaiter(p *holds.Participation, h *holds.Hold) {
+	switch {
+	case h.Position == 0:
+	case h.Kind == progress.OperationSelect:
+		s.channel.RemoveWaiter(p, h)
+	case h.Kind == progress.OperationLock:
+		s.lock.RemoveWaiter(p, h)
+	default:
+		s.counter.RemoveWaiter(p, h)
 	}
 }

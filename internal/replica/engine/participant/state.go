@@ -44,6 +44,7 @@ type State struct {
 	quarantinedKeys      memory.Table
 	quarantinedAddresses tables.NumberMap
 	quarantinedNumbers   tables.Set[uint64]
+	quarantinedByShard   tables.AddressIndex
 }
 
 // Config has what the role uses.
@@ -124,4 +125,12 @@ func (s *State) getMarkSequence(p *holds.Participation) uint64 {
 		return item.markSequence
 	}
 	return 0
+}
+
+// BuildIndexes derives those of the owner's roles from a snapshot, apart from the holds of this group's transactions.
+func (s *State) BuildIndexes() {
+	s.holds.ScanRemoteParticipations(s.AddIndexPrefetch, s.IndexHolds)
+	s.quarantinedKeys.Scan(func(address, _ []byte) { s.quarantinedByShard.Update(tables.Insert, address) })
+	s.channel.BuildIndexes()
+	s.children.BuildIndexes()
 }

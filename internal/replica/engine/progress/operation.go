@@ -317,3 +317,11 @@ func FindPending(operations []*enginepb.PendingOperation, id uint32) *enginepb.P
 	}
 	return nil
 }
+
+// GetShard returns the shard of the key of e, or of the transaction that it starts.
+func (e *Effect) GetShard() int {
+	if e.Kind == EffectStart {
+		return keyspace.GetTransactionShard(e.DecodeDetails().Id)
+	}
+	return keyspace.GetShard(e.Address)
+}

@@ -2,8 +2,11 @@ package tables
 
 import (
 	"bufio"
+	"bytes"
+	"encoding/binary"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -33,6 +36,8 @@ type RecordHeader struct {
 	// cell is the stored version of the record, if there is one. modified is set if that is absent or outdated.
 	cell              memory.Cell
 	Modified, Deleted bool
+	// shards has the encoded shards of cell.
+	shards []byte
 	// isCached, isTouched and isUnflushed tell whether the record is in those containers of its table.
 	isCached, isTouched, isUnflushed bool
 	LastUseTime                      uint32
@@ -50,6 +55,8 @@ type decodedRecord[T any] interface {
 	// DecodeCell fills an initialized record, which then shares memory with content.
 	DecodeCell(content []byte)
 	AppendCell(buffer []byte) []byte
+	// AppendShards appends each shard to which a part of the record belongs, at least once.
+	AppendShards(shards []int) []int
 	// IsCold reports whether the record will probably not be used in the next few entries.
 	IsCold() bool
 }
@@ -61,7 +68,9 @@ type decodedRecord[T any] interface {
 // after FlushRecords. A record that FindRecord returns is current until the next EndCommand, and readable until the
 // ReuseRecords after that.
 type RecordTable[T any, P decodedRecord[T]] struct {
-	Cells memory.CellTable
+	Cells       memory.CellTable
+	byShard     ShardIndex
+	shardBuffer []int
 	// Cached has the decoded records, including those that the present command has deleted.
 	Cached memory.PointerMap[T]
 	// HandleWrite, unless it is nil, is called when a cell is written or deleted.
@@ -128,7 +137,8 @@ func (t *RecordTable[T, P]) FindRecord(number uint64) P {
 	header := record.getHeader()
 	header.cell, header.Modified = cell, false
 	// Parts of the record may outlive its cell.
-	record.DecodeCell(t.copies.Clone(content))
+	header.shards, content = SplitCell(t.copies.Clone(content))
+	record.DecodeCell(content)
 	return record
 }
 
@@ -147,7 +157,7 @@ func (t *RecordTable[T, P]) PeekRecord(number uint64, storage P) P {
 		return record
 	}
 	if content := t.Cells.Get(number); content != nil {
-		return DecodeRecord(storage, number, content)
+		return decodeRecord(storage, number, content)
 	}
 	return nil
 }
@@ -171,7 +181,7 @@ func (t *RecordTable[T, P]) ScanPrefetched(prefetch func(*memory.PrefetchQueue, 
 	}
 	t.Cells.Scan(func(number uint64, content []byte) {
 		batch = batch[:len(batch)+1]
-		prefetch(&queue, DecodeRecord(P(&batch[len(batch)-1]), number, content))
+		prefetch(&queue, decodeRecord(P(&batch[len(batch)-1]), number, content))
 		if len(batch) == cap(batch) {
 			visitBatch()
 		}
@@ -179,11 +189,12 @@ func (t *RecordTable[T, P]) ScanPrefetched(prefetch func(*memory.PrefetchQueue, 
 	visitBatch()
 }
 
-func DecodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content []byte) P {
+func decodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content []byte) P {
 	var zero T
 	*storage = zero
 	storage.getHeader().Number = number
 	storage.InitializeFields()
+	_, content = SplitCell(content)
 	storage.DecodeCell(content)
 	return storage
 }
@@ -196,6 +207,7 @@ func (t *RecordTable[T, P]) DeleteRecord(record P) {
 		t.HandleWrite(record)
 	}
 	t.Cells.Delete(header.cell)
+	t.toggleShards(header.shards, header.Number)
 }
 
 func (t *RecordTable[T, P]) releaseRecord(record P) {
@@ -212,8 +224,58 @@ func (t *RecordTable[T, P]) writeRecord(record P) {
 	if t.HandleWrite != nil {
 		t.HandleWrite(record)
 	}
-	t.buffer = record.AppendCell(t.buffer[:0])
+	t.shardBuffer = record.AppendShards(t.shardBuffer[:0])
+	slices.Sort(t.shardBuffer)
+	shards := slices.Compact(t.shardBuffer)
+	t.buffer = AppendNumber(t.buffer[:0], shardBytes*len(shards))
+	for _, shard := range shards {
+		t.buffer = binary.LittleEndian.AppendUint16(t.buffer, uint16(shard))
+	}
+	if encoded := t.buffer[len(t.buffer)-shardBytes*len(shards):]; !bytes.Equal(encoded, header.shards) {
+		t.toggleShards(header.shards, header.Number)
+		t.toggleShards(encoded, header.Number)
+		header.shards = t.copies.Clone(encoded)
+	}
+	t.buffer = record.AppendCell(t.buffer)
 	header.cell, header.Modified = t.Cells.Put(header.Number, header.cell, t.buffer), false
+}
+
+// A cell begins with a byte string that has shardBytes for each shard of its record, in ascending order.
+const shardBytes = 2
+
+// SplitCell returns the encoded shards of a cell, and what AppendCell has written.
+func SplitCell(cell []byte) (shards, content []byte) {
+	reader := CellReader{Content: cell}
+	shards = reader.ReadBytes()
+	return shards, cell[reader.Offset:]
+}
+
+func (t *RecordTable[T, P]) toggleShards(encoded []byte, number uint64) {
+	for ; len(encoded) > 0; encoded = encoded[shardBytes:] {
+		t.byShard.Toggle(int(binary.LittleEndian.Uint16(encoded)%keyspace.ShardCount), number)
+	}
+}
+
+// ListNumbers returns those of the cells of shard, which may be AllShards, in ascending order.
+func (t *RecordTable[T, P]) ListNumbers(shard int) []uint64 {
+	if shard != AllShards {
+		return t.byShard.ListNumbers(shard)
+	}
+	numbers := make([]uint64, 0, t.GetCount())
+	t.Cells.Scan(func(number uint64, _ []byte) { numbers = append(numbers, number) })
+	slices.Sort(numbers)
+	return numbers
+}
+
+// ScanShard is ScanRecords for the results of ListNumbers, in their order.
+func (t *RecordTable[T, P]) ScanShard(shard int, visit func(P)) {
+	storage := P(new(T))
+	for batch := range slices.Chunk(t.ListNumbers(shard), PrefetchBatchSize) {
+		t.Cells.PrefetchCells(batch)
+		for _, number := range batch {
+			visit(t.PeekRecord(number, storage))
+		}
+	}
 }
 
 func (t *RecordTable[T, P]) EvictRecord(record P) {
@@ -342,27 +404,22 @@ func (t *RecordTable[T, P]) GetHash() uint64 { return t.Cells.GetHash() }
 func (t *RecordTable[T, P]) FreezeContent() memory.View { return t.Cells.FreezeContent() }
 
 // Load implements memory.Container.
-func (t *RecordTable[T, P]) Load(reader *bufio.Reader) error { return t.Cells.Load(reader) }
+func (t *RecordTable[T, P]) Load(reader *bufio.Reader) error {
+	if err := t.Cells.Load(reader); err != nil {
+		return err
+	}
+	t.Cells.Scan(func(number uint64, cell []byte) {
+		shards, _ := SplitCell(cell)
+		t.toggleShards(shards, number)
+	})
+	return nil
+}
 
 // ListRecords decodes all cells, in an order that must not affect replicated state.
 func (t *RecordTable[T, P]) ListRecords() []P {
 	records, storage := make([]P, 0, t.GetCount()), make([]T, t.GetCount())
 	t.Cells.Scan(func(number uint64, content []byte) {
-		records = append(records, DecodeRecord(P(&storage[len(records)]), number, content))
+		records = append(records, decodeRecord(P(&storage[len(records)]), number, content))
 	})
 	return records
-}
-
-// ScanSorted is ScanRecords in ascending order of number.
-func ScanSorted[T any, P decodedRecord[T]](table *RecordTable[T, P], visit func(P)) {
-	numbers := make([]uint64, 0, table.Cells.GetCount())
-	table.Cells.Scan(func(number uint64, _ []byte) { numbers = append(numbers, number) })
-	slices.Sort(numbers)
-	storage := P(new(T))
-	for batch := range slices.Chunk(numbers, PrefetchBatchSize) {
-		table.Cells.PrefetchCells(batch)
-		for _, number := range batch {
-			visit(table.PeekRecord(number, storage))
-		}
-	}
 }

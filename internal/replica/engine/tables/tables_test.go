@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -25,6 +26,10 @@ func (r *bytesRecord) DecodeCell(content []byte) { r.content = content }
 func (r *bytesRecord) AppendCell(buffer []byte) []byte { return append(buffer, r.content...) }
 
 func (r *bytesRecord) IsCold() bool { return len(r.content)%2 == 0 }
+
+func (r *bytesRecord) AppendShards(shards []int) []int {
+	return append(shards, len(r.content)%3, len(r.content)%2)
+}
 
 func TestRecordTableMatchesMapWithEvictionAndReloading(t *testing.T) {
 	source, content := rand.NewChaCha8([32]byte{1}), make([]byte, 80<<10)
@@ -75,13 +80,21 @@ func TestRecordTableMatchesMapWithEvictionAndReloading(t *testing.T) {
 		if !maps.EqualFunc(scanned, model, bytes.Equal) || table.Cells.GetCount() != len(model) {
 			t.Fatalf("entry %d: the %d cells differ from the %d expected ones", entryIndex, table.Cells.GetCount(), len(model))
 		}
+		for shard := range 3 {
+			expected := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(number uint64) bool {
+				return len(model[number])%3 != shard && len(model[number])%2 != shard
+			})
+			if actual := table.ListNumbers(shard); !slices.Equal(actual, expected) {
+				t.Fatalf("entry %d: shard %d has the records %v, expected %v", entryIndex, shard, actual, expected)
+			}
+		}
 		if random.IntN(3) == 0 {
 			var dump bytes.Buffer
 			writer := bufio.NewWriter(&dump)
 			testkit.RequireNoError(t, table.Cells.FreezeContent().Dump(writer))
 			testkit.RequireNoError(t, writer.Flush())
 			table = &RecordTable[bytesRecord, *bytesRecord]{}
-			testkit.RequireNoError(t, table.Cells.Load(bufio.NewReader(&dump)))
+			testkit.RequireNoError(t, table.Load(bufio.NewReader(&dump)))
 		}
 	}
 }

@@ -1,0 +1,101 @@
+package tables
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+)
+
+// AllShards selects every row, including those that belong to no shard.
+const AllShards = -1
+
+// ShardIndex lists the numbers of the rows of each shard. It is derived, and has no dump. The zero value is empty.
+type ShardIndex struct {
+	lists *[keyspace.ShardCount]numberList
+}
+
+// numberList has the numbers that occur an odd number of times. A write only appends, so it waits for no cache miss.
+type numberList struct {
+	numbers []uint64
+	// The first sortedCount numbers are ascending and distinct.
+	sortedCount int
+}
+
+// minUnsortedCount changes, plus half the sorted numbers, cause a merge.
+const minUnsortedCount = 16
+
+// Toggle adds number to shard if it is absent, and otherwise removes it.
+func (x *ShardIndex) Toggle(shard int, number uint64) {
+	if x.lists == nil {
+		x.lists = new([keyspace.ShardCount]numberList)
+	}
+	list := &x.lists[shard]
+	list.numbers = append(list.numbers, number)
+	if len(list.numbers) >= list.sortedCount*3/2+minUnsortedCount {
+		list.mergeChanges()
+	}
+}
+
+// ListNumbers returns those of shard in ascending order.
+func (x *ShardIndex) ListNumbers(shard int) []uint64 {
+	if x.lists == nil {
+		return nil
+	}
+	x.lists[shard].mergeChanges()
+	return slices.Clone(x.lists[shard].numbers)
+}
+
+// mergeChanges works from the end, so that it overwrites no sorted number before it has read it.
+func (l *numberList) mergeChanges() {
+	var storage [512]uint64
+	changes, sortedCount, start := append(storage[:0], l.numbers[l.sortedCount:]...), l.sortedCount, len(l.numbers)
+	slices.Sort(changes)
+	for _, change := range slices.Backward(changes) {
+		for ; sortedCount > 0 && l.numbers[sortedCount-1] >= change; sortedCount, start = sortedCount-1, start-1 {
+			l.numbers[start-1] = l.numbers[sortedCount-1]
+		}
+		if start < len(l.numbers) && l.numbers[start] == change {
+			start++
+		} else {
+			start--
+			l.numbers[start] = change
+		}
+	}
+	l.numbers = append(l.numbers[:sortedCount], l.numbers[start:]...)
+	l.sortedCount = len(l.numbers)
+}
+
+// AddressIndex is a ShardIndex for a small table that is keyed by address.
+type AddressIndex struct{ keys btree.Set[string] }
+
+func encodeShardKey(shard int, address []byte) string {
+	return string(binary.BigEndian.AppendUint16(nil, uint16(shard))) + string(address)
+}
+
+// Update inserts or deletes address.
+func (x *AddressIndex) Update(action Action, address []byte) {
+	if key := encodeShardKey(keyspace.GetShard(address), address); action == Insert {
+		x.keys.Insert(key)
+	} else {
+		x.keys.Delete(key)
+	}
+}
+
+// ListAddresses returns those of shard, which may be AllShards, in ascending order.
+func (x *AddressIndex) ListAddresses(shard int) (addresses [][]byte) {
+	prefix := encodeShardKey(max(0, shard), nil)
+	x.keys.Ascend(prefix, func(key string) bool {
+		isSelected := shard == AllShards || strings.HasPrefix(key, prefix)
+		if isSelected {
+			addresses = append(addresses, []byte(key[len(prefix):]))
+		}
+		return isSelected
+	})
+	slices.SortFunc(addresses, bytes.Compare)
+	return addresses
+}
