@@ -5,7 +5,7 @@ SOAK_FLAGS :=
 PACKAGE_DIRECTORY := bin/packages
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build bridge clients demo dist postgres test test-race promise-check soak lint lint-go lint-python lint-shell lint-typescript generate clean
+.PHONY: build bridge clients demo dist nginx postgres test test-race promise-check soak lint lint-go lint-python lint-shell lint-typescript generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -35,8 +35,14 @@ postgres:
 	elif command -v micromamba >/dev/null; then micromamba create --quiet --yes --prefix '$(CURDIR)/bin/postgres' --channel conda-forge postgresql; \
 	else sudo apt-get update && sudo apt-get install --yes --no-install-recommends postgresql; fi
 
+# Installs the proxy that tests start, unless there is one.
+nginx:
+	@command -v nginx >/dev/null || test -x /usr/sbin/nginx || \
+	{ test "$$(id -u)" = 0 && apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends nginx; } || \
+	echo 'The tests with nginx are skipped, because it is not installed.'
+
 # Tests that start clusters run after the others, so that they have the machine to themselves.
-test: postgres
+test: nginx postgres
 	$(GO) test $$($(GO) list ./... | grep -v -e /tests/ -e /cmd/freight)
 	$(GO) test -p 1 -timeout 30m ./cmd/freight ./tests/...
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true

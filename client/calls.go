@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
@@ -56,11 +58,22 @@ func queryNode[Response any](ctx context.Context, c *Client, address string, inv
 	}
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	response, err := invoke(ctx, c.transport.NewNode(address, c.topology.ClusterId, 0))
+	response, err := invoke(ctx, c.newNode(address))
 	if decoded := rpc.DecodeError(err); decoded.GetCode() == rpc.OutcomeUnknown {
 		return nil, reprisev1.NewError(rpc.Unavailable, "%s: %s", address, decoded.Message)
 	} else if decoded != nil {
 		return nil, decoded
 	}
 	return response, nil
+}
+
+// newNode returns the node at address, which may be reachable only through the gateway.
+func (c *Client) newNode(address string) *rpc.Node {
+	topology := c.GetTopology()
+	for index, group := range topology.Groups {
+		if slot := slices.Index(group.Addresses, address); slot >= 0 && c.router.HasGateway() {
+			return c.transport.NewGroupMember(address, topology, platform.NodeID{Group: index, Slot: slot})
+		}
+	}
+	return c.transport.NewNode(address, topology.ClusterId, 0)
 }

@@ -60,6 +60,7 @@ type Client struct {
 	transport *rpc.Transport
 	router    *routing.Router
 	batchers  []groupBatchers // By group.
+	poller    outcomePoller
 
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
@@ -84,7 +85,7 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 	if len(addresses) == 0 && settings.usesEnvironment {
 		addresses = credentials.GetEnvironmentAddresses()
 	}
-	client := &Client{transport: rpc.NewTransport(loaded)}
+	client := &Client{transport: rpc.NewTransport(loaded), poller: outcomePoller{nextPolls: map[int]*outcomePoll{}}}
 	if settings.dial != nil {
 		client.transport.SetDialer(settings.dial)
 	}

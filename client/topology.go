@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -207,6 +208,9 @@ func checkTopology(topology *reprisev1.Topology) error {
 
 func parseAddress(text string) (string, error) {
 	address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(text), "http://"), "https://"), "/")
+	if parsed, err := url.Parse(strings.TrimSpace(text)); err == nil && parsed.Hostname() != "" && parsed.Port() == "" {
+		address += map[string]string{"http": ":80", "https": ":443"}[parsed.Scheme]
+	}
 	if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.ContainsAny(address, "/?#@ ") {
 		return "", validation.NewError("address", "%q does not have the form host:port", text)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
@@ -178,11 +177,12 @@ func (c *Client) Wait(ctx context.Context, id string) (Transaction, error) {
 	defer cancel()
 	var last Transaction
 	for {
-		timeout := limits.DefaultWaitTimeout
+		timeout, release := c.acquireLongPoll(ctx, id, &last)
 		if deadline, exists := ctx.Deadline(); exists {
 			timeout = min(timeout, max(minWaitTimeout, time.Until(deadline)*9/10))
 		}
 		transaction, err := c.router.Wait(ctx, id, timeout, false)
+		release()
 		if err != nil {
 			return last, convertError(ctx, err)
 		}

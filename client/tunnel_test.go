@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -76,16 +75,41 @@ func TestClientWorksThroughTunnelToOneNode(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCallsToParticularNodesBypassTunnel(t *testing.T) {
-	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 1})
+func TestCallsToParticularNodesPassTheTunnel(t *testing.T) {
+	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 2})
 	c, err := client.New(t.Context(), []string{startTunnel(t, cluster)})
 	testkit.RequireNoError(t, err)
 	defer c.Close()
-	var violation error
-	if failure := c.ListNodeVersions(t.Context())[0].Failure; strings.Contains(failure, "dial tcp") {
-		violation = errors.New(failure)
+	for _, id := range cluster.Topology.ListNodeIDs() {
+		status, err := c.GetNodeStatus(t.Context(), c.GetTopology().Groups[id.Group].Addresses[id.Slot])
+		testkit.RequireNoError(t, err)
+		if int(status.Group) != id.Group || int(status.Slot) != id.Slot {
+			t.Errorf("node %d/%d has answered the call to node %v", status.Group, status.Slot, id)
+		}
 	}
-	testkit.ExpectFailure(t, violation)
+}
+
+func TestClientAdaptsToTheBodyLimitOfAProxy(t *testing.T) {
+	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 1})
+	tunnel := startTunnelServer(t, cluster, false)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength > 8<<10 {
+			writer.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
+		tunnel.Config.Handler.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	c, err := client.New(ctx, []string{proxy.URL})
+	testkit.RequireNoError(t, err)
+	defer c.Close()
+	_, err = c.Start(ctx, client.StartRequest{ID: "c", Program: servertest.Program, Input: strings.Repeat("x", 60_000)})
+	testkit.RequireNoError(t, err)
+	if byteCount := cluster.Groups[0].GetStart("c").SizeVT(); byteCount < 60_000 {
+		t.Errorf("the stored start has %d bytes, expected at least 60,000", byteCount)
+	}
 }
 
 func TestClientFailsOverToSecondTunnel(t *testing.T) {

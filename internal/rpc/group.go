@@ -5,6 +5,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 // GroupHeader holds the group and the shard map that the caller expects at the address, as DescribeGroup writes them.
@@ -17,7 +18,8 @@ func DescribeGroup(topology *reprisev1.Topology, group int) string {
 
 // NewGroupMember is NewNode for a caller that routes by topology. A node of another group, or with another shard map,
 // refuses its calls. The caller would otherwise take the answers of some groups for those of the whole cluster.
-func (t *Transport) NewGroupMember(address string, topology *reprisev1.Topology, group int) *Node {
-	client := httpClient{transport: t, clusterID: topology.ClusterId, group: DescribeGroup(topology, group)}
-	return newNode(client, t.getBaseURL(address), group)
+// The calls may pass a gateway or relays.
+func (t *Transport) NewGroupMember(address string, topology *reprisev1.Topology, id platform.NodeID) *Node {
+	client := httpClient{transport: t, clusterID: topology.ClusterId, group: DescribeGroup(topology, id.Group), destination: &id}
+	return newNode(client, t.getBaseURL(address), id.Group)
 }

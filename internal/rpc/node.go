@@ -11,7 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
-// Node calls one remote node, without retries. Only NewGateway allows forwarding. It implements routing.Node.
+// Node calls one remote node, without retries. Only NewForwarder allows forwarding. It implements routing.Node.
 type Node struct {
 	reprisev1connect.RepriseServiceClient
 	admin     reprisev1connect.AdminServiceClient
@@ -37,12 +37,9 @@ func (t *Transport) NewNode(address, clusterID string, group int) *Node {
 	return newNode(httpClient{transport: t, clusterID: clusterID}, t.getBaseURL(address), group)
 }
 
-// NewGateway is NewNode for any node of the cluster, which forwards the calls to group. The clients of
-// NewServiceClient still disable forwarding.
-func (t *Transport) NewGateway(address, clusterID string, group int) *Node {
-	node := newNode(httpClient{transport: t, clusterID: clusterID, allowsForwarding: true}, t.getBaseURL(address), group)
-	node.httpClient = httpClient{transport: t, clusterID: clusterID}
-	return node
+// NewForwarder is NewNode for any node of the cluster, which forwards the calls to group.
+func (t *Transport) NewForwarder(address, clusterID string, group int) *Node {
+	return newNode(httpClient{transport: t, clusterID: clusterID, allowsForwarding: true}, t.getBaseURL(address), group)
 }
 
 func newNode(client httpClient, baseURL string, group int) *Node {

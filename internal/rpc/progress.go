@@ -12,6 +12,13 @@ func WithProgressCallback(ctx context.Context, callback func()) context.Context 
 	return context.WithValue(ctx, progressKey{}, callback)
 }
 
+// ReportProgress runs the callback of WithProgressCallback, if ctx has one.
+func ReportProgress(ctx context.Context) {
+	if callback, hasCallback := ctx.Value(progressKey{}).(func()); hasCallback {
+		callback()
+	}
+}
+
 type observedBody struct {
 	io.ReadCloser
 	callback func()

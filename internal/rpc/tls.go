@@ -3,9 +3,11 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 )
@@ -21,16 +23,44 @@ type Credentials struct {
 }
 
 // newTLSDialer reports a failed handshake as a failed dial, which proves that no request was sent.
+//
+// A client also accepts a proxy that terminates TLS, if its certificate is valid for the host of the address.
 func newTLSDialer(base *tls.Config, protocol string) func(context.Context, string, string) (net.Conn, error) {
 	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: tlsDialTimeout}, Config: base.Clone()}
 	dialer.Config.NextProtos = []string{protocol}
+	proxyDialer := &tls.Dialer{NetDialer: dialer.NetDialer, Config: dialer.Config.Clone()}
+	proxyDialer.Config.ServerName, proxyDialer.Config.MinVersion = "", tls.VersionTLS12
+	var proxyAddresses sync.Map
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := dialer.DialContext(ctx, network, address)
-		if networkErr, isNetwork := errors.AsType[*net.OpError](err); err != nil && (!isNetwork || networkErr.Op != "dial") {
+		var connection net.Conn
+		var err error
+		if _, isProxy := proxyAddresses.Load(address); isProxy {
+			connection, err = proxyDialer.DialContext(ctx, network, address)
+			if isHandshakeFailure(err) {
+				proxyAddresses.Delete(address)
+			}
+		} else {
+			connection, err = dialer.DialContext(ctx, network, address)
+			if isHandshakeFailure(err) && !base.InsecureSkipVerify && !errors.Is(err, context.DeadlineExceeded) {
+				proxyConnection, proxyErr := proxyDialer.DialContext(ctx, network, address)
+				if proxyErr == nil {
+					proxyAddresses.Store(address, true)
+				}
+				if _, hasOtherName := errors.AsType[x509.HostnameError](err); hasOtherName || proxyErr == nil || !IsTLSMismatch(err) {
+					connection, err = proxyConnection, proxyErr
+				}
+			}
+		}
+		if isHandshakeFailure(err) {
 			return nil, &net.OpError{Op: "dial", Net: network, Err: &handshakeError{address: address, cause: err}}
 		}
 		return connection, err
 	}
+}
+
+func isHandshakeFailure(err error) bool {
+	networkErr, isNetwork := errors.AsType[*net.OpError](err)
+	return err != nil && (!isNetwork || networkErr.Op != "dial")
 }
 
 type handshakeError struct {

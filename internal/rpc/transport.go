@@ -7,9 +7,11 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 const (
@@ -37,9 +39,31 @@ const (
 // and Lookup: their number in flight grows with the latency, and a handshake for each would prolong an overload.
 // All other calls use HTTP/1.1, which costs less CPU: see journal/client-transport.md.
 type Transport struct {
-	http1, http2 *http.Transport
-	hasTLS       bool
-	getToken     func() string
+	http1, http2       *http.Transport
+	hasTLS             bool
+	getToken           func() string
+	gatewayConnections *http.Transport
+	sender             atomic.Pointer[Sender]
+}
+
+// MaxGatewayConnections fits the 512 connections of a default nginx worker, which needs two for each request.
+const MaxGatewayConnections = 192
+
+// Sender selects the route of requests.
+type Sender interface {
+	// SendRequest sends request, which it may modify, to destination, or to any node if that is nil.
+	SendRequest(transport *Transport, destination *platform.NodeID, request *http.Request) (*http.Response, error)
+}
+
+// SetSender passes the calls of NewGroupMember and NewForwarder to sender. Nil ends that.
+func (t *Transport) SetSender(sender Sender) { t.sender.Store(&sender) }
+
+// GetHTTP1Connections returns a pool that has at most MaxGatewayConnections per address if isLimited is set.
+func (t *Transport) GetHTTP1Connections(isLimited bool) http.RoundTripper {
+	if isLimited {
+		return t.gatewayConnections
+	}
+	return t.http1
 }
 
 // NewTransport returns a Transport that uses no proxy and follows no redirect.
@@ -56,25 +80,31 @@ func NewTransport(credentials Credentials) *Transport {
 	http2.MaxConnsPerHost = maxHTTP2ConnectionsPerNode
 	http2.Protocols = new(http.Protocols)
 	http2.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
-	if credentials.TLS == nil {
-		http2.Protocols.SetUnencryptedHTTP2(true)
-		return &Transport{http1: http1, http2: http2}
+	t := &Transport{http1: http1, http2: http2, hasTLS: credentials.TLS != nil}
+	http2.Protocols.SetUnencryptedHTTP2(!t.hasTLS)
+	http2.Protocols.SetHTTP2(t.hasTLS)
+	if t.hasTLS {
+		t.getToken = credentials.GetToken
+		http1.DialTLSContext, http2.DialTLSContext = newTLSDialer(credentials.TLS, "http/1.1"), newTLSDialer(credentials.TLS, "h2")
 	}
-	http2.Protocols.SetHTTP2(true)
-	http1.DialTLSContext, http2.DialTLSContext = newTLSDialer(credentials.TLS, "http/1.1"), newTLSDialer(credentials.TLS, "h2")
-	return &Transport{http1: http1, http2: http2, hasTLS: true, getToken: credentials.GetToken}
+	t.gatewayConnections = http1.Clone()
+	t.gatewayConnections.MaxConnsPerHost, t.gatewayConnections.MaxIdleConnsPerHost = MaxGatewayConnections, MaxGatewayConnections
+	return t
 }
 
 // DialFunc opens a connection, like net.Dialer.DialContext.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // SetDialer makes t open its unencrypted connections with dial. It is for tests, and must precede the first request.
-func (t *Transport) SetDialer(dial DialFunc) { t.http1.DialContext, t.http2.DialContext = dial, dial }
+func (t *Transport) SetDialer(dial DialFunc) {
+	t.http1.DialContext, t.http2.DialContext, t.gatewayConnections.DialContext = dial, dial, dial
+}
 
 // CloseIdleConnections closes the connections that carry no request.
 func (t *Transport) CloseIdleConnections() {
 	t.http1.CloseIdleConnections()
 	t.http2.CloseIdleConnections()
+	t.gatewayConnections.CloseIdleConnections()
 }
 
 func (t *Transport) getBaseURL(address string) string {
@@ -102,6 +132,8 @@ type httpClient struct {
 	clusterID string
 	// group is the value of GroupHeader, or empty.
 	group string
+	// destination is nil unless the caller knows which node has the address.
+	destination *platform.NodeID
 	// allowsForwarding omits NoForwardHeader.
 	allowsForwarding bool
 }
@@ -127,13 +159,23 @@ func (c httpClient) sendRequest(request *http.Request) (*http.Response, error) {
 	if c.transport.getToken != nil {
 		request.Header.Set("Authorization", "Bearer "+c.transport.getToken())
 	}
-	if c.transport.usesHTTP2(request.URL.Path) {
-		return c.transport.http2.RoundTrip(request)
+	if !c.transport.usesHTTP2(request.URL.Path) {
+		if err := bufferBody(request); err != nil {
+			return nil, err
+		}
 	}
-	if err := bufferBody(request); err != nil {
-		return nil, err
+	if sender := c.transport.sender.Load(); sender != nil && *sender != nil && (c.destination != nil || c.allowsForwarding) {
+		return (*sender).SendRequest(c.transport, c.destination, request)
 	}
-	response, err := c.transport.http1.RoundTrip(request)
+	return c.transport.RoundTrip(request)
+}
+
+// RoundTrip sends request to its URL, and adds no header.
+func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if t.usesHTTP2(GetProcedure(request.URL.Path)) {
+		return t.http2.RoundTrip(request)
+	}
+	response, err := t.http1.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

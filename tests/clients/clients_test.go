@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/localcluster/loopback"
+	"github.com/gendry-freight/reprise/internal/testing/nginxtest"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -173,6 +174,11 @@ func TestInstalledPackages(t *testing.T) {
 	c.environment = append(paths, "BANK_URL="+servicesURL, "NODE_URL=https://"+c.nodes.GetClientAddresses()[0], "UNUSED_URL=https://"+unusedAddress)
 	runPhase("API", func(t *testing.T, l language, index int) {
 		runScript(ctx, t, directories[index], l.testScript, c.createEnvironment(t, startProxy(t, c.nodes, nil))...)
+	})
+	runPhase("Nginx", func(t *testing.T, l language, index int) {
+		nginx := nginxtest.StartProxy(t, c.nodes.GetClientAddresses(), true)
+		environment := append([]string{"REPRISE_URL=" + nginx.URL, "REPRISE_CA=" + nginx.CAFile, "REPRISE_TOKEN=" + c.token}, c.environment...)
+		runScript(ctx, t, directories[index], l.benchmarkCommand+" --contracts 1000 --concurrency 1000 --prefix nginx-"+l.name, environment...)
 	})
 	runPhase("Failover", func(t *testing.T, l language, index int) { c.testFailover(ctx, t, l, directories[index], index) })
 }

@@ -115,6 +115,14 @@ func (n *Node) NewMutualTLSConfig() *tls.Config {
 	return config
 }
 
+// NewAnonymousTLSConfig returns the configuration for a connection to another node's client port that has none of this
+// node's authority.
+func (n *Node) NewAnonymousTLSConfig() *tls.Config {
+	config := n.NewMutualTLSConfig()
+	config.ServerName, config.GetClientCertificate = ServerName, nil
+	return config
+}
+
 // NewAPIServerTLSConfig returns the configuration of the client port. A connection has a peer
 // certificate only if it comes from a node of the cluster.
 func (n *Node) NewAPIServerTLSConfig() *tls.Config {

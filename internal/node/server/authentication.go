@@ -35,6 +35,8 @@ const (
 	accessStatus
 	accessMetrics
 	accessDiagnosis
+	// accessRelay requires a valid token. The last node of the route checks all else.
+	accessRelay
 	accessPublic
 )
 
@@ -95,7 +97,7 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 			refuseRequest(response, request, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "%v", err)), maxDeployRequestBytes)
 			return
 		}
-		if required == accessLongPoll {
+		if required == accessLongPoll || required == accessRelay {
 			var cancel context.CancelCauseFunc
 			ctx, cancel = context.WithCancelCause(ctx)
 			defer cancel(nil)
@@ -170,7 +172,7 @@ func (a *authenticator) authenticateRequest(request *http.Request, required acce
 		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", err)
 	}
 	origin := &caller{subject: claims.Subject, scopes: claims.Scopes}
-	if required != accessStatus && required != accessMetrics && required != accessDiagnosis {
+	if required != accessStatus && required != accessMetrics && required != accessDiagnosis && required != accessRelay {
 		if err := a.registry.WaitUntilCurrent(request.Context()); err != nil {
 			return nil, nil, err
 		}

@@ -92,7 +92,7 @@ func (g *requestGuard) checkRequest(request *http.Request) error {
 			"%s belongs to cluster %q, not %q", request.Host, g.clusterID, payload.Abbreviate(expected)))
 	}
 	// The caller may repeat the request at another node, because this one may have the wrong topology.
-	if expected := request.Header.Get(rpc.GroupHeader); expected != "" && expected != g.group {
+	if expected := request.Header.Get(rpc.GroupHeader); expected != "" && expected != g.group && !rpc.IsRelayedPath(request.URL.Path) {
 		return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable,
 			"the topologies differ: %s belongs to %s, not %.80q", request.Host, g.group, expected))
 	}

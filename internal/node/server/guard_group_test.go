@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
@@ -24,7 +25,7 @@ func TestCallerWithOtherGroupsIsRefused(t *testing.T) {
 	for name, caller := range map[string]struct{ groupCount, group int }{
 		"same": {3, 1}, "longer": {4, 1}, "shorter": {2, 1}, "reordered": {3, 2},
 	} {
-		node := transport.NewGroupMember(server.Listener.Addr().String(), newTopology(caller.groupCount), caller.group)
+		node := transport.NewGroupMember(server.Listener.Addr().String(), newTopology(caller.groupCount), platform.NodeID{Group: caller.group})
 		_, err := node.GetNodeStatus(t.Context())
 		if isRefused := strings.Contains(err.Error(), "the topologies differ"); isRefused != (name != "same") {
 			t.Errorf("the caller with the %s topology gets %v", name, err)

@@ -5,9 +5,11 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/auth/token"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -23,9 +25,9 @@ const (
 // pool, so that long polls cannot displace writes, and nothing can displace the probes of clients.
 // Routes that need no token share no pool with those that do.
 type requestLimiter struct {
-	routes                  *Routes
-	defaultPool, publicPool *requestPool
-	poolsByProcedure        map[string]*requestPool
+	routes                             *Routes
+	defaultPool, publicPool, relayPool *requestPool
+	poolsByProcedure                   map[string]*requestPool
 	// queryResponses and longPollResponses count the responses that their callers have not yet received.
 	queryResponses, longPollResponses *requestPool
 }
@@ -41,6 +43,7 @@ func newRequestLimiter(routes *Routes) *requestLimiter {
 		longPollResponses: newRequestPool("responses to waits and streams", 0, 256<<20, 0),
 
 		routes:      routes,
+		relayPool:   newRequestPool("relayed calls", 32768, 128<<20, limits.MaxRequestBytes),
 		publicPool:  newRequestPool("pages of the console", 4096, 16<<20, maxSmallRequestBytes),
 		defaultPool: newRequestPool("writes and reads", 8192, 128<<20, limits.MaxRequestBytes),
 		poolsByProcedure: map[string]*requestPool{
@@ -65,6 +68,14 @@ func newRequestLimiter(routes *Routes) *requestLimiter {
 func (l *requestLimiter) selectPool(request *http.Request) *requestPool {
 	if pool, hasOwnPool := l.poolsByProcedure[request.URL.Path]; hasOwnPool {
 		return pool
+	}
+	if rpc.IsRelayedPath(request.URL.Path) {
+		// The procedure's scope has not been checked yet, so only an administrator or a node may use its pool.
+		pool, hasOwnPool := l.poolsByProcedure[rpc.GetProcedure(request.URL.Path)]
+		if hasOwnPool && getCaller(request.Context()).scopes.AllowsAll(token.Administer) {
+			return pool
+		}
+		return l.relayPool
 	}
 	if _, pattern := l.routes.mux.Handler(request); l.routes.accessByPattern[pattern] == accessPublic {
 		return l.publicPool
@@ -92,6 +103,9 @@ func (l *requestLimiter) ServeHTTP(response http.ResponseWriter, request *http.R
 	admitted := request.WithContext(context.WithValue(request.Context(), sharesKey{}, shares))
 	body := &meteredBody{source: request.Body, share: share, controller: controller}
 	admitted.Body = body
+	if strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") {
+		response.Header().Set("X-Accel-Buffering", "no") // nginx would hold a stream's messages until its buffer is full.
+	}
 	l.routes.mux.ServeHTTP(deadlineWriter{response, shares, controller}, admitted)
 	if body.isOverloaded {
 		share.releaseCharges()

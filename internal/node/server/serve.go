@@ -33,11 +33,11 @@ const (
 func (s *Server) ServeAndDrain(ctx context.Context, listener net.Listener) error {
 	var requestCount atomic.Int64
 	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if accessByProcedure[request.URL.Path] != accessLongPoll {
+		if accessByProcedure[rpc.GetProcedure(request.URL.Path)] != accessLongPoll {
 			requestCount.Add(1)
 			defer requestCount.Add(-1)
 		}
-		s.guard.ServeHTTP(response, request)
+		s.handler.ServeHTTP(response, request)
 	})
 	return serveHandler(ctx, listener, handler, s.logger, func() {
 		for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline); {

@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/indirect"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -52,15 +53,18 @@ type Server struct {
 	transport *rpc.Transport
 	registry  *registry.Registry
 	guard     *requestGuard
+	relay     *callRelay
+	handler   http.Handler
 	// routers are those that call other nodes.
 	routers []*routing.Router
 }
 
 // New returns a Server. It starts no goroutine and opens no connection.
 func New(config Config) *Server {
-	var nodeCredentials rpc.Credentials
+	var nodeCredentials, relayCredentials rpc.Credentials
 	if config.Credentials != nil {
 		nodeCredentials.TLS = config.Credentials.NewMutualTLSConfig()
+		relayCredentials.TLS = config.Credentials.NewAnonymousTLSConfig()
 	}
 	server := &Server{logger: cmp.Or(config.Logger, slog.Default()), transport: rpc.NewTransport(nodeCredentials)}
 	routes := routing.Config{
@@ -71,6 +75,11 @@ func New(config Config) *Server {
 		RetryTimeout: cmp.Or(config.ForwardTimeout, defaultForwardTimeout),
 	}
 	api := &service{backend: config.Backend, topology: routes.Topology, forwardingRouter: routing.New(routes)}
+	server.relay = &callRelay{
+		routes:        indirect.NewRouteTable(config.Self, server.transport, api.forwardingRouter.GetTopology),
+		nodeTransport: server.transport, clientTransport: rpc.NewTransport(relayCredentials),
+	}
+	server.transport.SetSender(server.relay.routes)
 	routes.LocalOnly = true
 	api.localRouter = routing.New(routes)
 
@@ -87,6 +96,10 @@ func New(config Config) *Server {
 	api.names = routing.NewNameChecker(table.Router)
 	table.Handle(api.newHandler(options))
 	table.Handle(reprisev1connect.NewAdminServiceHandler(api, options))
+	uploads := newUploadStore(config.Self)
+	table.addRoute("POST "+rpc.UploadPath, accessScoped, uploads)
+	table.addRoute(rpc.NodePathPrefix, accessRelay, server.relay)
+	table.addRoute(rpc.HopPathPrefix, accessRelay, server.relay)
 	if config.RegistryStore != nil {
 		registryConfig := registry.Config{
 			Store: config.RegistryStore, Self: config.Self, GroupCount: len(config.Topology.Groups),
@@ -114,8 +127,9 @@ func New(config Config) *Server {
 	}
 	server.routers = []*routing.Router{api.forwardingRouter, table.Router}
 	server.guard = newRequestGuard(routes.Topology, config.Self.Group, &authenticator{
-		next: newRequestLimiter(table), routes: table, credentials: config.Credentials, registry: server.registry,
+		next: uploads.joinParts(newRequestLimiter(table)), routes: table, credentials: config.Credentials, registry: server.registry,
 	})
+	server.handler = removeOwnPrefix(config.Self, server.guard)
 	return server
 }
 
@@ -152,4 +166,4 @@ func convertTopology(source *topology.Topology) *reprisev1.Topology {
 
 // Handler returns the handler of all routes. Whoever serves it must accept HTTP/2, as
 // ServeAndDrain does: gRPC and the Go client's Wait need it.
-func (s *Server) Handler() http.Handler { return s.guard }
+func (s *Server) Handler() http.Handler { return s.handler }

@@ -44,7 +44,7 @@ func (r *Router) newNode(id platform.NodeID, address string) Node {
 	if r.config.Local != nil && r.config.LocalID == id {
 		return r.config.Local
 	}
-	remote := r.config.Transport.NewGroupMember(address, r.config.Topology, id.Group)
+	remote := r.config.Transport.NewGroupMember(address, r.config.Topology, id)
 	if r.config.Local != nil {
 		return &mergingNode{Node: remote}
 	}

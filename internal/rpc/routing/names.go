@@ -104,7 +104,7 @@ func (c *NameChecker) checkName(ctx context.Context, name objectName) error {
 // findName asks the leader of group. isSupported is false if that leader runs a release without FindName.
 func (c *NameChecker) findName(ctx context.Context, group int, name objectName) (exists, isSupported bool, err error) {
 	isSupported = true
-	err = c.router.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) error {
+	err = c.router.runCall(ctx, call{group: group, bypassesGateway: true, invoke: func(ctx context.Context, node Node, _ *attempt) error {
 		var err error
 		exists, err = node.FindName(ctx, &reprisev1.FindNameRequest{Counter: name.counterName, Map: name.mapName})
 		if connect.CodeOf(err) == connect.CodeUnimplemented {

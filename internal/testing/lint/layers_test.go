@@ -94,6 +94,7 @@ var layers = []struct{ name, imports string }{
 	{"testing", "node examples"},
 	{"testing/postgrestest", "testing localcluster"},
 	{"node/server/servertest", "testing"},
+	{"testing/nginxtest", "testing localcluster"},
 	{"tests", "testing client"},
 }
 
