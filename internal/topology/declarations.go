@@ -32,7 +32,7 @@ func DeclareEndpoints(endpoints map[string]Endpoint) (declarations []*enginepb.E
 func (e Endpoint) newDeclaration(name string) *enginepb.EndpointDeclaration {
 	publicURL, _ := e.splitURL()
 	declaration := &enginepb.EndpointDeclaration{
-		Name: name, Url: publicURL, ReadOnly: e.IsReadOnly(), Idempotent: e.IsIdempotent(),
+		Name: name, Url: publicURL, ReadOnly: e.IsReadOnly(), Idempotent: e.IsIdempotent(), Http2: e.HTTP2,
 		MaxConcurrency: uint32(e.MaxConcurrency), MaxRequestsPerSecond: e.MaxRequestsPerSecond, SecretNames: e.ListSecretNames(),
 		Timeout: e.Timeout.GetMicroseconds(), KeyRetention: e.KeyRetention.GetMicroseconds(),
 	}

@@ -39,6 +39,9 @@ type Endpoint struct {
 	ReadOnly *bool `toml:"read_only,omitempty" json:",omitempty"`
 	// Idempotent declares that the service answers a repeated idempotency key with the same reply.
 	Idempotent bool `toml:"idempotent,omitempty"`
+	// HTTP2 declares that the service speaks HTTP/2, also without TLS. Requests then share packets, which saves CPU time
+	// (journal/multiplexed-fetches.md). It is off by default because there is no fallback. Set it for a busy ReadOnly feed.
+	HTTP2 bool `toml:"http2,omitempty" json:",omitempty"`
 	// PublicKeys are Ed25519 keys in standard base64. If there is any, each reply must be signed by one.
 	PublicKeys []string `toml:"public_keys,omitempty"`
 	// PublicHeaders are added to each request. The value of every other header is a secret.

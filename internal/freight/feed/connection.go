@@ -43,8 +43,6 @@ func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tl
 		ReadBufferSize: connectionBufferBytes, WriteBufferSize: connectionBufferBytes,
 		NoDefaultServerHeader: true, NoDefaultDate: true,
 	}
-	http2Listener := sessionListener{listener, make(chan net.Conn), ctx.Done()}
-	setups.Go(func() { s.serveHTTP2(http2Listener) })
 	for {
 		accepted, err := acceptConnection(listener)
 		if err != nil && ctx.Err() != nil {
@@ -55,14 +53,17 @@ func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tl
 		setups.Go(func() {
 			socket := socketloop.NewSocket(accepted.(*net.TCPConn))
 			var stream net.Conn = socket
+			// This ends a handshake or an HTTP/2 connection. Closing the loops ends the others.
+			defer context.AfterFunc(ctx, func() { accepted.Close() })()
+			isHTTP2 := tlsConfig == nil && hasHTTP2Preface(accepted.(*net.TCPConn))
 			if tlsConfig != nil {
 				session := tls.Server(socket, tlsConfig)
-				stream = session
-				_ = session.HandshakeContext(ctx) // The first read repeats the error.
-				if session.ConnectionState().NegotiatedProtocol == protocolHTTP2 {
-					http2Listener.addSession(session)
-					return
-				}
+				_ = session.Handshake() // The first read repeats the error.
+				stream, isHTTP2 = session, session.ConnectionState().NegotiatedProtocol == protocolHTTP2
+			}
+			if isHTTP2 {
+				s.serveHTTP2(stream)
+				return
 			}
 			loops.StartTask(func(task *socketloop.Task) {
 				if socket.AttachTo(task) == nil {

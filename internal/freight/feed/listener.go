@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -20,27 +21,15 @@ func acceptConnection(listener net.Listener) (net.Conn, error) {
 	}
 }
 
-// sessionListener passes established connections to an http.Server.
-type sessionListener struct {
-	// Listener is the origin of sessions.
-	net.Listener
-	sessions chan net.Conn
-	closed   <-chan struct{}
-}
-
-func (l sessionListener) addSession(session net.Conn) {
-	select {
-	case l.sessions <- session:
-	case <-l.closed:
-		session.Close()
+// hasHTTP2Preface waits for the first bytes of an unencrypted connection, and leaves them unread.
+func hasHTTP2Preface(socket *net.TCPConn) bool {
+	const method = "PRI"
+	buffer := make([]byte, len(method))
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Read(func(descriptor uintptr) bool { // The next read repeats an error.
+			_, _, err := syscall.Recvfrom(int(descriptor), buffer, syscall.MSG_PEEK)
+			return err != syscall.EAGAIN
+		})
 	}
-}
-
-func (l sessionListener) Accept() (net.Conn, error) {
-	select {
-	case session := <-l.sessions:
-		return session, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
+	return string(buffer) == method
 }

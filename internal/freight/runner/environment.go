@@ -47,6 +47,8 @@ type Options struct {
 	Secure           bool
 	EnableProfiling  bool
 	FetchConcurrency int
+	// FeedHTTP2 sets http2 for the feed of such a cluster, if it is read-only.
+	FeedHTTP2 bool
 	// RoundTrip and SyncDelay are added to the network and the disks of a cluster that is started.
 	RoundTrip, SyncDelay time.Duration
 	// ClusterDirectory, if not empty, receives the files of a cluster that is started, and Close keeps them.
@@ -222,6 +224,7 @@ func (e *Environment) connectFeed(ctx context.Context, executable string) (endpo
 		URL: e.feed.GetQuoteURL(), Idempotent: !e.isFeedNonIdempotent, PublicKeys: []string{status.PublicKey}, MaxConcurrency: e.FetchConcurrency,
 	}
 	if endpoint.Idempotent {
+		endpoint.HTTP2 = e.FeedHTTP2
 		endpoint.ReadOnly = new(true)
 	}
 	if e.Secure && status.HTTPS != nil {

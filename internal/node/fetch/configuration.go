@@ -84,7 +84,7 @@ func (c *Client) replaceEndpoints() {
 
 func convertDeclaration(declared *enginepb.EndpointDeclaration) topology.Endpoint {
 	endpoint := topology.Endpoint{
-		URL: declared.Url, ReadOnly: new(declared.ReadOnly), Idempotent: declared.Idempotent,
+		URL: declared.Url, ReadOnly: new(declared.ReadOnly), Idempotent: declared.Idempotent, HTTP2: declared.Http2,
 		MaxConcurrency: int(declared.MaxConcurrency), MaxRequestsPerSecond: declared.MaxRequestsPerSecond,
 		Timeout:      topology.Duration(time.Duration(declared.Timeout) * time.Microsecond),
 		KeyRetention: topology.Duration(time.Duration(declared.KeyRetention) * time.Microsecond),

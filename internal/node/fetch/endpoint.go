@@ -71,9 +71,12 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 		name:     name,
 		settings: settings,
 	}
-	if e.ReadOnly && len(settings.PublicKeys) > 0 {
+	switch {
+	case e.ReadOnly && settings.HTTP2:
+		e.transport = &multiplexedTransport{endpoint: e}
+	case e.ReadOnly && len(settings.PublicKeys) > 0:
 		e.transport = &pooledTransport{endpoint: e}
-	} else {
+	default:
 		e.transport = newStandardTransport(e)
 	}
 	var err error
@@ -145,6 +148,13 @@ func (e *endpoint) finishCall(call *inFlightRequest) {
 	e.inFlightCount--
 	e.mutex.Unlock()
 	e.client.results.addCall(call)
+}
+
+// keepsHTTP2Connection reports whether result leaves no doubt about the server. Otherwise later requests use a new
+// connection, which may reach another one.
+func keepsHTTP2Connection(result *platform.FetchResult) bool {
+	status := result.HTTPStatus
+	return httpstatus.IsSuccess(status) || result.IsFinalRefusal() || status == httpstatus.TooManyRequests || result.Status == platform.FetchRevoked
 }
 
 // classifyConnectError also logs err, at most once per warningInterval. Unlike a result's detail, err names the host.

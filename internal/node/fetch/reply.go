@@ -28,8 +28,9 @@ var (
 
 // classifyResponse reads the body of response, for both transports. It does not verify the signature.
 func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Response, hasInvalidFraming bool) platform.FetchResult {
-	// Only a reply on an HTTP/2 connection has the field TLS.
-	if response.StatusCode < http.StatusContinue || response.ProtoMajor != 1 && response.TLS == nil {
+	// The status line of an HTTP/1.1 connection can state the version 2, but can set neither of these.
+	isHTTP2 := response.TLS != nil || response.Proto == protocolHTTP2
+	if response.StatusCode < http.StatusContinue || response.ProtoMajor != 1 && !isHTTP2 {
 		return e.classifyExchangeError(errInvalidStatusLine)
 	}
 	body, err := readBody(response.Body, response.ContentLength)

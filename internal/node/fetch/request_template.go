@@ -32,8 +32,9 @@ type requestTemplate struct {
 	location *url.URL
 	address  string
 	headers  http.Header
-	// requestPrefix holds the request line and the headers of a plain request.
+	// requestPrefix holds the request line and the headers of a plain request, and plainFields the same for HTTP/2.
 	requestPrefix []byte
+	plainFields   [][2]string
 	// secretHeaders is indexed by canonical name.
 	secretHeaders map[string]string
 	secrets       secrets
@@ -70,6 +71,7 @@ func newRequestTemplate(settings resolvedSettings) (*requestTemplate, error) {
 		t.headers.Del(proxyAuthorizationHeader)
 	}
 	t.requestPrefix = appendHead(nil, httprequest.DefaultMethod, location, t.headers)
+	t.plainFields = listHTTP2Fields(httprequest.DefaultMethod, location, t.headers)
 	return t, nil
 }
 

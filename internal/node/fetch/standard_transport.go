@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -40,7 +39,7 @@ func (s *standardTransport) startCall(call *inFlightRequest) {
 			call.result = e.classifyConnectError(err)
 		} else {
 			call.result = connection.exchangeRequest(ctx, call)
-			s.releaseConnection(connection, httpstatus.IsSuccess(call.result.HTTPStatus))
+			s.releaseConnection(connection, keepsHTTP2Connection(&call.result))
 		}
 		e.finishCall(call)
 	})
@@ -97,11 +96,10 @@ func (s *standardTransport) openConnection(ctx context.Context, isDialer bool) (
 	return connection, err
 }
 
-// releaseConnection keeps connection only after a successful reply, so that requests leave a failing server.
-func (s *standardTransport) releaseConnection(connection *standardConnection, isSuccess bool) {
+func (s *standardTransport) releaseConnection(connection *standardConnection, isKept bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !isSuccess {
+	if !isKept {
 		s.retireConnectionsLocked(func(other *standardConnection) bool { return other == connection })
 	}
 	connection.requestCount--

@@ -19,10 +19,12 @@ import (
 )
 
 // protocolCase is one way in which a request reaches a TLS server.
-type protocolCase struct{ isHTTP2, isPooled bool }
+type protocolCase struct{ isHTTP2, isReadOnly bool }
 
 func forEachProtocol(t *testing.T, test func(t *testing.T, protocol protocolCase)) {
-	for name, protocol := range map[string]protocolCase{"HTTP1": {}, "HTTP2": {isHTTP2: true}, "pooled": {isPooled: true}} {
+	for name, protocol := range map[string]protocolCase{
+		"HTTP1": {}, "HTTP2": {isHTTP2: true}, "pooled": {isReadOnly: true}, "multiplexed": {isHTTP2: true, isReadOnly: true},
+	} {
 		t.Run(name, func(t *testing.T) { test(t, protocol) })
 	}
 }
@@ -38,7 +40,7 @@ func (p protocolCase) startServerWith(t *testing.T, server *httptest.Server, set
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	settings.URL, settings.CAFile = server.URL+settings.URL, writeSecretFile(t, encodeCertificate(server))
-	settings.PublicKeys, settings.ReadOnly = publicKeys, &p.isPooled
+	settings.PublicKeys, settings.ReadOnly, settings.HTTP2 = publicKeys, &p.isReadOnly, p.isReadOnly && p.isHTTP2
 	return newClient(t, Config{}, settings)
 }
 

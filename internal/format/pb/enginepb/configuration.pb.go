@@ -182,6 +182,7 @@ type EndpointDeclaration struct {
 	// The values of topology.Fingerprint with which a node may send. Sorted.
 	SecretFingerprints   []uint32 `protobuf:"fixed32,12,rep,packed,name=secret_fingerprints,json=secretFingerprints,proto3" json:"secret_fingerprints,omitempty"`
 	MaxRequestsPerSecond float64  `protobuf:"fixed64,13,opt,name=max_requests_per_second,json=maxRequestsPerSecond,proto3" json:"max_requests_per_second,omitempty"`
+	Http2                bool     `protobuf:"varint,14,opt,name=http2,proto3" json:"http2,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -300,6 +301,13 @@ func (x *EndpointDeclaration) GetMaxRequestsPerSecond() float64 {
 	return 0
 }
 
+func (x *EndpointDeclaration) GetHttp2() bool {
+	if x != nil {
+		return x.Http2
+	}
+	return false
+}
+
 var File_reprise_engine_v1_configuration_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
@@ -316,7 +324,7 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId\"\xb9\x03\n" +
+	" \x01(\tR\tclusterId\"\xcf\x03\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +
@@ -333,7 +341,8 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	" \x01(\bR\breadOnly\x12%\n" +
 	"\x0epublic_headers\x18\v \x03(\tR\rpublicHeaders\x12/\n" +
 	"\x13secret_fingerprints\x18\f \x03(\aR\x12secretFingerprints\x125\n" +
-	"\x17max_requests_per_second\x18\r \x01(\x01R\x14maxRequestsPerSecondJ\x04\b\x06\x10\aB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x17max_requests_per_second\x18\r \x01(\x01R\x14maxRequestsPerSecond\x12\x14\n" +
+	"\x05http2\x18\x0e \x01(\bR\x05http2J\x04\b\x06\x10\aB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_configuration_proto_rawDescOnce sync.Once

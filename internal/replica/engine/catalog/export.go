@@ -72,7 +72,8 @@ func exportConfiguration(configuration *enginepb.Configuration) *exportpb.Config
 			Name: endpoint.Name, Url: endpoint.Url, Idempotent: endpoint.Idempotent, ReadOnly: endpoint.ReadOnly,
 			PublicKeys: endpoint.PublicKeys, MaxConcurrency: endpoint.MaxConcurrency, Timeout: endpoint.Timeout,
 			KeyRetention: endpoint.KeyRetention, SecretNames: endpoint.SecretNames,
-			PublicHeaders: endpoint.PublicHeaders, SecretFingerprints: endpoint.SecretFingerprints, MaxRequestsPerSecond: endpoint.MaxRequestsPerSecond,
+			PublicHeaders: endpoint.PublicHeaders, SecretFingerprints: endpoint.SecretFingerprints,
+			MaxRequestsPerSecond: endpoint.MaxRequestsPerSecond, Http2: endpoint.Http2,
 		})
 	}
 	return row
@@ -88,7 +89,8 @@ func importConfiguration(row *exportpb.Configuration) *enginepb.Configuration {
 			Name: endpoint.Name, Url: endpoint.Url, Idempotent: endpoint.Idempotent, ReadOnly: endpoint.ReadOnly,
 			PublicKeys: endpoint.PublicKeys, MaxConcurrency: endpoint.MaxConcurrency, Timeout: endpoint.Timeout,
 			KeyRetention: endpoint.KeyRetention, SecretNames: endpoint.SecretNames,
-			PublicHeaders: endpoint.PublicHeaders, SecretFingerprints: endpoint.SecretFingerprints, MaxRequestsPerSecond: endpoint.MaxRequestsPerSecond,
+			PublicHeaders: endpoint.PublicHeaders, SecretFingerprints: endpoint.SecretFingerprints,
+			MaxRequestsPerSecond: endpoint.MaxRequestsPerSecond, Http2: endpoint.Http2,
 		})
 	}
 	return configuration

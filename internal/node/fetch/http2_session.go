@@ -1,0 +1,182 @@
+package fetch
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/http2frames"
+)
+
+const (
+	// maxStreamCount applies if the server's limit is higher.
+	maxStreamCount = 1024
+
+	errNoHTTP2       publicError = "the service does not speak HTTP/2, or permits no stream"
+	errHTTP2Protocol publicError = "HTTP/2 protocol error"
+)
+
+// sessionEvents is what an http2Session reports to its transport.
+type sessionEvents struct {
+	// finishedCalls have their results. The server has not processed unprocessedCalls, and asks for another connection.
+	finishedCalls, unprocessedCalls []*inFlightRequest
+	maxStreamCount                  int
+	needsReplacement                bool
+}
+
+// http2Session is the client's state of one HTTP/2 connection (RFC 9113). It does no I/O.
+type http2Session struct {
+	endpoint     *endpoint
+	writer       *http2frames.Writer
+	streams      map[uint32]*http2Stream
+	nextStreamID uint32
+	// isGoingAway is set once the server takes no further streams. failure is nil until the connection is unusable.
+	isGoingAway bool
+	failure     error
+	events      sessionEvents
+}
+
+func newHTTP2Session(e *endpoint) *http2Session {
+	return &http2Session{
+		endpoint: e, streams: map[uint32]*http2Stream{}, nextStreamID: 1, events: sessionEvents{maxStreamCount: maxStreamCount},
+		writer: http2frames.NewWriter(http2.ClientPreface, http2.Setting{ID: http2.SettingEnablePush}),
+	}
+}
+
+func (s *http2Session) takeEvents() sessionEvents {
+	events := s.events
+	s.events.finishedCalls, s.events.unprocessedCalls = nil, nil
+	return events
+}
+
+func (s *http2Session) openStreams(calls []*inFlightRequest, now time.Time) {
+	for _, call := range calls {
+		switch {
+		case !now.Before(call.deadline):
+			s.finishCall(call, platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: timeout"})
+		case s.isGoingAway:
+			s.events.unprocessedCalls = append(s.events.unprocessedCalls, call)
+		case s.failure != nil:
+			s.finishCall(call, platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(s.failure)})
+		case !call.maySend():
+			s.finishCall(call, platform.FetchResult{Status: platform.FetchRevoked})
+		default:
+			s.streams[s.nextStreamID] = &http2Stream{call: call}
+			s.endpoint.target.addHTTP2Fields(s.writer, call)
+			s.writer.WriteMessage(s.nextStreamID, call.chosen.Body)
+			s.nextStreamID += 2 // maxConnectionAge precedes an overflow.
+		}
+	}
+}
+
+func (s *http2Session) finishCall(call *inFlightRequest, result platform.FetchResult) {
+	call.result = result
+	s.events.finishedCalls = append(s.events.finishedCalls, call)
+	s.events.needsReplacement = s.events.needsReplacement || !keepsHTTP2Connection(&result)
+}
+
+// endStream takes the error of the exchange, or nil if the reply has ended or is too large.
+func (s *http2Session) endStream(id uint32, err error, needsReset bool) {
+	stream := s.streams[id]
+	if stream == nil {
+		return
+	}
+	delete(s.streams, id)
+	s.writer.CloseStream(id, needsReset)
+	if err != nil {
+		s.finishCall(stream.call, s.endpoint.classifyExchangeError(err))
+	} else {
+		s.finishCall(stream.call, stream.classifyReply(s.endpoint))
+	}
+}
+
+func (s *http2Session) expireStreams(now time.Time) {
+	for id, stream := range s.streams {
+		if !now.Before(stream.call.deadline) {
+			s.endStream(id, os.ErrDeadlineExceeded, true)
+		}
+	}
+}
+
+func (s *http2Session) failSession(err error) {
+	s.failure, s.events.needsReplacement = err, true
+	for id := range s.streams {
+		s.endStream(id, err, false)
+	}
+}
+
+// handlePreface takes the result of the first read.
+func (s *http2Session) handlePreface(frame http2.Frame, err error) error {
+	_, isSettings := frame.(*http2.SettingsFrame)
+	if err != nil && !errors.Is(err, http2.ErrFrameTooLarge) { // The text of HTTP/1.1 looks like a large frame.
+		return err
+	}
+	s.handleFrame(frame, err)
+	if !isSettings || s.events.maxStreamCount == 0 {
+		return errNoHTTP2
+	}
+	return s.failure
+}
+
+// handleFrame takes the result of a read.
+func (s *http2Session) handleFrame(frame http2.Frame, err error) {
+	if invalid, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
+		s.endStream(invalid.StreamID, errHTTP2Protocol, true)
+		return
+	}
+	if err == nil {
+		err = s.writer.HandleFrame(frame)
+	}
+	if err != nil {
+		s.failSession(err)
+		return
+	}
+	switch frame := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		if stream := s.streams[frame.StreamID]; stream != nil {
+			s.continueStream(frame.StreamID, stream.addHeaders(frame), frame.StreamEnded())
+		}
+	case *http2.DataFrame:
+		if stream := s.streams[frame.StreamID]; stream != nil {
+			s.continueStream(frame.StreamID, stream.addData(frame.Data()), frame.StreamEnded())
+		}
+	case *http2.RSTStreamFrame:
+		s.endStream(frame.StreamID, streamError{Code: uint32(frame.ErrCode)}, false)
+	case *http2.SettingsFrame:
+		if limit, hasLimit := frame.Value(http2.SettingMaxConcurrentStreams); hasLimit {
+			s.events.maxStreamCount = int(min(limit, maxStreamCount))
+		}
+	case *http2.GoAwayFrame:
+		s.handleGoAway(frame.LastStreamID)
+	}
+}
+
+func (s *http2Session) continueStream(id uint32, err error, hasEnded bool) {
+	switch {
+	case err == errBodyTooLarge:
+		s.endStream(id, nil, !hasEnded)
+	case err != nil || hasEnded:
+		s.endStream(id, err, !hasEnded)
+	}
+}
+
+// handleGoAway moves the unprocessed streams to another connection, unless the server has accepted none at all.
+func (s *http2Session) handleGoAway(lastStreamID uint32) {
+	if lastStreamID == 0 {
+		s.failSession(streamError{Code: uint32(http2.ErrCodeRefusedStream)})
+		return
+	}
+	s.isGoingAway, s.events.needsReplacement = true, true
+	for _, id := range slices.Sorted(maps.Keys(s.streams)) {
+		if id > lastStreamID {
+			s.events.unprocessedCalls = append(s.events.unprocessedCalls, s.streams[id].call)
+			s.writer.CloseStream(id, false)
+			delete(s.streams, id)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package fetch
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// startMultiplexedServer returns a client of an unencrypted net/http server with small windows and few streams.
+func startMultiplexedServer(t *testing.T, timeout time.Duration, handler http.HandlerFunc) *Client {
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols, server.Config.ErrorLog = new(http.Protocols), log.New(io.Discard, "", 0)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Config.HTTP2 = &http.HTTP2Config{
+		MaxConcurrentStreams: 20, MaxReceiveBufferPerStream: 10_000, MaxReceiveBufferPerConnection: 70_000, MaxDecoderHeaderTableSize: 100,
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	return newClient(t, Config{}, topology.Endpoint{URL: server.URL, ReadOnly: new(true), HTTP2: true, Timeout: topology.Duration(timeout)})
+}
+
+func TestEachStreamGetsItsOwnReplyAcrossWindowsAndGoAways(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	client := startMultiplexedServer(t, time.Minute, func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		writer.WriteHeader(http.StatusEarlyHints)
+		if requestCount.Add(1)%50 == 0 {
+			writer.Header().Set("Connection", "close") // The server sends GOAWAY.
+		}
+		writer.Header().Set("Padding", request.Header.Get(signing.IdempotencyKeyHeader))
+		writer.Header().Set(http.TrailerPrefix+"Checksum", "none")
+		_, _ = writer.Write(body)
+	})
+	const workerCount, roundCount = 100, 10
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for round := range roundCount {
+				request := platform.FetchRequest{
+					IdempotencyKey: strings.Repeat("~", 1+worker%10*3000), Body: bytes.Repeat(fmt.Appendf(nil, "%3d%3d", worker, round), round*1200),
+				}
+				if result := <-startRequest(client, request); result.Status != platform.FetchReplied || !bytes.Equal(result.Body, request.Body) {
+					t.Errorf("worker %d, round %d: the status is %d (%s), and the body %.12q", worker, round, result.Status, result.Detail, result.Body)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	if count := requestCount.Load(); count != workerCount*roundCount {
+		t.Errorf("the server has processed %d requests, expected %d", count, workerCount*roundCount)
+	}
+}
+
+func TestOneConnectionReceivesMoreThanItsWindow(t *testing.T) {
+	t.Parallel()
+	client := startMultiplexedServer(t, time.Minute, func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = writer.Write(make([]byte, limits.MaxPayloadBytes))
+	})
+	for range 300 {
+		expectStatus(t, startFetch(client, "key"), platform.FetchReplied)
+	}
+}
+
+func TestFaultyStreamFailsAlone(t *testing.T) {
+	t.Parallel()
+	release := make(chan struct{})
+	client := startMultiplexedServer(t, time.Minute, func(writer http.ResponseWriter, request *http.Request) {
+		switch request.Header.Get(signing.IdempotencyKeyHeader) {
+		case "slow":
+			<-release
+		case "large":
+			_, _ = writer.Write(make([]byte, 1<<20))
+		case "short":
+			writer.Header().Set("Content-Length", "2")
+			fmt.Fprint(writer, 7)
+		case "reset":
+			panic(http.ErrAbortHandler)
+		}
+	})
+	slow := startFetch(client, "slow")
+	expectStatus(t, startFetch(client, "large"), platform.FetchReplyTooLarge)
+	expectStatus(t, startFetch(client, "short"), platform.FetchLost)
+	expectStatus(t, startFetch(client, "reset"), platform.FetchLost)
+	close(release)
+	expectStatus(t, slow, platform.FetchReplied)
+}
+
+func TestStreamEndsAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	client := startMultiplexedServer(t, 300*time.Millisecond, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+	if detail := testkit.Receive(t, startFetch(client, "key")).Detail; !strings.HasSuffix(detail, "timeout") {
+		t.Errorf("the detail is %q, expected a timeout", detail)
+	}
+}
+
+func TestServiceWithoutHTTP2GetsNoRequest(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	client := newClient(t, Config{}, topology.Endpoint{URL: server.URL, ReadOnly: new(true), HTTP2: true})
+	if detail := expectStatus(t, startFetch(client, "key"), platform.FetchNotSent).Detail; !strings.HasSuffix(detail, errNoHTTP2.Error()) {
+		t.Errorf("the detail is %q, expected %q", detail, errNoHTTP2)
+	}
+}
