@@ -760,6 +760,7 @@ type Endpoint struct {
 	PublicHeaders        []string `protobuf:"bytes,100,rep,name=public_headers,json=publicHeaders,proto3" json:"public_headers,omitempty"`
 	SecretFingerprints   []uint32 `protobuf:"fixed32,101,rep,packed,name=secret_fingerprints,json=secretFingerprints,proto3" json:"secret_fingerprints,omitempty"`
 	MaxRequestsPerSecond float64  `protobuf:"fixed64,102,opt,name=max_requests_per_second,json=maxRequestsPerSecond,proto3" json:"max_requests_per_second,omitempty"`
+	Http2                bool     `protobuf:"varint,103,opt,name=http2,proto3" json:"http2,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -876,6 +877,13 @@ func (x *Endpoint) GetMaxRequestsPerSecond() float64 {
 		return x.MaxRequestsPerSecond
 	}
 	return 0
+}
+
+func (x *Endpoint) GetHttp2() bool {
+	if x != nil {
+		return x.Http2
+	}
+	return false
 }
 
 type Restoration struct {
@@ -3223,7 +3231,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +
 	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18d \x01(\tR\tclusterId\"\xa8\x03\n" +
+	"cluster_id\x18d \x01(\tR\tclusterId\"\xbe\x03\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +
@@ -3239,7 +3247,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\tread_only\x18\t \x01(\bR\breadOnly\x12%\n" +
 	"\x0epublic_headers\x18d \x03(\tR\rpublicHeaders\x12/\n" +
 	"\x13secret_fingerprints\x18e \x03(\aR\x12secretFingerprints\x125\n" +
-	"\x17max_requests_per_second\x18f \x01(\x01R\x14maxRequestsPerSecond\"\xcb\x03\n" +
+	"\x17max_requests_per_second\x18f \x01(\x01R\x14maxRequestsPerSecond\x12\x14\n" +
+	"\x05http2\x18g \x01(\bR\x05http2\"\xcb\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
