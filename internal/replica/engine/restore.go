@@ -117,9 +117,12 @@ func (s *State) handleResume(message *exchange.Message) {
 func (s *State) setResumptionTime(resumptionTime int64) {
 	s.shared.Root.Restoration.ResumptionTime = resumptionTime
 	s.timers.ConvertCutoffs(func(timer timers.Timer) {
-		if timer.GetKind() == timers.Wait {
+		switch timer.GetKind() {
+		case timers.Wait:
 			s.holds.ConvertWaitCutoff(timer.Subject, timer.GetOperationID())
-		} else {
+		case timers.TopicTimeout:
+			s.channel.ConvertTopicCutoff(timer)
+		default:
 			s.home.ConvertSleepCutoff(timer.Subject, timer.GetOperationID())
 		}
 		s.releaseRecords()

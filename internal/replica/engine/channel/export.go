@@ -129,7 +129,8 @@ func (s *State) ImportGrant(p *holds.Participation, h *holds.Hold) {
 func (s *State) ImportWaiter(h *holds.Hold, row *exportpb.Hold) {
 	h.StartTime = cmp.Or(row.StartTime, s.GetTimerTime())
 	for _, w := range row.TopicWaits {
-		timeout := core.DueTime{Time: w.TimeoutTime, MonotonicTime: w.TimeoutMonotonicTime}
+		// The owner exports no timer for an unconverted cutoff, which therefore becomes like that of a backup.
+		timeout := core.DueTime{Time: core.RemoveCutoffMark(w.TimeoutTime), MonotonicTime: w.TimeoutMonotonicTime}
 		h.TopicWaits = append(h.TopicWaits, holds.TopicWait{Owner: int(w.Owner), StartTime: w.StartTime, Timeout: timeout})
 	}
 	for c := range h.VisitCases {

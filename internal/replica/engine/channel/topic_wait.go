@@ -1,9 +1,12 @@
 package channel
 
 import (
+	"cmp"
+
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 // addTopicWait reports whether the topic key at address is the first of h that belongs to its group, unless that is this one.
@@ -32,6 +35,15 @@ func (s *State) HandleStart(home int, start *exchange.Message) {
 	reply.OperationID, reply.Timeout, reply.StartTime = start.OperationID, start.Timeout, s.GetTimerTime()
 	reply.Timestamp, reply.MonotonicTime = timeout.Time, timeout.MonotonicTime
 	s.exchange.SendMessage(home, reply)
+	if timeout.Time >= core.UnconvertedCutoff {
+		s.timers.Insert(timers.New(timeout.Time, timers.TopicTimeout, start.OperationID, core.NewReference(home, start.Transaction)))
+	}
+}
+
+// ConvertTopicCutoff answers a START again at the resumption of a restore, before any publication can be too late for it.
+func (s *State) ConvertTopicCutoff(timer timers.Timer) {
+	home, number := core.SplitReference(timer.Subject)
+	s.HandleStart(home, &exchange.Message{Transaction: number, OperationID: timer.GetOperationID(), Timestamp: core.RemoveCutoffMark(timer.GetTime())})
 }
 
 func (s *State) HandleStarted(owner int, reply *exchange.Message) {
@@ -40,7 +52,7 @@ func (s *State) HandleStarted(owner int, reply *exchange.Message) {
 	if w == nil || reply.StartTime == 0 {
 		return
 	}
-	w.StartTime, w.Timeout = reply.StartTime, core.DueTime{Time: s.ConvertMarkedCutoff(reply.Timestamp), MonotonicTime: reply.MonotonicTime}
+	w.StartTime, w.Timeout = cmp.Or(w.StartTime, reply.StartTime), core.DueTime{Time: reply.Timestamp, MonotonicTime: reply.MonotonicTime}
 	if h.IsScanning() {
 		clear(h.ScanRanks)
 	} else if s.retryReceiver(p, h) == receiveGranted {
@@ -57,9 +69,9 @@ func (s *State) ExpireTopicWaits(p *holds.Participation, h *holds.Hold) {
 	}
 }
 
-// expireTopicWait has no effect until w has started and is due.
+// expireTopicWait has no effect until w has started, is due, and has a timeout on the clock of its owner.
 func (s *State) expireTopicWait(p *holds.Participation, h *holds.Hold, w *holds.TopicWait) {
-	if w.IsDue && w.StartTime != 0 {
+	if w.IsDue && w.StartTime != 0 && w.Timeout.Time < core.UnconvertedCutoff {
 		s.sendExpire(w.Owner, p.Number, h.ID, w.Timeout)
 	}
 }

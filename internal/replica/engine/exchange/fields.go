@@ -37,8 +37,8 @@ const PostponedReceiptTimestamp = 1
 
 // WriteTimeout gives a REQUEST or a START what remains of the timeout of pending.
 func (s *State) WriteTimeout(message *Message, pending *enginepb.PendingOperation) {
-	if pending.HasFixedTimeout {
-		message.Timestamp = pending.TimeoutTime
+	if pending.HasFixedTimeout || pending.TimeoutTime >= core.UnconvertedCutoff {
+		message.Timestamp = core.RemoveCutoffMark(pending.TimeoutTime)
 	} else if pending.TimeoutTime != 0 {
 		message.Timeout = cmp.Or(s.GetDelay(core.GetTimeout(pending)), 1)
 	}

@@ -138,9 +138,6 @@ func CountPrecedingWaiters(seekKey func(key, minPosition uint64) (Waiter, bool),
 func (s *State) ConvertWaitCutoff(transaction core.Reference, operationID uint32) {
 	h := s.ModifyParticipation(transaction).FindHold(operationID)
 	h.TimeoutTime = s.ConvertMarkedCutoff(h.TimeoutTime)
-	for i := range h.TopicWaits {
-		h.TopicWaits[i].Timeout.Time = s.ConvertMarkedCutoff(h.TopicWaits[i].Timeout.Time)
-	}
 }
 
 // AddTimeoutMargin turns the remaining timeout of waiter into a monotonic timer, and delays its ordinary timer by margin.

@@ -53,16 +53,16 @@ func (t *Transaction) searchStoppedTimers(operationID uint32) (index int, exists
 func (s *State) startTimeout(t *Transaction, pending *enginepb.PendingOperation, issued *progress.Operation) {
 	var timeout core.DueTime
 	if index, isStopped := t.searchStoppedTimers(issued.ContinuedOperation - 1); isStopped && issued.ContinuedOperation != 0 {
-		timeout = core.DueTime{Time: t.StoppedTimers[index].TimeoutTime, MonotonicTime: t.StoppedTimers[index].MonotonicTime}
+		timeout = core.DueTime{Time: s.ConvertMarkedCutoff(t.StoppedTimers[index].TimeoutTime), MonotonicTime: t.StoppedTimers[index].MonotonicTime}
 	} else if issued.Timeout > 0 {
 		timeout = s.NewDueTime(issued.Timeout)
 	}
 	isSleep, cutoff := pending.Kind == progress.OperationSelect && len(issued.Cases) == 0, s.ConvertCutoff(issued.TimeoutTime)
-	latestCutoff := cutoff
-	if cutoff >= core.UnconvertedCutoff {
-		latestCutoff = s.GetDueTime(issued.TimeoutTime - s.Root.Time) // That of an immediate resumption.
+	if cutoff >= core.UnconvertedCutoff && timeout.Time != 0 && timeout.Time < core.UnconvertedCutoff {
+		// Before the resumption, only a log time can be compared with the cutoff.
+		timeout = core.DueTime{Time: s.ConvertCutoff(s.Root.Time + max(1, s.GetDelay(timeout)))}
 	}
-	pending.HasFixedTimeout = cutoff > 0 && (timeout.Time == 0 || latestCutoff <= timeout.Time)
+	pending.HasFixedTimeout = cutoff > 0 && (timeout.Time == 0 || cutoff <= timeout.Time)
 	if pending.HasFixedTimeout && isSleep {
 		timeout = core.DueTime{Time: cutoff}
 	} else if pending.HasFixedTimeout {
