@@ -50,8 +50,8 @@ func TestCutoffBeforeTheResumptionSeparatesMessages(t *testing.T) {
 		{"alone", 0, time.Minute, 0, cutoffDelay},
 		{"passed at the resumption", 0, time.Hour, 0, time.Hour},
 		{"group 1 resumes late", 0, time.Minute, 5 * time.Minute, cutoffDelay},
-		{"After stays earlier", 5 * time.Minute, time.Minute, 0, 6 * time.Minute},
-		{"After becomes later", 9 * time.Minute, 5 * time.Minute, 0, cutoffDelay},
+		{"later After", 11 * time.Minute, time.Minute, 0, cutoffDelay},
+		{"earlier After", 9 * time.Minute, 5 * time.Minute, 0, 9 * time.Minute},
 	} {
 		for index := range 2 * groupCount * groupCount {
 			isTopic, home, owner := index%2 == 1, index/2%groupCount, index/2/groupCount
