@@ -134,7 +134,7 @@ func (n *Node) applyEntry(committed *raftpb.Entry) {
 	if committed.GetIndex() != n.applied.index+1 {
 		panic(fmt.Sprintf("consensus: entry %d follows applied index %d", committed.GetIndex(), n.applied.index))
 	}
-	data, err := decompressEntry(committed)
+	data, err := n.getEntryData(committed)
 	if err != nil {
 		n.handleStorageError(err)
 		return

@@ -25,6 +25,7 @@ type Client struct {
 	reads  clientReads
 
 	applied logPosition
+	early   earlyEntries
 	// membership is the configuration as of applied.
 	membership *consensuspb.Membership
 	// preloadedIndex is the last index that was passed to Config.Preload.
@@ -80,6 +81,7 @@ func (c *Client) Receive(from platform.NodeID, channel platform.Channel, payload
 // events. If more entries are committed than one call applies, it schedules an event that causes another call.
 func (c *Client) Flush() {
 	c.handleEvents()
+	c.applyEarlyEntry()
 	c.sendReads()
 	c.notifyRoleChange()
 }
@@ -151,7 +153,12 @@ func (c *Client) receiveDelivery(received delivery) {
 	c.view, c.events = received.view, append(c.events, received.events...)
 	c.notifyRoleChange()
 	for _, appended := range received.appendedEntries {
-		c.preloadEntry(appended)
+		if c.config.NeedsPreload != nil && c.config.NeedsPreload() {
+			c.preloadEntry(appended)
+		}
+		if c.config.ApplyEarly != nil {
+			c.early.addEntry(appended)
+		}
 	}
 }
 

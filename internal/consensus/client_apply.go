@@ -28,10 +28,12 @@ func (c *Client) handleEvents() {
 			next.run(c)
 			continue
 		}
-		if !c.prepareEntry(next.entry, c.events[handledCount+1:]) {
-			break
+		if next.index > c.early.last.index {
+			if !c.prepareEntry(next.entry, c.events[handledCount+1:]) {
+				break
+			}
+			budget.chargeEntry(next.data)
 		}
-		budget.chargeEntry(next.data)
 		c.applyEntry(next.entry)
 	}
 	c.events = slices.Delete(c.events, 0, handledCount)
@@ -65,6 +67,10 @@ func (c *Client) preloadEntry(later entry) {
 }
 
 func (c *Client) applyEntry(next entry) {
+	if c.early.isContradictedBy(next.logPosition) {
+		c.restartAfterContradiction(next.logPosition)
+		return
+	}
 	isFirstOfTerm := next.term != c.applied.term
 	c.applied = next.logPosition
 	if gate := c.view.proposalGate; gate != nil && gate.term == next.term {
@@ -110,7 +116,7 @@ func (c *Client) loadSnapshot(directory string, done func(loadedSnapshot, error)
 }
 
 func (c *Client) installSnapshot(loaded loadedSnapshot, position logPosition, membership *consensuspb.Membership) {
-	c.applied, c.membership = position, membership
+	c.applied, c.membership, c.early = position, membership, earlyEntries{}
 	loaded.install()
 	c.reportReadiness()
 }

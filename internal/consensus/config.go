@@ -101,6 +101,11 @@ type Config struct {
 	// repeat entries. Both are called on the state stage.
 	Preload      func(index uint64, data []byte)
 	NeedsPreload func() bool
+	// ApplyEarly gets an entry of a follower before its commit, once all earlier entries have been passed to it or to
+	// Apply, and if MayApplyEarly and PrepareEntry allow it. Apply gets the entry again at its commit, unless a snapshot is
+	// installed first. If another entry commits instead, the replica restarts with ErrAppliedEntryReplaced.
+	ApplyEarly    func(index, term uint64, data []byte)
+	MayApplyEarly func(data []byte) bool
 	// VerifySnapshot loads what WriteSnapshot has written into directory, and frees it again. It is called in a job on
 	// platform.QueueSnapshot. An error keeps the snapshot from replacing the previous one and the log, and matches
 	// platform.ErrCorrupt if the files were read.

@@ -44,7 +44,7 @@ type tickSample struct {
 type delivery struct {
 	view   nodeView
 	events []event
-	// appendedEntries are for Config.Preload.
+	// appendedEntries are for Config.Preload and Config.ApplyEarly.
 	appendedEntries []entry
 }
 
@@ -55,6 +55,8 @@ type deliveryQueue struct {
 	// next has the view of the last delivery.
 	next   delivery
 	sample tickSample
+	// announced holds the entries of announceEntries until their commit, which then need not decompress them again.
+	announced earlyEntries
 	// budget is charged for each entry. The Client acknowledges each exhausted one.
 	budget               applyBudget
 	unappliedBudgetCount int
@@ -90,18 +92,29 @@ func (n *Node) deliverEntry(committed entry) {
 	}
 }
 
-// announceEntries passes entries that may never commit to Config.Preload. It leaves errors to applyEntry.
+// announceEntries passes entries that may never commit to the Client. It leaves errors to applyEntry.
 func (n *Node) announceEntries(entries []*raftpb.Entry) {
 	next, budget := &n.deliveries.next, newApplyBudget()
+	isNeeded := n.readiness.needsPreload || n.config.ApplyEarly != nil && !n.isLeader()
 	for _, appended := range entries {
-		if !n.readiness.needsPreload || n.deliveries.isFull() || budget.isExhausted() {
+		if !isNeeded || n.deliveries.isFull() || budget.isExhausted() {
 			return
 		}
 		if data, _ := decompressEntry(appended); data != nil {
 			budget.chargeEntry(data)
-			next.appendedEntries = append(next.appendedEntries, entry{logPosition{index: appended.GetIndex()}, data})
+			announced := entry{logPosition{term: appended.GetTerm(), index: appended.GetIndex()}, data}
+			next.appendedEntries = append(next.appendedEntries, announced)
+			n.deliveries.announced.addEntry(announced)
 		}
 	}
+}
+
+// getEntryData returns the proposed data of committed, which follows n.applied.
+func (n *Node) getEntryData(committed *raftpb.Entry) ([]byte, error) {
+	if announced, exists := n.deliveries.announced.findNext(n.applied); exists && announced.term == committed.GetTerm() {
+		return announced.data, nil
+	}
+	return decompressEntry(committed)
 }
 
 // sendDelivery does not wake the state stage for a new commit index alone.

@@ -16,8 +16,22 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// Apply implements consensus.Application. It has three phases: decodeEntry, applyToState and distributeResult.
-func (r *Replica) Apply(index, _ uint64, data []byte) {
+type logPosition struct{ index, term uint64 }
+
+// appliedEntry is the part of an entry's result that may take effect only after its commit.
+type appliedEntry struct {
+	index uint64
+	// auditHash is zero unless the entry is an audit of verified state.
+	auditHash            uint64
+	blockSequence        uint64
+	encodedBlock         []byte
+	entryTime, stateTime int64
+	// notifyObserver may be nil.
+	notifyObserver func()
+}
+
+// Apply implements consensus.Application.
+func (r *Replica) Apply(index, term uint64, data []byte) {
 	if r.isStopped || r.divergence.hasApplyFailed() {
 		return
 	}
@@ -32,10 +46,20 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 	if r.config.Observer != nil {
 		r.config.Observer.ObserveEntry(index, data)
 	}
-	if len(data) == 0 {
-		return
+	switch {
+	case len(data) == 0:
+	case r.machine.uncommitted.Len() > 0:
+		r.commitEarlyEntry()
+	default:
+		r.applyCommands(logPosition{index, term}, data)
 	}
-	// Applying takes milliseconds under load. The messages with the new commit index must not wait for it.
+}
+
+// applyCommands has three phases: decodeEntry, applyToState and distributeResult.
+func (r *Replica) applyCommands(position logPosition, data []byte) {
+	index := position.index
+	// Applying takes milliseconds under load. The replays and messages of earlier entries must not wait for it.
+	r.replayTasks.Flush()
 	r.flushFrames()
 	entry := &r.entry
 	if err := decodeEntry(entry, index, data); err != nil {
@@ -62,7 +86,7 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 	}
 	r.handleOwnershipError(index, result.OwnershipError)
 	if !r.isStopped {
-		r.distributeResult(index, entry, result)
+		r.distributeResult(position, entry, result)
 		r.followSeal(entry)
 	}
 }
@@ -73,7 +97,8 @@ func (r *Replica) checkConfirmation(index uint64, confirmation attestation.Confi
 	if confirmation.Index == 0 || r.divergence.isDiverged {
 		return true
 	}
-	err := r.replayCheck.checkLoggedHash(indexedHash(confirmation))
+	r.revocations.HandleConfirmation(confirmation.LeaderIndex)
+	err := r.replayCheck.checkLoggedHash(indexedHash{confirmation.Index, confirmation.Hash})
 	if errors.Is(err, platform.ErrIrreproducibleState) {
 		r.stopForReplacement(err)
 	} else if err != nil {
@@ -133,25 +158,26 @@ func (r *Replica) handleOwnershipError(index uint64, err error) {
 	}
 }
 
-// distributeResult passes the result of the entry at index to the components.
-func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *engine.Result) {
-	state := r.machine.state
+// distributeResult passes the result of the entry at position to the components.
+func (r *Replica) distributeResult(position logPosition, entry *enginepb.Entry, result *engine.Result) {
+	state, index := r.machine.state, position.index
 	stateHash := state.GetAttestedHash()
 	if err := r.replayCheck.checkEntry(index, stateHash); err != nil {
 		r.stopForReplacement(err)
 		return
 	}
-	// The configuration precedes the history, which would otherwise expire results by an outdated retention.
-	r.configuration.propagateSettings()
-	if r.config.Observer != nil {
-		r.config.Observer.ObserveApplied(index)
+	applied := appliedEntry{
+		index: index, blockSequence: result.Block.Sequence, encodedBlock: result.EncodedBlock,
+		entryTime: entry.Time, stateTime: state.GetTime(),
 	}
-	r.clock.ObserveEntry(entry.Time)
+	if r.config.Observer != nil {
+		applied.notifyObserver = r.config.Observer.ObserveApplied(index)
+	}
 	r.revocations.HandleApplied(index, entry, result)
 	r.config.Statistics.recordTerm(r.consensus.GetStatus().Term)
 	if !r.IsLeading() {
 		// The leader's outputs wait for the confirmation, so it leaves before the audit and the replays.
-		r.appliedHash.Index, r.appliedHash.Hash = index, stateHash
+		r.appliedHash.Index, r.appliedHash.Term, r.appliedHash.Hash = index, position.term, stateHash
 		r.sendConfirmation()
 		r.flushFrames()
 	}
@@ -162,14 +188,15 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	// Replicas that replay alike and wrongly must not outvote those that have kept running, or confirm a snapshot.
 	isVerified := !r.replayCheck.isPending()
 	if (entry.FullAudit || entry.Audit) && isVerified {
-		r.divergence.recordOwnHash(index, auditHash)
+		applied.auditHash = auditHash
 	}
-	// The history precedes the Leader. An ID that has just left the state would otherwise be in neither, and could
-	// be admitted again.
-	if result.EncodedBlock != nil {
-		r.history.Append(result.Block.Sequence, result.EncodedBlock)
+	if index > r.appliedIndex {
+		r.machine.uncommitted.Push(applied)
+	} else {
+		// The history precedes the Leader. An ID that has just left the state would otherwise be in neither, and could
+		// be admitted again.
+		r.recordCommit(applied)
 	}
-	r.history.VerifyNotAhead(state.GetTime())
 	if r.isStopped {
 		return
 	}
@@ -200,6 +227,23 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	if entry.FullAudit && isVerified && !r.isStopped {
 		r.confirmation.recordFullAudit(index, auditHash)
 	}
+}
+
+// recordCommit passes on what a restart could not undo.
+func (r *Replica) recordCommit(committed appliedEntry) {
+	// The configuration precedes the history, which would otherwise expire results by an outdated retention.
+	r.configuration.propagateSettings()
+	if committed.notifyObserver != nil {
+		committed.notifyObserver()
+	}
+	r.clock.ObserveEntry(committed.entryTime)
+	if committed.auditHash != 0 {
+		r.divergence.recordOwnHash(committed.index, committed.auditHash)
+	}
+	if committed.encodedBlock != nil {
+		r.history.Append(committed.blockSequence, committed.encodedBlock)
+	}
+	r.history.VerifyNotAhead(committed.stateTime)
 }
 
 // sendConfirmation tells the leader the state hash after the last applied entry. A replica that is far behind

@@ -119,7 +119,7 @@ func (c *configurationManager) checkEligibility() error {
 // learns of that change.
 func (c *configurationManager) propagateSettings() {
 	state := c.machine.state
-	if state == nil {
+	if state == nil || c.machine.uncommitted.Len() > 0 {
 		return
 	}
 	c.votes.setReplicated(state.GetConfiguration())

@@ -14,11 +14,12 @@ type Observer interface {
 	ObserveState(state *engine.State, data engine.Data, history *history.Store)
 	// ObserveProposal is called on the scheduling stage when consensus has accepted an entry of this leader.
 	ObserveProposal(data []byte)
-	// ObserveEntry is called before a committed entry is applied. data is empty for Raft's own entries and for
+	// ObserveEntry is called when an entry has committed. data is empty for Raft's own entries and for
 	// those with only a confirmation, which ObserveProposal omits. Neither method gets an entry's confirmation.
 	ObserveEntry(index uint64, data []byte)
-	// ObserveApplied is called when the state includes the entry at index, before anything acts on it.
-	ObserveApplied(index uint64)
+	// ObserveApplied is called when the state includes the entry at index, before anything acts on it. On a follower, that
+	// may precede ObserveEntry. onCommit follows both.
+	ObserveApplied(index uint64) (onCommit func())
 }
 
 // newObservedLog returns log itself if observer is nil.

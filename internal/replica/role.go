@@ -65,11 +65,11 @@ func (r *Replica) startLeading(term uint64) {
 	proposer := r.consensus.NewProposer(config.Stages[platform.StageScheduling])
 	l.leader = leader.New(leader.Config{
 		DispatcherConfig: leader.DispatcherConfig{
-			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount,
+			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount, Term: term,
 			Settings: config.Settings,
 			Logger:   config.Logger, Log: newObservedLog(proposer, config.Observer),
 			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryBytes: config.MemoryBytes,
-			InheritsRevocation: r.revocations.HasRevocationAfter(r.replayCheck.confirmed.Index),
+			InheritsRevocation: r.revocations.HasUncoveredRevocation(),
 		},
 		Stage: config.Stages[platform.StageState], Scheduling: r.scheduling,
 		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock, Peers: r.peers,

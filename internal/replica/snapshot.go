@@ -72,6 +72,7 @@ func (r *Replica) installState(loaded stateMachine) {
 	if r.machine.data != nil {
 		// The queued replays hold copies of the previous state, and would prolong any damage in it.
 		r.replayTasks.DropTasks()
+		r.replayTasks.HoldUntilCommit(0)
 		r.loader.closeStore(r.machine.data)
 	}
 	*r.machine = loaded

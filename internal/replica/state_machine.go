@@ -5,11 +5,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
 )
 
 // stateMachine is the replicated state. The components share a pointer to it, because a snapshot replaces its fields.
 // Only Replica writes to it.
 type stateMachine struct {
+	// uncommitted holds the entries that the state includes before their commit; see apply_early.go.
+	uncommitted fifo.Queue[appliedEntry]
 	// state and data are nil until the first snapshot is loaded.
 	state *engine.State
 	data  *datastore.Store

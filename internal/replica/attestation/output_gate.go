@@ -14,6 +14,8 @@ import (
 //
 // After RequireLoggedConfirmations, the log must also have that hash, so that every later replay is compared with it.
 // Only a read-only request leaves without that, because nothing depends on it until its reply is logged.
+// Followers apply entries before the leader does, so a hash on which a majority agrees is logged without waiting for the
+// leader's. It releases the outputs once the leader has had it too.
 type OutputGate struct {
 	getDataHash func() uint64
 	// maxBufferedCount covers every follower at every unapplied entry.
@@ -33,6 +35,12 @@ type OutputGate struct {
 	// unlogged is the latest confirmation that has not been proposed, or zero.
 	unlogged    Confirmation
 	requiresLog bool
+	// lastChosenIndex is the Index of the latest confirmation that has been in unlogged.
+	lastChosenIndex uint64
+	// votes holds the followers' hashes of entries after appliedIndex and lastChosenIndex.
+	votes []hashVote
+	// logged holds the committed confirmations that have not yet released their outputs.
+	logged fifo.Queue[Confirmation]
 	// deferred is the latest confirmation that has matched while isPaused was set.
 	isPaused bool
 	deferred indexedHash
@@ -40,6 +48,11 @@ type OutputGate struct {
 
 type indexedHash struct {
 	index, hash uint64
+}
+
+type hashVote struct {
+	indexedHash
+	slots slotSet
 }
 
 type outputWaiter struct {
@@ -112,6 +125,7 @@ func (g *OutputGate) HandleApplied(index, stateHash uint64) {
 	for _, confirmation := range buffered {
 		g.addConfirmation(confirmation)
 	}
+	g.releaseLoggedOutputs()
 }
 
 // ReceiveConfirmation handles the state hash that another replica of the group had after the entry at index.
@@ -123,10 +137,7 @@ func (g *OutputGate) addConfirmation(confirmation indexedHash) {
 	if confirmation.index > g.appliedIndex && len(g.buffered) < g.maxBufferedCount {
 		g.buffered = append(g.buffered, confirmation)
 	}
-	position, exists := slices.BinarySearchFunc(g.unconfirmed, confirmation, func(a, b indexedHash) int {
-		return cmp.Compare(a.index, b.index)
-	})
-	if !exists || g.unconfirmed[position].hash != confirmation.hash {
+	if confirmation.index <= g.matchedIndex || !g.hasOwnHash(confirmation) {
 		return
 	}
 	if g.isPaused {
@@ -135,12 +146,44 @@ func (g *OutputGate) addConfirmation(confirmation indexedHash) {
 		}
 		return
 	}
-	g.unconfirmed = slices.Delete(g.unconfirmed, 0, position+1)
+	g.matchedIndex = confirmation.index
 	if g.requiresLog {
-		g.unlogged, g.matchedIndex = Confirmation{confirmation.index, confirmation.hash}, confirmation.index
+		g.chooseConfirmation(confirmation)
 		g.requests = slices.DeleteFunc(g.requests, g.trySendRequest)
 	} else {
 		g.releaseOutputs(confirmation.index)
+	}
+}
+
+func (g *OutputGate) hasOwnHash(other indexedHash) bool {
+	position, exists := slices.BinarySearchFunc(g.unconfirmed, other, func(a, b indexedHash) int {
+		return cmp.Compare(a.index, b.index)
+	})
+	return exists && g.unconfirmed[position].hash == other.hash
+}
+
+// CountFollowerHash follows ReceiveConfirmation if the follower's entry at index is certainly the leader's.
+func (g *OutputGate) CountFollowerHash(slot int, index, stateHash uint64) {
+	obsoleteIndex, reported := max(g.appliedIndex, g.lastChosenIndex), indexedHash{index, stateHash}
+	g.votes = slices.DeleteFunc(g.votes, func(vote hashVote) bool { return vote.index <= obsoleteIndex })
+	if index <= obsoleteIndex || g.isPaused {
+		return
+	}
+	position := slices.IndexFunc(g.votes, func(vote hashVote) bool { return vote.indexedHash == reported })
+	if position < 0 {
+		position, g.votes = len(g.votes), append(g.votes, hashVote{indexedHash: reported})
+	}
+	g.votes[position].slots |= 1 << slot
+	// Two followers with the same defect must not stop the other three replicas.
+	if g.votes[position].slots.getCount() >= platform.Majority {
+		g.chooseConfirmation(reported)
+	}
+}
+
+func (g *OutputGate) chooseConfirmation(chosen indexedHash) {
+	if chosen.index > g.lastChosenIndex {
+		g.lastChosenIndex = chosen.index
+		g.unlogged = Confirmation{Index: chosen.index, Hash: chosen.hash, LeaderIndex: g.appliedIndex}
 	}
 }
 
@@ -152,6 +195,7 @@ func (g *OutputGate) ResumeConfirmations() {
 	if g.isPaused {
 		g.isPaused = false
 		g.addConfirmation(g.deferred)
+		g.releaseLoggedOutputs()
 	}
 }
 
@@ -167,13 +211,27 @@ func (g *OutputGate) HandleProposed() { g.unlogged = Confirmation{} }
 // HandleCommitted is called when the entry at index has committed. It carries confirmation, which may be zero.
 func (g *OutputGate) HandleCommitted(confirmation Confirmation, index uint64) {
 	if confirmation.Index != 0 && index-confirmation.Index < MaxConfirmationAge && !g.isClosed {
-		g.releaseOutputs(confirmation.Index)
+		g.logged.Push(confirmation)
+		g.releaseLoggedOutputs()
+	}
+}
+
+func (g *OutputGate) releaseLoggedOutputs() {
+	for ; g.logged.Len() > 0; g.logged.Pop() {
+		next := g.logged.Peek()
+		if next.Index > g.appliedIndex || g.isPaused && next.Index > next.LeaderIndex {
+			return
+		}
+		if g.hasOwnHash(indexedHash{next.Index, next.Hash}) {
+			g.releaseOutputs(next.Index)
+		}
 	}
 }
 
 // releaseOutputs marks the state after the entry at index as confirmed.
 func (g *OutputGate) releaseOutputs(index uint64) {
 	g.confirmedIndex = index
+	g.unconfirmed = slices.DeleteFunc(g.unconfirmed, func(own indexedHash) bool { return own.index <= index })
 	g.requests = slices.DeleteFunc(g.requests, g.trySendRequest)
 	for g.waiters.Len() > 0 && g.waiters.Peek().index <= index {
 		g.waiters.Pop().done(true)

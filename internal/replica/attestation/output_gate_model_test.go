@@ -6,17 +6,27 @@ import (
 	"testing"
 )
 
-const modelEntryCount = 4
+const modelEntryCount = 3
 
 // gateModel is what the log and the peers of a leader have done, and which outputs have left. Entry i has the hash i.
 type gateModel struct {
-	appliedIndex, loggedIndex uint64
+	appliedIndex uint64
 	// The arrays are indexed by entry.
-	isReported, isMisreported              [modelEntryCount + 1]bool
+	isReported [modelEntryCount + 1]bool
+	// votes is what followers have sent to CountFollowerHash, and loggedHashes what has committed.
+	votes                                  [modelEntryCount + 1]modelVote
+	loggedHashes                           [modelEntryCount + 1]uint64
 	isAnswered, isPaymentSent, isQuoteSent [modelEntryCount + 1]bool
 	uncommitted                            []Confirmation
 	isClosed                               bool
 }
+
+type modelVote struct {
+	followerCount int
+	hash          uint64
+}
+
+const wrongHash = 99
 
 type modelEvent struct {
 	name string
@@ -44,7 +54,7 @@ func listModelEvents() []modelEvent {
 		}},
 		{"commit", func(m *gateModel, gate *OutputGate) {
 			if len(m.uncommitted) > 0 {
-				m.loggedIndex = max(m.loggedIndex, m.uncommitted[0].Index)
+				m.loggedHashes[m.uncommitted[0].Index] = m.uncommitted[0].Hash
 				gate.HandleCommitted(m.uncommitted[0], modelEntryCount+1)
 				m.uncommitted = m.uncommitted[1:]
 			}
@@ -59,22 +69,37 @@ func listModelEvents() []modelEvent {
 			m.isReported[index] = true
 			gate.ReceiveConfirmation(index, index)
 		}}, modelEvent{fmt.Sprint("misreport ", index), func(m *gateModel, gate *OutputGate) {
-			m.isMisreported[index] = true
-			gate.ReceiveConfirmation(index, 0)
+			gate.ReceiveConfirmation(index, wrongHash)
 		}})
+		for _, vote := range []modelVote{{2, wrongHash}, {3, wrongHash}, {3, index}} {
+			events = append(events, modelEvent{fmt.Sprint("vote ", index, vote), func(m *gateModel, gate *OutputGate) {
+				if m.votes[index].followerCount == 0 && index > m.appliedIndex {
+					m.votes[index] = vote
+					for message := range 2 * vote.followerCount {
+						gate.CountFollowerHash(message/2, index, vote.hash)
+					}
+				}
+			}})
+		}
 	}
 	return events
 }
 
 // checkOutputs requires each output exactly when its rule allows it, so it also finds a needless wait.
 func (m *gateModel) checkOutputs() error {
-	matchedIndex := m.appliedIndex
+	matchedIndex, loggedIndex := m.appliedIndex, m.appliedIndex
+	for m.loggedHashes[loggedIndex] != loggedIndex {
+		loggedIndex--
+	}
 	for matchedIndex > 0 && !m.isReported[matchedIndex] {
 		matchedIndex--
 	}
 	for index := uint64(1); index <= modelEntryCount; index++ {
-		isLogged, isMatched := index <= m.loggedIndex, index <= matchedIndex
-		if m.isAnswered[index] != isLogged || m.isPaymentSent[index] != isLogged || m.isQuoteSent[index] != isMatched || isLogged && !isMatched {
+		if hash := m.loggedHashes[index]; hash != 0 && m.votes[index] != (modelVote{3, hash}) && (hash != index || !m.isReported[index]) {
+			return fmt.Errorf("the logged hash of entry %d has too few replicas in %+v", index, *m)
+		}
+		isLogged, isMatched := index <= loggedIndex, index <= max(matchedIndex, loggedIndex)
+		if m.isAnswered[index] != isLogged || m.isPaymentSent[index] != isLogged || m.isQuoteSent[index] != isMatched {
 			return fmt.Errorf("entry %d has the wrong outputs in %+v", index, *m)
 		}
 	}
@@ -95,7 +120,7 @@ func TestOutputGateFollowsItsModelInEveryOrderOfEvents(t *testing.T) {
 		if err := model.checkOutputs(); err != nil {
 			t.Fatalf("after %q: %v", names, err)
 		}
-		if key := fmt.Sprint(*model, gate.GetUnloggedConfirmation()); !isVisited[key] && !model.isClosed {
+		if key := fmt.Sprint(*model, gate.GetUnloggedConfirmation().Index); !isVisited[key] && !model.isClosed {
 			isVisited[key] = true
 			for _, event := range events {
 				schedules = append(schedules, append(slices.Clip(schedules[0]), event))

@@ -55,6 +55,7 @@ type initialState struct {
 // dispatcher passes the events of a term to its components. It is confined to the scheduling stage.
 type dispatcher struct {
 	self           platform.NodeID
+	termNumber     uint64
 	stage          platform.Stage
 	log            Log
 	link           term.StateLink
@@ -99,7 +100,7 @@ type dispatcher struct {
 
 func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialState) *dispatcher {
 	d := &dispatcher{
-		self: c.Self, stage: stage, link: initial.link, confirmOutputs: initial.confirmOutputs, peers: initial.peers,
+		self: c.Self, termNumber: c.Term, stage: stage, link: initial.link, confirmOutputs: initial.confirmOutputs, peers: initial.peers,
 		log: c.Log, state: new(initial.summary), clock: initial.clock, status: initial.status,
 		term: term.New(stage), scheduler: scheduler.New(stage.Now(), c.Settings.MaxBacklog),
 		proposals: proposals.NewQueue(stage, time.Duration(c.Settings.BatchInterval)),
@@ -293,6 +294,10 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 	}
 	if frame.Confirmation != nil && from != d.self {
 		d.outputs.ReceiveConfirmation(frame.Confirmation.Index, frame.Confirmation.Hash)
+		// An entry of another term may be about to be replaced in the follower's log.
+		if frame.Confirmation.Term == d.termNumber {
+			d.outputs.CountFollowerHash(from.Slot, frame.Confirmation.Index, frame.Confirmation.Hash)
+		}
 		d.collector.RecordConfirmation(from.Slot)
 	}
 	for _, received := range frame.FetchAttestations {

@@ -63,6 +63,7 @@ type DispatcherConfig struct {
 	ClusterID  string
 	Self       platform.NodeID
 	GroupCount int
+	Term       uint64
 	// Settings has its defaults applied.
 	Settings topology.Settings
 	// MemoryBytes is the argument of admission.NewMemoryLimits.

@@ -58,6 +58,8 @@ type Config struct {
 // Queue runs tasks. A batch that cannot run is retried until the queue is closed.
 type Queue struct {
 	config Config
+	// requiredIndex and commitIndex are the last arguments of HoldUntilCommit and HandleCommit.
+	requiredIndex, commitIndex uint64
 	// queues has one element per deployment that has had a task.
 	queues                 []*deploymentQueue
 	taskCount, byteCount   int
@@ -79,11 +81,12 @@ type Queue struct {
 }
 
 type batch struct {
-	lane         *lane
-	encoded      []byte
-	tasks        []queuedTask
-	hasDelivered bool
-	generation   uint64
+	requiredIndex uint64
+	lane          *lane
+	encoded       []byte
+	tasks         []queuedTask
+	hasDelivered  bool
+	generation    uint64
 	// startTime and withdraw belong to the last call of ExecuteTasks.
 	startTime     time.Duration
 	withdraw      func(index int, onlyIfSlow bool)
@@ -152,6 +155,10 @@ func (q *Queue) addTask(deployment uint32, task *programpb.Task, queued queuedTa
 	if open := l.open.tasks; len(open) > 0 && (open[0].options.Class == ClassSlowStep) != (queued.options.Class == ClassSlowStep) {
 		l.sealBatch()
 	}
+	if len(l.open.tasks) > 0 && q.requiredIndex > max(l.open.requiredIndex, q.commitIndex) {
+		l.sealBatch()
+	}
+	l.open.requiredIndex = q.requiredIndex
 	d.taskCount++
 	queued.program, queued.isSlow = queued.code.ensureLoad(task.Kind, queued.options.Class), false
 	queued.program.TaskCount++
@@ -194,10 +201,10 @@ func (q *Queue) Flush() {
 	q.withdrawTasks()
 	for _, d := range q.queues {
 		for _, l := range d.lanes {
-			if len(l.open.tasks) > 0 && l.sealed.Len() == 0 && q.isPartialBatchDue(l) {
+			if len(l.open.tasks) > 0 && l.sealed.Len() == 0 && !q.isHeld(&l.open) && q.isPartialBatchDue(l) {
 				l.sealBatch()
 			}
-			for l.sealed.Len() > 0 && l.runningCount < l.maxRunningCount {
+			for l.sealed.Len() > 0 && l.runningCount < l.maxRunningCount && !q.isHeld(l.sealed.Peek()) {
 				l.runningCount++
 				l.lastStartTime = q.config.Loop.Now()
 				q.runBatch(d, l.sealed.Pop())

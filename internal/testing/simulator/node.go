@@ -183,14 +183,21 @@ func (o observer) ObserveEntry(index uint64, data []byte) {
 	o.alterStateBeforeEntry(data)
 }
 
-func (o observer) ObserveApplied(index uint64) {
-	o.recordEntryTime(o.state.GetTime())
+func (o observer) ObserveApplied(index uint64) (onCommit func()) {
+	entryTime := o.state.GetTime()
 	if o.loss.alteration != notAltered {
-		return
+		return func() { o.recordEntryTime(entryTime) }
 	}
-	o.cluster.Checker.ObserveAttestedHash(o.ID, index, o.state.GetAttestedHash())
+	attestedHash, stateHash := o.state.GetAttestedHash(), (*uint64)(nil)
 	if o.ID.Slot%2 == 0 || index%fullHashInterval == 0 {
-		o.cluster.Checker.ObserveStateHash(o.ID, index, o.state.GetHash())
+		stateHash = new(o.state.GetHash())
+	}
+	return func() {
+		o.recordEntryTime(entryTime)
+		o.cluster.Checker.ObserveAttestedHash(o.ID, index, attestedHash)
+		if stateHash != nil {
+			o.cluster.Checker.ObserveStateHash(o.ID, index, *stateHash)
+		}
 	}
 }
 

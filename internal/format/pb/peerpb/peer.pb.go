@@ -667,9 +667,11 @@ func (x *Status) GetMajorityRoundTrip() int64 {
 }
 
 type StateHash struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hash  uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// In Frame.confirmation, the term of the entry at index, which need not be committed.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +716,13 @@ func (x *StateHash) GetIndex() uint64 {
 func (x *StateHash) GetHash() uint64 {
 	if x != nil {
 		return x.Hash
+	}
+	return 0
+}
+
+func (x *StateHash) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1533,10 +1542,11 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\bstopping\x186 \x01(\bR\bstopping\x12%\n" +
 	"\x0erequired_slots\x187 \x01(\rR\rrequiredSlots\x12.\n" +
 	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTripB\x10\n" +
-	"\x0e_applied_indexJ\x04\b\r\x10\x0eJ\x04\b4\x105J\x04\b5\x106\"5\n" +
+	"\x0e_applied_indexJ\x04\b\r\x10\x0eJ\x04\b4\x105J\x04\b5\x106\"I\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xcb\x01\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xcb\x01\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +

@@ -11,7 +11,7 @@ package fetches
 //
 //   - An earlier leader knows no fetch of this term, because it loses its lease before it applies an entry of this term.
 //   - A leader revokes its own requests before it logs a confirmation. By induction, no leader can write a request that an
-//     entry up to a logged confirmation has revoked. RevocationTracker finds the inherited entries that none covers.
+//     entry up to a logged LeaderIndex has revoked. RevocationTracker finds the inherited entries that none covers.
 //
 // Inherited fetches are not sent, and their claims are not ended, until the lease is exclusive. A claim therefore outlasts
 // each write of its attempt. Timers wait with them, because under load a deadline would often end one. So the outputs of new
@@ -26,6 +26,8 @@ import (
 type RevocationTracker struct {
 	// lastIndex is that of the last entry that may have revoked a request of its own leader.
 	lastIndex uint64
+	// coveredIndex is the highest attestation.Confirmation.LeaderIndex in the log.
+	coveredIndex uint64
 }
 
 // HandleSnapshot is called when the state is replaced by that after the entry at index.
@@ -44,10 +46,13 @@ func (t *RevocationTracker) HandleApplied(index uint64, entry *enginepb.Entry, r
 	}
 }
 
-// HasRevocationAfter reports whether a new leader must call AwaitEarlierLeases, given the last logged confirmation.
-func (t *RevocationTracker) HasRevocationAfter(confirmedIndex uint64) bool {
-	return t.lastIndex > confirmedIndex
+// HandleConfirmation takes the LeaderIndex of each logged confirmation.
+func (t *RevocationTracker) HandleConfirmation(leaderIndex uint64) {
+	t.coveredIndex = max(t.coveredIndex, leaderIndex)
 }
+
+// HasUncoveredRevocation reports whether a new leader must call AwaitEarlierLeases.
+func (t *RevocationTracker) HasUncoveredRevocation() bool { return t.lastIndex > t.coveredIndex }
 
 // AwaitEarlierLeases is called for a revoking entry, before the OutputGate learns of it.
 func (f *Scheduler) AwaitEarlierLeases() {

@@ -108,7 +108,12 @@ func (p *Proposer) appendToLog(entry *enginepb.Entry) error {
 	if entry != nil {
 		p.encoded = wire.Append(p.encoded, entry)
 	}
-	err := p.Propose(p.encoded, func(index uint64) { p.Outputs.HandleCommitted(confirmation, index) })
+	err := p.Propose(p.encoded, func(index uint64) {
+		if entry != nil {
+			p.Proposals.committedCount++
+		}
+		p.Outputs.HandleCommitted(confirmation, index)
+	})
 	if err == nil {
 		p.Outputs.HandleProposed()
 	}

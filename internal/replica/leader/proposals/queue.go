@@ -31,6 +31,8 @@ type Queue struct {
 	// open collects commands, or is nil. sealed are full, and unapplied are proposed.
 	open              *proposal
 	sealed, unapplied fifo.Queue[*proposal]
+	// committedCount is the number of unapplied entries that have committed. It can be negative for a moment.
+	committedCount int
 	// queuedBytes covers open, sealed and unapplied.
 	queuedBytes int
 }
@@ -90,7 +92,7 @@ func (q *Queue) SealEntry() {
 func (q *Queue) FlushEntries(tryPropose func(entry *enginepb.Entry, commandCount int, now time.Duration) bool) {
 	for q.unapplied.Len() < MaxUnappliedEntries {
 		if q.sealed.Len() == 0 {
-			if q.open == nil || !q.pacer.TryAcquire(q.open.commandCount, q.unapplied.Len() >= pipelineDepth) {
+			if q.open == nil || !q.pacer.TryAcquire(q.open.commandCount, q.isBacklogged()) {
 				return
 			}
 			q.SealEntry()
@@ -102,6 +104,12 @@ func (q *Queue) FlushEntries(tryPropose func(entry *enginepb.Entry, commandCount
 		next.proposeTime = now
 		q.unapplied.Push(q.sealed.Pop())
 	}
+}
+
+// isBacklogged reports whether fewer entries would help. Those that only wait for the network cost nothing, until they
+// approach MaxUnappliedEntries.
+func (q *Queue) isBacklogged() bool {
+	return q.unapplied.Len() >= pipelineDepth && q.committedCount > 0 || q.unapplied.Len() >= MaxUnappliedEntries/2
 }
 
 // tryAcquireEmptyEntry reports whether an entry without commands may be proposed now.
@@ -118,6 +126,7 @@ func (q *Queue) handleApplied(appliedSeed []byte) (proposed *enginepb.Entry) {
 		panic(fmt.Sprintf("leader: the applied entry has the seed %x, but the oldest proposal, of time %d, has %x",
 			appliedSeed, oldest.entry.Time, oldest.entry.RandomSeed))
 	}
+	q.committedCount--
 	q.queuedBytes -= oldest.byteCount
 	for _, callback := range oldest.callbacks {
 		callback(true)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -37,25 +38,26 @@ func TestReplayCheckCoversADefectInTheEntryOfADecision(t *testing.T) {
 func TestOnlyReadOnlyRequestPrecedesItsLoggedHash(t *testing.T) {
 	for _, endpoint := range []string{script.ReadOnlyEndpoint, script.IdempotentEndpoint, script.OneShotEndpoint} {
 		runSchedule(t, endpoint, simulator.Options{}, func(s *scenario) {
-			hasEffects, isSent, isStalled := script.HasEffects(endpoint), false, false
-			stallDisks := func(stalls bool) {
-				isStalled = stalls
-				for _, node := range s.ListNodes() {
-					node.SetDiskStalled(stalls)
-				}
-			}
+			hasEffects, isSent, isCommitted := script.HasEffects(endpoint), false, false
+			s.World.SetMessageFilter(func(message simulation.Message) bool { return decodeFrame(message).Confirmation == nil })
 			s.Hooks.OnFetch = func(*simulator.Node, simulator.FetchStage, platform.FetchRequest) { isSent = true }
 			s.Hooks.OnCommit = func(_ *simulator.Node, entry *enginepb.Entry) {
 				if len(entry.FetchClaims) > 0 || !hasEffects && len(entry.Starts) > 0 {
-					stallDisks(true)
+					isCommitted = true
 				}
 			}
 			id := s.startScript(0, newPayment(endpoint, 0))
-			s.runUntil("the entry that permits the request has committed", func() bool { return isStalled })
-			s.World.RunFor(200 * time.Millisecond)
+			s.runUntil("the entry that permits the request has committed", func() bool { return isCommitted })
+			s.World.RunFor(100 * time.Millisecond)
+			for _, node := range s.ListNodes() {
+				node.SetDiskStalled(true)
+			}
+			s.World.SetMessageFilter(nil)
+			s.World.RunFor(300 * time.Millisecond)
 			s.require(isSent != hasEffects, "isSent is %t while the log lacks the hash, expected %t", isSent, !hasEffects)
-			s.Hooks.OnCommit = nil
-			stallDisks(false)
+			for _, node := range s.ListNodes() {
+				node.SetDiskStalled(false)
+			}
 			s.requireOutcome(id, committed)
 		})
 	}

@@ -1,0 +1,64 @@
+package replica
+
+// A follower applies an ordinary entry when it is appended, so that its hash reaches the leader no later than its
+// acknowledgment. If a new leader replaces the entry, consensus restarts the replica from its disk. Until the commit, the
+// entry must therefore change nothing but memory and the working copy of the data store, which a restart discards:
+//
+//   - recordCommit, and so the history and the audits, wait for the commit. So do the replay tasks, for promise 6.
+//   - An entry with any field outside earlyFields waits for its commit, and later entries wait with it. That includes each
+//     full audit, and so each snapshot and backup.
+//   - A leader applies only committed entries, so no output follows from another one (journal/commit-path.md).
+
+import (
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+)
+
+// earlyFields is indexed by the field numbers of enginepb.Entry. Add a field only if no follower writes a file or sends
+// a message because of the state that the field changes.
+var earlyFields = func() (isListed [256]bool) {
+	fields := (&enginepb.Entry{}).ProtoReflect().Descriptor().Fields()
+	for _, name := range []protoreflect.Name{
+		"format_version", "schema_fingerprint", "time", "latest_time", "elapsed_time", "minimum_clock", "random_seed",
+		"timer_budget", "wake_budget", "audit", "audited_ids", "fetch_attesters", "acknowledgments", "barrier_groups",
+		"chunks", "starts", "start_checks", "resolved_scheduled_starts", "messages", "cancellations", "steps",
+		"fetch_claims", "fetch_updates", "fetch_replies", "decisions",
+	} {
+		isListed[fields.ByName(name).Number()] = true
+	}
+	return isListed
+}()
+
+// mayApplyEarly implements consensus.Config.MayApplyEarly.
+func (r *Replica) mayApplyEarly(data []byte) bool {
+	if r.isStopped || r.divergence.isDiverged || r.divergence.hasApplyFailed() || r.replayCheck.isPending() ||
+		r.IsLeading() || r.isSealed() || isBridgeEntry(data) {
+		return false
+	}
+	_, commands := attestation.SplitEntry(data)
+	reader := wire.NewReader(commands)
+	for reader.Next() {
+		if number := int(reader.Tag / wire.TagStride); number >= len(earlyFields) || !earlyFields[number] {
+			return false
+		}
+	}
+	return true
+}
+
+// applyEarly implements consensus.Config.ApplyEarly.
+func (r *Replica) applyEarly(index, term uint64, data []byte) {
+	if _, commands := attestation.SplitEntry(data); len(commands) > 0 {
+		r.replayTasks.HoldUntilCommit(index)
+		r.applyCommands(logPosition{index, term}, commands)
+	}
+}
+
+// commitEarlyEntry completes the oldest entry of applyEarly.
+func (r *Replica) commitEarlyEntry() {
+	committed := r.machine.uncommitted.Pop()
+	r.replayTasks.HandleCommit(committed.index)
+	r.recordCommit(committed)
+}
