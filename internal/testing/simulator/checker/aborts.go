@@ -5,9 +5,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -68,6 +71,17 @@ func (t *transaction) addProcessedKey(key string) {
 	}
 }
 
+// isHashOfRecordPrefix is false for the RecordHash of a step that ran on a mispredicted choice, and was therefore void.
+func (t *transaction) isHashOfRecordPrefix(recordHash uint64) bool {
+	const countBits = 0xffff<<32 | 0xffff // The hash is the sum of the record's hash and two counts.
+	for reader := wire.NewReader(t.record); reader.Next(); {
+		if (recordHash-xxh3.Hash(t.record[:reader.End]))&^countBits == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // checkProcessedRequests requires that the outcome of t lists every processed request, except those whose replies have led
 // to a commit, and that the program permits an abort.
 func (t *transaction) checkProcessedRequests() {
@@ -78,7 +92,8 @@ func (t *transaction) checkProcessedRequests() {
 	replyCount := 0
 	for _, choice := range t.choices {
 		if code == "" && choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK {
-			if issued := t.findAnswered(choice.Operation); !issued.isCancelled && script.HasEffects(issued.Endpoint) {
+			if issued := t.findAnswered(choice.Operation); !slices.ContainsFunc(issued.cancellingHashes, t.isHashOfRecordPrefix) &&
+				script.HasEffects(issued.Endpoint) {
 				replyCount++
 			}
 		}

@@ -26,6 +26,8 @@ type issuedOperation struct {
 	// These two are values of Checker.entryCount.
 	issueEntry, answerEntry int
 	isCancelled, isRejected bool
+	// cancellingHashes holds the RecordHash of each step that has set isCancelled.
+	cancellingHashes []uint64
 	// requestEntry is the Checker.entryCount of the last entry that has issued the operation or delivered its request.
 	requestEntry int
 	// issueTime is the time of the first of those entries, and arrivals is keyed by the other groups that own its keys.
@@ -50,7 +52,9 @@ func (c *Checker) addOperations(t *transaction, step *enginepb.Step, start timer
 		issued.latestStartTime, issued.lockWait = max(issued.latestStartTime, start.logTime), lockWait{}
 	}
 	for _, issued := range t.operations {
-		issued.isCancelled = issued.isCancelled || slices.Contains(progress.CancelledOperations, issued.Id)
+		if slices.Contains(progress.CancelledOperations, issued.Id) {
+			issued.isCancelled, issued.cancellingHashes = true, append(issued.cancellingHashes, step.RecordHash)
+		}
 	}
 	t.hasLoggedDisabling = t.hasLoggedDisabling || progress.CancellationDisabled
 	c.addAttemptedStarts(progress.Completion)

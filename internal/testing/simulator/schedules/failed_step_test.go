@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/gendry-freight/reprise/abortcode"
@@ -32,14 +33,20 @@ func TestStepThatFailsOnlyOnTheLeaderAbortsNothing(t *testing.T) {
 
 func TestStepThatFailsEverywhereAbortsDespiteLostChecks(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		leader, checkCount := s.FindLeader(0), 0
+		leader, checkCount, firstID := s.FindLeader(0), 0, uint64(0)
 		for _, node := range s.ListNodes() {
 			node.ExecutionAlteration = simulator.CrashingSteps
 		}
 		s.World.SetMessageFilter(func(message simulation.Message) bool {
-			count := len(decodeFrame(message).TaskChecks)
-			checkCount += count
-			return count == 0 || checkCount > 5
+			checks := decodeFrame(message).TaskChecks
+			for _, check := range checks {
+				// The client may repeat its start right after the abort, which begins another check.
+				firstID = cmp.Or(firstID, check.Id)
+				if check.Id == firstID {
+					checkCount++
+				}
+			}
+			return len(checks) == 0 || checkCount > 5
 		})
 		s.requireOutcome(s.startScript(0, s.newTallyCredit(0)), abortcode.WorkerCrash)
 		s.require(s.FindLeader(0) == leader && checkCount == 6, "the leader has changed, or sent %d checks", checkCount)
