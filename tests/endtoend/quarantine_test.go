@@ -65,19 +65,26 @@ func (h *harness) requireQuarantine(expectedNames ...string) {
 func TestLostValuesOfFormat3GiveNoWrongResult(t *testing.T) {
 	t.Parallel()
 	config := localcluster.Config{GroupCount: 2}
-	config.Settings.SnapshotLogBytes = 256 << 10
+	config.Settings.SnapshotLogBytes = 60 << 10
 	h := startEarlierCluster(t, previousrelease.Version3, config, "orders")
 	earlier, nodes := upgradeHarness{harness: h.harness}, h.cluster.GetTopology().ListNodeIDs()
 
 	// That release loses a value that shrinks and grows again. A log proves the lost value, but a snapshot does not.
 	h.writeAndHoldOrder("intact", 200)
 	snapshotReaders := h.writeAndHoldOrder("in-snapshot", 300, 10, 200)
-	for slices.ContainsFunc(nodes, func(id platform.NodeID) bool { return earlier.getStatus(id).SnapshotIndex == 0 }) {
-		id, padding := rand.Text(), make([]byte, 16<<10)
+	// One entry causes each snapshot. Further padding could cause a second one, which would include the next key.
+	for home := range config.GroupCount {
+		id, padding := "padding", make([]byte, config.Settings.SnapshotLogBytes)
+		for keyspace.GetHome(id, config.GroupCount) != home {
+			id += "x"
+		}
 		_, _ = rand.Read(padding)
 		h.startTransaction(id, "access", orderAccess{Key: id, Padding: padding})
 		h.requireOutcome(id, "")
 	}
+	h.waitUntil("every node has a snapshot", func() bool {
+		return !slices.ContainsFunc(nodes, func(id platform.NodeID) bool { return earlier.getStatus(id).SnapshotIndex == 0 })
+	})
 	logReaders := h.writeAndHoldOrder("in-log", 300, 10, 200)
 	backupDirectory := earlier.createBackupWith(h.previousPath)
 
