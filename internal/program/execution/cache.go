@@ -13,7 +13,7 @@ import (
 const (
 	// minCachedChoices is the record length from which a suspended execution stays alive.
 	minCachedChoices = 16
-	// maxCacheBytes bounds the estimated memory of all cached executions.
+	// maxCacheBytes bounds the estimated memory of all cached executions, except one that exceeds it alone.
 	maxCacheBytes = 32 << 20
 	// branchCostBytes and operationCostBytes are the estimates for a stack and an operation.
 	branchCostBytes    = 16 << 10
@@ -39,6 +39,9 @@ type executionCache struct {
 	// entries holds *cacheEntry values, the least recently used first.
 	entries   list.List
 	costBytes int
+	// oversized is nil, or the latest entry that exceeds maxCacheBytes. It has just fitted the worker's memory, and would
+	// be the most expensive to repeat. The other fields omit it.
+	oversized *cacheEntry
 }
 
 // UsesCache reports whether a Runtime keeps the execution of task alive if it suspends.
@@ -118,7 +121,7 @@ func (c *executionCache) insertEntry(entry *cacheEntry) {
 	entry.costBytes = len(entry.input) + cap(entry.record) + e.effects.bufferedBytes +
 		(1+e.branchCount)*branchCostBytes + len(e.operations)*operationCostBytes
 	if entry.costBytes > maxCacheBytes {
-		entry.discardExecution()
+		c.replaceOversized(entry)
 		return
 	}
 	c.evictEntries(maxCacheBytes - entry.costBytes)
@@ -127,6 +130,14 @@ func (c *executionCache) insertEntry(entry *cacheEntry) {
 	}
 	c.elements[e.transactionID] = c.entries.PushBack(entry)
 	c.costBytes += entry.costBytes
+}
+
+// replaceOversized accepts nil.
+func (c *executionCache) replaceOversized(entry *cacheEntry) {
+	if c.oversized != nil {
+		c.oversized.discardExecution()
+	}
+	c.oversized = entry
 }
 
 // evictEntries discards entries until the rest cost at most maxBytes.
@@ -138,6 +149,10 @@ func (c *executionCache) evictEntries(maxBytes int) {
 
 // removeEntry takes the entry of a transaction out of the cache. It returns nil if there is none.
 func (c *executionCache) removeEntry(transactionID string) *cacheEntry {
+	if entry := c.oversized; entry != nil && entry.execution.transactionID == transactionID {
+		c.oversized = nil
+		return entry
+	}
 	element := c.elements[transactionID]
 	if element == nil {
 		return nil

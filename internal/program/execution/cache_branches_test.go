@@ -29,7 +29,8 @@ func checkBranchesAreCached(t *testing.T, branchCount int) error {
 	return nil
 }
 
-func TestKnownIssueManyBranchesExceedTheExecutionCache(t *testing.T) {
-	testkit.RequireNoError(t, checkBranchesAreCached(t, 100))
-	testkit.ExpectFailure(t, checkBranchesAreCached(t, 2100))
+func TestExecutionWithManyBranchesIsCached(t *testing.T) {
+	for _, branchCount := range []int{100, 2100} {
+		testkit.RequireNoError(t, checkBranchesAreCached(t, branchCount))
+	}
 }

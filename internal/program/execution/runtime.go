@@ -40,6 +40,7 @@ func NewRuntime(programs ...Program) *Runtime {
 		mutex.Lock()
 		defer mutex.Unlock()
 		w.cache.evictEntries(0)
+		w.cache.replaceOversized(nil)
 		w.coroutines.stopCoroutines()
 	}, r.workspace)
 	return r

@@ -43,6 +43,8 @@ type job struct {
 	tier          tier
 	attemptCount  int
 	queuedAt      time.Time
+	// needsNewProcess is set once a retained worker has ended during the job.
+	needsNewProcess bool
 	// first is the first task. It is nil in the initial job of a batch.
 	first *programpb.Task
 }

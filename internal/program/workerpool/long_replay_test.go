@@ -12,7 +12,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 	"github.com/gendry-freight/reprise/internal/program/execution/executiontest"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // listStepTasks returns the task of each step of a transaction of the program "delay".
@@ -42,7 +41,7 @@ func TestReplayOfManyShortStepsDoesNotDelayItsBatch(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLongTransactionsExceedTheRetainedWorkers(t *testing.T) {
+func TestLongTransactionsShareTheRetainedWorkers(t *testing.T) {
 	t.Parallel()
 	const firstCachedStep = 16
 	h := newHarness(t, Config{MaxIsolatedWorkers: 4, IdleTimeout: time.Hour})
@@ -50,7 +49,7 @@ func TestKnownIssueLongTransactionsExceedTheRetainedWorkers(t *testing.T) {
 	var startCounts [2]int
 	for step := range startCounts {
 		var tasks []*programpb.Task
-		for number := range maxRetainedWorkers + 1 {
+		for number := range maxRetainedWorkers + 8 {
 			tasks = append(tasks, listStepTasks(t, fmt.Sprint("long-", number), input)[firstCachedStep+step])
 		}
 		call := h.submitTasks(tasks...)
@@ -58,9 +57,7 @@ func TestKnownIssueLongTransactionsExceedTheRetainedWorkers(t *testing.T) {
 		content, _ := os.ReadFile(input.MarkerPath)
 		startCounts[step] = len(strings.Fields(string(content)))
 	}
-	var violation error
 	if count := startCounts[1] - startCounts[0]; count > 0 {
-		violation = fmt.Errorf("%d executions have repeated earlier steps, expected 0", count)
+		t.Errorf("%d executions have repeated earlier steps, expected 0", count)
 	}
-	testkit.AllowFailure(t, violation)
 }

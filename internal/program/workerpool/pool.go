@@ -36,7 +36,7 @@ type Pool struct {
 	executables map[string]*executable
 	// isolationQueues holds the jobs that wait for an isolated worker. That of tierShared is empty.
 	isolationQueues [tierCount]isolationQueue
-	// retainedWorkers holds the idle isolated workers, the least recently used first.
+	// retainedWorkers holds the isolated workers with transactionIDs, the least recently used first.
 	retainedWorkers []*worker
 	workerCounts    [tierCount]int
 	batchCount      int
@@ -199,16 +199,16 @@ func (p *Pool) getExecutableLocked(path string) *executable {
 func (p *Pool) releaseLocked(e *executable, cause error) {
 	delete(p.executables, e.path)
 	p.failWaitingCallsLocked(e, cause)
-	for _, j := range slices.Concat(p.isolationQueues[tierTrial].listJobs(), p.isolationQueues[tierSuspect].listJobs()) {
-		if j.executable == e {
-			p.finishBatchLocked(j.batch, cause)
-		}
-	}
 	for _, w := range slices.Concat(e.sharedWorkers, e.isolatedWorkers) {
 		if w.job != nil {
 			p.finishBatchLocked(w.job.batch, cause)
 		}
 		p.removeWorkerLocked(w)
+	}
+	for _, j := range slices.Concat(p.isolationQueues[tierTrial].listJobs(), p.isolationQueues[tierSuspect].listJobs()) {
+		if j.executable == e {
+			p.finishBatchLocked(j.batch, cause)
+		}
 	}
 	p.stopRetainedLocked(func(w *worker) bool { return w.executable == e })
 	if !p.closed {

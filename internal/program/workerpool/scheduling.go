@@ -80,9 +80,7 @@ func (p *Pool) dispatchIsolatedLocked() {
 			if j == nil {
 				break
 			}
-			if !p.reuseRetainedLocked(j) {
-				p.startWorkerLocked(j.executable, j)
-			}
+			p.startIsolatedJobLocked(j)
 		}
 	}
 }

@@ -34,9 +34,11 @@ type worker struct {
 	// protocolVersion is that of the manifest.
 	protocolVersion uint32
 	job             *job
-	// transactionID is set once the worker has been retained, and isReused once it has had a further job.
-	transactionID string
-	isReused      bool
+	// transactionIDs has those whose executions a retained worker may have cached, and waitingJobs their tasks that wait
+	// for the end of job. isReused is set from the second job on.
+	transactionIDs map[string]bool
+	waitingJobs    []*job
+	isReused       bool
 	// usedTime is the result of process.getUsedTime at the last result.
 	usedTime time.Duration
 	// silentTime is the time since the last frame in either direction.
@@ -76,7 +78,7 @@ func (w *worker) sendJob() {
 }
 
 // startWorkerLocked starts an isolated worker for isolatedJob, or a shared worker if it is nil.
-func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) {
+func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) *worker {
 	ctx, kill := context.WithCancelCause(context.Background())
 	w := &worker{executable: e, job: isolatedJob, kill: kill}
 	if isolatedJob != nil {
@@ -89,11 +91,13 @@ func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) {
 	p.listWorkerLocked(w)
 	p.processes.Add(1)
 	go p.runWorker(ctx, w)
+	return w
 }
 
 func (p *Pool) removeWorkerLocked(w *worker) {
 	w.removed = true
 	w.kill(errRemoved)
+	p.retainedWorkers = slices.DeleteFunc(p.retainedWorkers, func(other *worker) bool { return other == w })
 	p.unlistWorkerLocked(w)
 }
 
@@ -107,6 +111,10 @@ func (p *Pool) unlistWorkerLocked(w *worker) {
 	workers, workerCount := p.getWorkerListLocked(w)
 	*workers = slices.DeleteFunc(*workers, func(other *worker) bool { return other == w })
 	*workerCount--
+	for _, j := range slices.Backward(w.waitingJobs) {
+		p.isolationQueues[j.tier].addJob(j, true)
+	}
+	w.waitingJobs = nil
 }
 
 // getWorkerListLocked returns the list that w belongs in, and the pool's count of such workers.
@@ -275,7 +283,8 @@ func (p *Pool) handleExit(w *worker, exit exitReport) {
 	p.config.Logger.Log(context.Background(), level, "a worker ended", "executable", w.executable.path, "isolated", w.tier != tierShared, "cause", exit.description)
 	p.removeWorkerLocked(w)
 	if w.isReused {
-		p.isolationQueues[w.tier].addJob(w.job, true) // Only a new process can give a task a failure code.
+		w.job.needsNewProcess = true // Only a new process can give a task a failure code.
+		p.isolationQueues[w.tier].addJob(w.job, true)
 	} else if w.job != nil && !w.job.batch.finished {
 		p.recoverJobLocked(w.job, exit)
 	}
