@@ -22,5 +22,8 @@ type TaskExecutor interface {
 	// ExecuteTasks is Execute, except that a machine fault ends only its task, with CodeMachineFault. A task whose index
 	// is passed to withdraw gets CodeWithdrawn when its turn comes. One that is running may still get its result.
 	// With onlyIfSlow, it first gets the attempt that any task of a batch has.
-	ExecuteTasks(path string, batch []byte, deliver func([]*programpb.TaskResult, error)) (withdraw func(index int, onlyIfSlow bool))
+	// An expensive batch occupies no worker of the others.
+	ExecuteTasks(
+		path string, batch []byte, isExpensive bool, deliver func([]*programpb.TaskResult, error),
+	) (withdraw func(index int, onlyIfSlow bool))
 }

@@ -24,6 +24,7 @@ type batch struct {
 	suspectCount int
 	hasDelivered bool
 	finished     bool
+	isExpensive  bool
 	// endsSingleTasks is set for a call of ExecuteTasks. withdrawn is nil until one of its tasks is withdrawn.
 	endsSingleTasks bool
 	withdrawn       []withdrawal

@@ -16,7 +16,7 @@ import (
 // submitWithdrawable is submitTasks for ExecuteTasks.
 func (h *harness) submitWithdrawable(tasks ...*programpb.Task) (call *pendingCall, withdraw func(index int, onlyIfSlow bool)) {
 	call = &pendingCall{results: make([]*programpb.TaskResult, len(tasks))}
-	return call, h.ExecuteTasks(faultyPath, encodeBatch(tasks...), func(results []*programpb.TaskResult, err error) {
+	return call, h.ExecuteTasks(faultyPath, encodeBatch(tasks...), false, func(results []*programpb.TaskResult, err error) {
 		for i, result := range results {
 			if result != nil {
 				call.results[i] = result
@@ -109,4 +109,11 @@ func TestResultHasTheWorkersTime(t *testing.T) {
 	if workerTime := time.Duration(call.results[0].WorkerTime) * time.Microsecond; workerTime < minMeasuredTime {
 		t.Errorf("the worker's time is %v, expected about 100ms", workerTime)
 	}
+}
+
+func TestExpensiveBatchOccupiesNoWorkerOfTheOthers(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, Config{CPULimit: time.Hour, MaxSharedWorkers: 1})
+	h.ExecuteTasks(faultyPath, encodeBatch(h.newTask("delay", faultyInput{Text: "1h"})), true, func([]*programpb.TaskResult, error) {})
+	h.requireOutcomes(h.submitTasks(h.newEcho("a")), "a")
 }

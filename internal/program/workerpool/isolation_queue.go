@@ -67,3 +67,10 @@ func (q *isolationQueue) listJobs() (jobs []*job) {
 	}
 	return jobs
 }
+
+func (q *isolationQueue) countJobs() (jobCount int) {
+	for _, queue := range q.queues {
+		jobCount += len(queue.jobs)
+	}
+	return jobCount
+}

@@ -33,7 +33,7 @@ type Pool struct {
 
 	// mutex guards the fields below, and every executable, worker, batch and job.
 	mutex       sync.Mutex
-	executables map[string]*executable
+	executables map[executableKey]*executable
 	// isolationQueues holds the jobs that wait for an isolated worker. That of tierShared is empty.
 	isolationQueues [tierCount]isolationQueue
 	// retainedWorkers holds the isolated workers with transactionIDs, the least recently used first.
@@ -79,9 +79,15 @@ type describer struct {
 	done func(*programpb.Manifest, error)
 }
 
-// executable is the state of one path.
+// executableKey gives the expensive batches of a path shared workers of their own.
+type executableKey struct {
+	path        string
+	isExpensive bool
+}
+
+// executable holds the workers and the waiting jobs of one executableKey.
 type executable struct {
-	path string
+	executableKey
 	// manifest is nil until a worker has started. describers wait for it.
 	manifest   *programpb.Manifest
 	describers []describer
@@ -98,7 +104,7 @@ type executable struct {
 
 // New returns a pool without workers. The caller must call Close.
 func New(config Config) *Pool {
-	p := &Pool{config: config.applyDefaults(), executables: map[string]*executable{}}
+	p := &Pool{config: config.applyDefaults(), executables: map[executableKey]*executable{}}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.maintenanceTimer = time.AfterFunc(maintenanceInterval, p.maintainWorkers)
@@ -117,7 +123,7 @@ func (p *Pool) addDescriber(path string, d describer) {
 		p.callbacks = append(p.callbacks, callback{d.post, func() { d.done(nil, errClosed) }})
 		return
 	}
-	e := p.getExecutableLocked(path)
+	e := p.getExecutableLocked(executableKey{path: path})
 	e.describers = append(e.describers, d)
 	if e.manifest != nil {
 		p.answerDescribersLocked(e, nil)
@@ -156,7 +162,7 @@ func (p *Pool) addBatch(path string, tasks []byte, b *batch) {
 	case err != nil || taskCount == 0:
 		p.finishBatchLocked(b, err)
 	default:
-		e := p.getExecutableLocked(path)
+		e := p.getExecutableLocked(executableKey{path, b.isExpensive})
 		b.sharedCount = taskCount
 		j := &job{executable: e, batch: b, frame: frame, taskCount: taskCount, queuedAt: time.Now()}
 		if rest := p.divertLongTasksLocked(j); rest != nil {
@@ -170,8 +176,10 @@ func (p *Pool) addBatch(path string, tasks []byte, b *batch) {
 func (p *Pool) Release(path string) {
 	p.mutex.Lock()
 	defer p.unlockOnLoop()
-	if e := p.executables[path]; e != nil {
-		p.releaseLocked(e, errReleased)
+	for _, e := range p.executables {
+		if e.path == path {
+			p.releaseLocked(e, errReleased)
+		}
 	}
 }
 
@@ -187,17 +195,17 @@ func (p *Pool) Close() {
 	p.processes.Wait()
 }
 
-func (p *Pool) getExecutableLocked(path string) *executable {
-	e := p.executables[path]
+func (p *Pool) getExecutableLocked(key executableKey) *executable {
+	e := p.executables[key]
 	if e == nil {
-		e = &executable{path: path}
-		p.executables[path] = e
+		e = &executable{executableKey: key}
+		p.executables[key] = e
 	}
 	return e
 }
 
 func (p *Pool) releaseLocked(e *executable, cause error) {
-	delete(p.executables, e.path)
+	delete(p.executables, e.executableKey)
 	p.failWaitingCallsLocked(e, cause)
 	for _, w := range slices.Concat(e.sharedWorkers, e.isolatedWorkers) {
 		if w.job != nil {

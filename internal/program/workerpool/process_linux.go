@@ -1,8 +1,11 @@
 package workerpool
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -53,4 +56,17 @@ func (p *process) getUsedTime() time.Duration {
 	var value unix.Timespec
 	_ = unix.ClockGettime(int32(^p.command.Process.Pid<<3|schedulerClock), &value)
 	return time.Duration(value.Nano())
+}
+
+// lowPriorityNiceness leaves a worker about 3% of a core that another thread needs.
+const lowPriorityNiceness = 15
+
+// lowerPriority visits the threads, because each has its own priority. An error only costs fairness.
+func (p *process) lowerPriority() {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.command.Process.Pid))
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, id, lowPriorityNiceness)
+		}
+	}
 }

@@ -24,3 +24,6 @@ var startTime = time.Now()
 
 // getUsedTime returns elapsed time, because only Linux has a clock for the CPU time of another process.
 func (*process) getUsedTime() time.Duration { return time.Since(startTime) }
+
+// lowerPriority is implemented only for Linux.
+func (*process) lowerPriority() {}

@@ -46,7 +46,7 @@ func (p *Pool) stopRetainedLocked(isObsolete func(*worker) bool) {
 // findRetainedLocked returns the index of the retained worker for task, or -1.
 func (p *Pool) findRetainedLocked(e *executable, task *programpb.Task) int {
 	return slices.IndexFunc(p.retainedWorkers, func(w *worker) bool {
-		return w.executable == e && w.transactionIDs[task.TransactionId] && execution.UsesCache(task)
+		return w.executable.path == e.path && w.transactionIDs[task.TransactionId] && execution.UsesCache(task)
 	})
 }
 
@@ -107,7 +107,7 @@ func (p *Pool) startIsolatedJobLocked(j *job) {
 func (p *Pool) takeRetainedLocked(j *job) *worker {
 	index := p.findRetainedLocked(j.executable, j.first)
 	if index < 0 && len(p.retainedWorkers) >= maxRetainedWorkers {
-		index = slices.IndexFunc(p.retainedWorkers, func(w *worker) bool { return w.executable == j.executable && w.job == nil })
+		index = slices.IndexFunc(p.retainedWorkers, func(w *worker) bool { return w.executable.path == j.executable.path && w.job == nil })
 	}
 	if index < 0 || j.needsNewProcess {
 		return nil

@@ -12,6 +12,8 @@ const (
 	maintenanceInterval = 100 * time.Millisecond
 	// growthBackoff is the delay of further growth after a worker has failed to start.
 	growthBackoff = time.Second
+	// minSurplusJobs is the number of waiting isolated jobs from which further workers have a low priority.
+	minSurplusJobs = 8
 )
 
 var (
@@ -66,7 +68,8 @@ func (p *Pool) growWorkers(e *executable) {
 	isOverdue := func(j *job) bool { return time.Since(j.queuedAt) >= p.getGrowthDelay(e) }
 	isStarting := func(w *worker) bool { return !w.isReady() }
 	if slices.ContainsFunc(e.queue, isOverdue) && !slices.ContainsFunc(e.sharedWorkers, isStarting) &&
-		p.workerCounts[tierShared] < p.config.MaxSharedWorkers && time.Since(e.lastStartFailure) >= growthBackoff {
+		p.workerCounts[tierShared] < p.config.MaxSharedWorkers &&
+		(!e.isExpensive || len(e.sharedWorkers) < p.config.MaxIsolatedWorkers) && time.Since(e.lastStartFailure) >= growthBackoff {
 		p.startWorkerLocked(e, nil)
 	}
 	p.dispatchSharedLocked(e)
@@ -128,4 +131,15 @@ func (p *Pool) getHeartbeatTimeout(j *job) time.Duration {
 		return p.config.HeartbeatTimeout + 2*p.config.CPULimit
 	}
 	return p.config.HeartbeatTimeout
+}
+
+// isSurplusLocked reports whether the new worker w only adds throughput to slow work. It then gets the cores that nothing
+// else needs. One worker keeps its priority, so that such work proceeds on a busy machine.
+func (p *Pool) isSurplusLocked(w *worker) bool {
+	peers, _ := p.getWorkerListLocked(w)
+	isSlowWork := w.executable.isExpensive
+	if w.tier != tierShared {
+		isSlowWork = p.isolationQueues[tierTrial].countJobs()+p.isolationQueues[tierSuspect].countJobs() >= minSurplusJobs
+	}
+	return isSlowWork && slices.ContainsFunc(*peers, func(other *worker) bool { return other.tier == w.tier && !other.hasLowPriority })
 }

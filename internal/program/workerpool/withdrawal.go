@@ -11,15 +11,15 @@ var _, _ platform.TaskExecutor = (*Pool)(nil), boundPool{}
 
 // ExecuteTasks implements platform.TaskExecutor.
 func (p *Pool) ExecuteTasks(
-	path string, tasks []byte, deliver func([]*programpb.TaskResult, error),
+	path string, tasks []byte, isExpensive bool, deliver func([]*programpb.TaskResult, error),
 ) (withdraw func(index int, onlyIfSlow bool)) {
-	return boundPool{p, p.config.Post}.ExecuteTasks(path, tasks, deliver)
+	return boundPool{p, p.config.Post}.ExecuteTasks(path, tasks, isExpensive, deliver)
 }
 
 func (bound boundPool) ExecuteTasks(
-	path string, tasks []byte, deliver func([]*programpb.TaskResult, error),
+	path string, tasks []byte, isExpensive bool, deliver func([]*programpb.TaskResult, error),
 ) (withdraw func(index int, onlyIfSlow bool)) {
-	p, b := bound.pool, &batch{post: bound.post, deliver: deliver, endsSingleTasks: true}
+	p, b := bound.pool, &batch{post: bound.post, deliver: deliver, endsSingleTasks: true, isExpensive: isExpensive}
 	p.addBatch(path, tasks, b)
 	return func(index int, onlyIfSlow bool) {
 		p.mutex.Lock()

@@ -29,6 +29,7 @@ type worker struct {
 	settings   protocol.Settings
 	kill       context.CancelCauseFunc
 
+	hasLowPriority bool
 	// process is nil until the manifest has arrived.
 	process *process
 	// protocolVersion is that of the manifest.
@@ -88,6 +89,7 @@ func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) *worker {
 	if w.tier != tierShared {
 		w.settings.AddressSpaceCutBytes = int64(isolatedJob.attemptCount%2) * addressSpaceCutBytes
 	}
+	w.hasLowPriority = p.isSurplusLocked(w)
 	p.listWorkerLocked(w)
 	p.processes.Add(1)
 	go p.runWorker(ctx, w)
@@ -136,6 +138,9 @@ func (p *Pool) runWorker(ctx context.Context, w *worker) {
 		<-child.exited
 		p.processes.Done()
 	}()
+	if w.hasLowPriority {
+		child.lowerPriority()
+	}
 	p.handleManifest(w, child, manifest)
 	failure, err := p.readResults(w, child)
 	p.handleExit(w, child.waitForExit(failure, err))
@@ -209,8 +214,8 @@ func (p *Pool) handleStartFailure(w *worker, err error) {
 		p.dispatchIsolatedLocked()
 	} else if len(e.sharedWorkers) == 0 {
 		p.failWaitingCallsLocked(e, err)
-		if e.manifest == nil {
-			delete(p.executables, e.path)
+		if e.manifest == nil && !e.isExpensive {
+			delete(p.executables, e.executableKey)
 		}
 	}
 }

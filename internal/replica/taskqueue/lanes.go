@@ -3,6 +3,7 @@ package taskqueue
 import (
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/pacer"
 )
@@ -14,6 +15,8 @@ import (
 const (
 	// minExpensiveTime is the worker time per task from which a program is expensive.
 	minExpensiveTime = 100 * time.Microsecond
+	// From minVeryExpensiveTime, it also gets workers and log entries of its own.
+	minVeryExpensiveTime = 2 * time.Millisecond
 	// initialTaskTime is assumed for a new program, and isolatedTaskTime for a task that outlasts its batch.
 	initialTaskTime  = 500 * time.Microsecond
 	isolatedTaskTime = 50 * time.Millisecond
@@ -25,23 +28,47 @@ const (
 	maxExpensiveBatches = 8
 	targetBatchTime     = 16 * time.Millisecond
 	minBatchTasks       = 4
+	// maxNewBatches applies until the first batch of a program has ended.
+	maxNewBatches = 2
 )
 
 // lane is a series of batches.
 type lane struct {
-	open batch
+	// owner is nil for the shared lane.
+	owner *program
+	open  batch
 	// reusable holds the buffers of finished batches.
 	reusable []batch
 	sealed   fifo.Queue[*batch]
 	pacer    *pacer.Pacer
 	// runningCount includes batches that wait for a retry.
-	runningCount, maxRunningCount int
-	lastStartTime                 time.Duration
-	timerIsSet                    bool
+	runningCount  int
+	lastStartTime time.Duration
+	timerIsSet    bool
 }
 
-func (q *Queue) newLane(maxRunningCount int) *lane {
-	return &lane{pacer: pacer.New(q.config.Loop, q.config.Interval, 8), maxRunningCount: maxRunningCount}
+func (q *Queue) newLane(owner *program) *lane {
+	return &lane{pacer: pacer.New(q.config.Loop, q.config.Interval, 8), owner: owner}
+}
+
+func (l *lane) getMaxRunningCount() int {
+	switch {
+	case l.owner == nil:
+		return maxRunningBatches
+	case l.owner.isNew:
+		return maxNewBatches
+	}
+	return maxExpensiveBatches
+}
+
+// isVeryExpensive requires evidence from the program's own batches. p may be nil.
+func (p *program) isVeryExpensive() bool {
+	return p != nil && p.taskTime >= minVeryExpensiveTime && p.separationEndTime != 0
+}
+
+// IsVeryExpensive reports whether the task of result, like the others with its name, has taken milliseconds.
+func (q *Queue) IsVeryExpensive(deployment uint32, name string, result *programpb.TaskResult) bool {
+	return result.WorkerTime > 0 && q.findProgram(deployment, name).isVeryExpensive()
 }
 
 // selectLane returns the lane for the next task of p, and the size of a full batch.
@@ -50,7 +77,7 @@ func (q *Queue) selectLane(d *deploymentQueue, p *program) (selected *lane, maxT
 		return d.lanes[0], maxBatchTasks
 	}
 	if p.lane == nil {
-		p.lane = q.newLane(maxExpensiveBatches)
+		p.lane = q.newLane(p)
 		d.lanes = append(d.lanes, p.lane)
 	}
 	return p.lane, p.getBatchSize()

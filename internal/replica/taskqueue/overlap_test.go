@@ -16,7 +16,7 @@ func TestFewPartialBatchesOverlapBeforeTheOverlapDelay(t *testing.T) {
 			FindExecutable: func(uint32) (string, bool) { return "program", true },
 		})
 		for range maxPacedBatches + 2 {
-			queue.Add(1, &programpb.Task{}, func(*programpb.TaskResult) {})
+			queue.Add(1, &programpb.Task{Kind: programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE}, func(*programpb.TaskResult) {})
 			queue.Flush()
 			m.time += time.Millisecond
 		}

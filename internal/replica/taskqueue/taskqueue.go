@@ -146,7 +146,7 @@ func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programp
 func (q *Queue) addTask(deployment uint32, task *programpb.Task, queued queuedTask) {
 	d := q.findDeploymentQueue(deployment)
 	if d == nil {
-		d = &deploymentQueue{deployment: deployment, programs: map[string]*program{}, lanes: []*lane{q.newLane(maxRunningBatches)}}
+		d = &deploymentQueue{deployment: deployment, programs: map[string]*program{}, lanes: []*lane{q.newLane(nil)}}
 		isObsolete := func(d *deploymentQueue) bool { return d.taskCount == 0 && q.config.IsRemoved(d.deployment) }
 		q.queues = append(slices.DeleteFunc(q.queues, isObsolete), d)
 	}
@@ -204,7 +204,7 @@ func (q *Queue) Flush() {
 			if len(l.open.tasks) > 0 && l.sealed.Len() == 0 && !q.isHeld(&l.open) && q.isPartialBatchDue(l) {
 				l.sealBatch()
 			}
-			for l.sealed.Len() > 0 && l.runningCount < l.maxRunningCount && !q.isHeld(l.sealed.Peek()) {
+			for l.sealed.Len() > 0 && l.runningCount < l.getMaxRunningCount() && !q.isHeld(l.sealed.Peek()) {
 				l.runningCount++
 				l.lastStartTime = q.config.Loop.Now()
 				q.runBatch(d, l.sealed.Pop())
@@ -308,6 +308,9 @@ func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
 		d.failingSince = q.config.Loop.Now()
 	}
 	d.failure = cause
+	if owner := b.lane.owner; owner != nil {
+		owner.isNew = false
+	}
 	q.config.Loop.After(retryDelay, func() { q.runBatch(d, b) })
 }
 

@@ -40,7 +40,7 @@ func (q *Queue) executeBatch(path string, b *batch, deliver func([]*programpb.Ta
 		return
 	}
 	q.started, b.startTime = append(q.started, b), q.config.Loop.Now()
-	b.withdraw = executor.ExecuteTasks(path, b.encoded, func(results []*programpb.TaskResult, err error) {
+	b.withdraw = executor.ExecuteTasks(path, b.encoded, b.lane.owner.isVeryExpensive(), func(results []*programpb.TaskResult, err error) {
 		deliver(results, err)
 		if err != nil || b.finishedCount == len(b.tasks) {
 			q.started = slices.DeleteFunc(q.started, func(other *batch) bool { return other == b })

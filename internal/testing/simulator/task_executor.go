@@ -14,7 +14,7 @@ const queuePollInterval = 100 * time.Millisecond
 
 // ExecuteTasks implements platform.TaskExecutor.
 func (e *executor) ExecuteTasks(
-	path string, encoded []byte, deliver func([]*programpb.TaskResult, error),
+	path string, encoded []byte, _ bool, deliver func([]*programpb.TaskResult, error),
 ) (withdraw func(index int, onlyIfSlow bool)) {
 	var batch programpb.TaskBatch
 	if err := batch.UnmarshalVTUnsafe(bytes.Clone(encoded)); err != nil {
@@ -38,6 +38,8 @@ func (e *executor) ExecuteTasks(
 			case faults.KillsWorker != nil && faults.KillsWorker(e.node, task):
 				results[i] = &programpb.TaskResult{FailureCode: platform.CodeMachineFault, FailureMessage: "simulated"}
 				e.node.cluster.Checker.ObserveFailure(e.node.ID, task)
+			default:
+				result.WorkerTime = uint32(e.node.TaskDuration.Microseconds())
 			}
 		}
 		if slices.ContainsFunc(queued, func(result *programpb.TaskResult) bool { return result != nil }) {

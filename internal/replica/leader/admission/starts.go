@@ -191,7 +191,11 @@ func (a *Controller) proposeStart(w *write) {
 			failure := &enginepb.Failure{Code: abortcode.InvalidArgument, Message: w.rejection.Message}
 			w.start.Step = &enginepb.Step{Failure: failure}
 		}
-		a.queueStart(w)
+		if w.isVeryExpensive {
+			a.Proposals.AddSeparately(func() { a.queueStart(w) })
+		} else {
+			a.queueStart(w)
+		}
 	}
 }
 

@@ -67,6 +67,8 @@ type write struct {
 	// queue is where the write waits for its slot, which it occupies while isActive is set.
 	queue    *writeQueue
 	isActive bool
+	// isVeryExpensive is set if that holds for one of the write's tasks.
+	isVeryExpensive bool
 	// checkCount is the number of look-ups and tasks that the write still waits for.
 	checkCount int
 	// needsAudit is set while a conflict would rest on a copy of the original that no peer has confirmed, unless
@@ -211,6 +213,7 @@ func (a *Controller) runTask(w *write, deployment uint32, task *programpb.Task, 
 		if result.FailureCode == taskqueue.CodeWithdrawn {
 			a.refuseSlowWrite(w, name)
 		} else {
+			w.isVeryExpensive = w.isVeryExpensive || a.Tasks.IsVeryExpensive(deployment, name, result)
 			done(result)
 		}
 	})

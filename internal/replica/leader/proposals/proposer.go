@@ -65,6 +65,7 @@ func (p *Proposer) getIdleTime(now time.Duration) time.Duration { return now - p
 
 // HandleTick requests an entry on an idle group.
 func (p *Proposer) HandleTick(now time.Duration) {
+	p.Proposals.flushSeparateCommands()
 	if !p.Proposals.hasUnappliedEntries() && p.getIdleTime(now) >= idleEntryInterval {
 		p.Proposals.requestEntry()
 	}

@@ -35,6 +35,8 @@ type Queue struct {
 	committedCount int
 	// queuedBytes covers open, sealed and unapplied.
 	queuedBytes int
+	// separate waits for flushSeparateCommands.
+	separate []func()
 }
 
 type proposal struct {
@@ -70,6 +72,23 @@ func (q *Queue) ReserveEntryWithCallback(byteCount int, done func(isApplied bool
 	return entry
 }
 
+// AddSeparately defers addCommand, so that its command shares an entry only with others of this kind. It is for the steps
+// of very expensive programs: a replica attests all transactions of an entry together, after their slowest replay.
+func (q *Queue) AddSeparately(addCommand func()) { q.separate = append(q.separate, addCommand) }
+
+func (q *Queue) flushSeparateCommands() {
+	commands := q.separate
+	if len(commands) == 0 {
+		return
+	}
+	q.separate = nil
+	q.SealEntry()
+	for _, addCommand := range commands {
+		addCommand()
+	}
+	q.SealEntry()
+}
+
 // requestEntry makes sure that another entry is proposed, even without commands.
 func (q *Queue) requestEntry() { q.ReserveEntry(0) }
 
@@ -81,10 +100,12 @@ func (q *Queue) GetOpenEntry() *enginepb.Entry {
 	return &q.open.entry
 }
 
-// SealEntry makes the next command begin a new entry. An entry must be open.
+// SealEntry makes the next command begin a new entry.
 func (q *Queue) SealEntry() {
-	q.sealed.Push(q.open)
-	q.open = nil
+	if q.open != nil {
+		q.sealed.Push(q.open)
+		q.open = nil
+	}
 }
 
 // FlushEntries passes the entries that are due to tryPropose, in order. An entry for which tryPropose returns false

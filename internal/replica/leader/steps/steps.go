@@ -239,11 +239,19 @@ func (s *Runner) executeStep(t *stateview.Transaction, class taskqueue.Class, is
 			return
 		}
 		FillStep(&run.step, result)
-		run.hasEnded = true
 		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
-		s.proposeIfReady(run)
+		if s.Tasks.IsVeryExpensive(run.deployment, program, result) {
+			s.Proposals.AddSeparately(func() { s.endRun(run) })
+		} else {
+			s.endRun(run)
+		}
 	})
 	return run
+}
+
+func (s *Runner) endRun(run *Run) {
+	run.hasEnded = true
+	s.proposeIfReady(run)
 }
 
 // FillStep sets the progress or the failure of step.
