@@ -115,3 +115,14 @@ func TestEndpointThatAnswers202ForeverRaisesAnAlarm(t *testing.T) {
 		s.require(!s.hasAlarm("endpoint_failing"), "the alarm outlasts the fetch")
 	})
 }
+
+func TestArrivalsAboveTheRateLimitStarveNoEarlierFetch(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.WaitForLeader(0)
+		s.FetchFaults.MaxRequestsPerSecond = 10
+		for _, id := range s.startFetches(script.OneShotEndpoint, 200, 20*time.Millisecond)[:15] {
+			s.require(s.findOpen(0, id) == nil, "%s still waits after 4 s", id)
+		}
+		s.FetchFaults.MaxRequestsPerSecond = 0
+	})
+}
