@@ -39,8 +39,9 @@ type Endpoint struct {
 	ReadOnly *bool `toml:"read_only,omitempty" json:",omitempty"`
 	// Idempotent declares that the service answers a repeated idempotency key with the same reply.
 	Idempotent bool `toml:"idempotent,omitempty"`
-	// HTTP2 declares that the service speaks HTTP/2, also without TLS. Requests then share packets, which saves CPU time
-	// (journal/multiplexed-fetches.md). It is off by default because there is no fallback. Set it for a busy ReadOnly feed.
+	// HTTP2 selects HTTP/2 also without TLS, and for a signed ReadOnly endpoint. Requests then share packets, which saves CPU
+	// time (journal/multiplexed-fetches.md). It is off by default, because a service without HTTP/2 would then get no request,
+	// or with TLS a connection for each. Set it for a busy service that speaks HTTP/2.
 	HTTP2 bool `toml:"http2,omitempty" json:",omitempty"`
 	// PublicKeys are Ed25519 keys in standard base64. If there is any, each reply must be signed by one.
 	PublicKeys []string `toml:"public_keys,omitempty"`

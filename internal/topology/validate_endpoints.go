@@ -52,9 +52,6 @@ func (e Endpoint) validateFields(field string) error {
 	if err := cmp.Or(e.validateHeaders(field), e.validateTLSFiles(field), e.validateProxy(field+".proxy_url"), e.validateOAuth2(field+".oauth2")); err != nil {
 		return err
 	}
-	if e.HTTP2 && !e.IsReadOnly() {
-		return newFieldError(field+".http2", "requires read_only = true; other https endpoints use HTTP/2 if the service offers it")
-	}
 	if rate := e.MaxRequestsPerSecond; rate != 0 && (math.IsNaN(rate) || rate < minRequestRate || rate > maxRequestRate) {
 		return newFieldError(field+".max_requests_per_second", "is %v, expected 0, or %v to %d", rate, minRequestRate, maxRequestRate)
 	}

@@ -71,13 +71,10 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 		name:     name,
 		settings: settings,
 	}
-	switch {
-	case e.ReadOnly && settings.HTTP2:
-		e.transport = &multiplexedTransport{endpoint: e}
-	case e.ReadOnly && len(settings.PublicKeys) > 0:
+	if e.ReadOnly && len(settings.PublicKeys) > 0 && !settings.HTTP2 {
 		e.transport = &pooledTransport{endpoint: e}
-	default:
-		e.transport = newStandardTransport(e)
+	} else {
+		e.transport = &multiplexedTransport{endpoint: e}
 	}
 	var err error
 	e.target, err = newRequestTemplate(settings)
@@ -176,8 +173,8 @@ func (e *endpoint) classifyExchangeError(err error) platform.FetchResult {
 	switch {
 	case isRefusedHandshake(err):
 		return e.classifyConnectError(err)
-	case isRefusedStream(err):
-		return platform.FetchResult{Status: platform.FetchNotSent, Detail: "the server has refused the HTTP/2 stream"}
+	case err == errRefusedStream:
+		return platform.FetchResult{Status: platform.FetchNotSent, Detail: err.Error()}
 	}
 	return platform.FetchResult{Status: platform.FetchLost, Detail: "no complete reply: " + describeError(err)}
 }

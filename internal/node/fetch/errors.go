@@ -36,23 +36,6 @@ func isRefusedHandshake(err error) bool {
 	return slices.ContainsFunc(handshakeAlerts, func(alert tls.AlertError) bool { return alert.Error() == findRemoteAlert(err) })
 }
 
-// streamError has the fields of net/http's unexported error for an HTTP/2 stream, which errors.As converts to it.
-type streamError struct {
-	StreamID uint32
-	Code     uint32
-	Cause    error
-}
-
-func (e streamError) Error() string { return fmt.Sprint("HTTP/2 error code ", e.Code) }
-
-// isRefusedStream reports whether the server has stated that it has not processed the request (RFC 9113, section 8.7).
-func isRefusedStream(err error) bool {
-	const refusedStreamCode = 7
-	stream, _ := errors.AsType[streamError](err)
-	// net/http has no type for the error of a stream above the last one that GOAWAY names.
-	return stream.Code == refusedStreamCode || strings.HasSuffix(err.Error(), "received Server's graceful shutdown GOAWAY")
-}
-
 // describeError classifies err without quoting it, because its text may contain the host or parts of
 // the reply, and the description is stored in the transaction's record.
 func describeError(err error) string {
@@ -67,9 +50,6 @@ func describeError(err error) string {
 	}
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return "the server's certificate is not valid"
-	}
-	if stream, ok := errors.AsType[streamError](err); ok {
-		return stream.Error()
 	}
 	switch alert := findRemoteAlert(err); {
 	case alert != "":

@@ -2,7 +2,9 @@ package fetch
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -17,7 +19,9 @@ const (
 	// maxStreamCount applies if the server's limit is higher.
 	maxStreamCount = 1024
 
-	errNoHTTP2       publicError = "the service does not speak HTTP/2, or permits no stream"
+	errNoHTTP2 publicError = "the service does not speak HTTP/2, or permits no stream"
+	// errRefusedStream means that the server has not processed the request (RFC 9113, section 8.7).
+	errRefusedStream publicError = "the server has refused the HTTP/2 stream"
 	errHTTP2Protocol publicError = "HTTP/2 protocol error"
 )
 
@@ -59,7 +63,7 @@ func (s *http2Session) openStreams(calls []*inFlightRequest, now time.Time) {
 		switch {
 		case !now.Before(call.deadline):
 			s.finishCall(call, platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: timeout"})
-		case s.isGoingAway:
+		case s.isGoingAway, len(s.streams) >= s.events.maxStreamCount:
 			s.events.unprocessedCalls = append(s.events.unprocessedCalls, call)
 		case s.failure != nil:
 			s.finishCall(call, platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(s.failure)})
@@ -146,7 +150,11 @@ func (s *http2Session) handleFrame(frame http2.Frame, err error) {
 			s.continueStream(frame.StreamID, stream.addData(frame.Data()), frame.StreamEnded())
 		}
 	case *http2.RSTStreamFrame:
-		s.endStream(frame.StreamID, streamError{Code: uint32(frame.ErrCode)}, false)
+		cause := publicError(fmt.Sprint("HTTP/2 error code ", uint32(frame.ErrCode)))
+		if stream := s.streams[frame.StreamID]; stream != nil && stream.status == 0 && frame.ErrCode == http2.ErrCodeRefusedStream {
+			cause = errRefusedStream
+		}
+		s.endStream(frame.StreamID, cause, false)
 	case *http2.SettingsFrame:
 		if limit, hasLimit := frame.Value(http2.SettingMaxConcurrentStreams); hasLimit {
 			s.events.maxStreamCount = int(min(limit, maxStreamCount))
@@ -165,18 +173,22 @@ func (s *http2Session) continueStream(id uint32, err error, hasEnded bool) {
 	}
 }
 
-// handleGoAway moves the unprocessed streams to another connection, unless the server has accepted none at all.
+// handleGoAway moves the unprocessed streams to another connection. That could repeat forever if the server has accepted
+// none at all, so they then fail.
 func (s *http2Session) handleGoAway(lastStreamID uint32) {
-	if lastStreamID == 0 {
-		s.failSession(streamError{Code: uint32(http2.ErrCodeRefusedStream)})
-		return
-	}
-	s.isGoingAway, s.events.needsReplacement = true, true
+	s.isGoingAway, s.events.needsReplacement = lastStreamID > 0 && s.nextStreamID > 1, true
 	for _, id := range slices.Sorted(maps.Keys(s.streams)) {
-		if id > lastStreamID {
-			s.events.unprocessedCalls = append(s.events.unprocessedCalls, s.streams[id].call)
+		switch stream := s.streams[id]; {
+		case id <= lastStreamID || stream.status != 0:
+		case !s.isGoingAway:
+			s.endStream(id, errRefusedStream, false)
+		default:
+			s.events.unprocessedCalls = append(s.events.unprocessedCalls, stream.call)
 			s.writer.CloseStream(id, false)
 			delete(s.streams, id)
 		}
+	}
+	if !s.isGoingAway {
+		s.failSession(net.ErrClosed)
 	}
 }

@@ -28,44 +28,37 @@ type multiplexedConnection struct {
 	session *http2Session
 }
 
-// dialMultiplexedConnection returns once the server's settings have arrived.
-func dialMultiplexedConnection(transport *multiplexedTransport, deadline time.Time) (*multiplexedConnection, error) {
-	e := transport.endpoint
+// dialConnection returns once the server's settings have arrived. If the server has chosen HTTP/1.1, the result has only
+// a stream.
+func (m *multiplexedTransport) dialConnection(deadline time.Time) (*multiplexedConnection, error) {
+	e, protocols := m.endpoint, []string{protocolHTTP2, protocolHTTP1}
 	ctx, cancel := context.WithDeadline(e.client.ctx, deadline)
 	defer cancel()
-	socket, err := e.target.dialSocket(ctx)
+	socket, stream, err := e.target.dialStream(ctx, protocols...)
 	if err != nil {
 		return nil, err
 	}
+	if session, usesTLS := stream.(*tls.Conn); usesTLS && session.ConnectionState().NegotiatedProtocol != protocolHTTP2 {
+		return &multiplexedConnection{stream: stream}, nil
+	}
 	c := &multiplexedConnection{
-		transport: transport, openTime: time.Now(), socket: standardSocket{socket}, wakeUps: make(chan struct{}, 1), session: newHTTP2Session(e),
+		transport: m, openTime: time.Now(), socket: socket, stream: stream, wakeUps: make(chan struct{}, 1),
+		reader: http2frames.NewReader(stream, maxReplyHeaderBytes), session: newHTTP2Session(e),
 	}
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
-	err = c.exchangePrefaces(ctx)
+	_, err = stream.Write(c.session.writer.TakeOutput(nil))
+	if err == nil {
+		err = c.session.handlePreface(c.reader.ReadFrame())
+	}
 	if !stopClosing() {
 		err = ctx.Err()
 	}
 	if err != nil {
-		c.socket.Close()
+		socket.Close()
 		return nil, err
 	}
 	c.load.maxCallCount = c.session.events.maxStreamCount
 	return c, nil
-}
-
-func (c *multiplexedConnection) exchangePrefaces(ctx context.Context) (err error) {
-	c.stream, err = c.transport.endpoint.target.startSession(ctx, c.socket, protocolHTTP2)
-	if err != nil {
-		return err
-	}
-	if session, usesTLS := c.stream.(*tls.Conn); usesTLS && session.ConnectionState().NegotiatedProtocol != protocolHTTP2 {
-		return errNoHTTP2
-	}
-	if _, err := c.stream.Write(c.session.writer.TakeOutput(nil)); err != nil {
-		return err
-	}
-	c.reader = http2frames.NewReader(c.stream, maxReplyHeaderBytes)
-	return c.session.handlePreface(c.reader.ReadFrame())
 }
 
 func (c *multiplexedConnection) wakeWriter() {

@@ -1,13 +1,17 @@
 package fetch
 
 import (
+	"net"
 	"slices"
 	"sync"
 	"time"
 )
 
-// multiplexedTransport sends read-only requests over HTTP/2, with one write for all that are ready. net/http needs
-// two writes and two goroutines for each (journal/multiplexed-fetches.md).
+// multiplexedTransport sends requests over HTTP/2, with one write for all that are ready. If the service has only
+// HTTP/1.1, each request gets a singleUseConnection.
+//
+// The HTTP/2 client of net/http can block a request after FetchRequest.MaySend, and cannot withdraw it then
+// (journal/multiplexed-fetches.md).
 type multiplexedTransport struct {
 	endpoint *endpoint
 
@@ -18,6 +22,8 @@ type multiplexedTransport struct {
 	// waitingCalls is empty unless every connection is full and isDialing is set.
 	waitingCalls          []*inFlightRequest
 	isDialing, isDraining bool
+	// Until http1EndTime, calls use HTTP/1.1 without waiting for a negotiation.
+	http1EndTime time.Time
 }
 
 // connectionLoad is the part of a multiplexedConnection that multiplexedTransport.mutex guards.
@@ -46,7 +52,12 @@ func (m *multiplexedTransport) assignCallLocked(call *inFlightRequest) (isAssign
 			return true
 		}
 	}
-	return false
+	e := m.endpoint
+	usesHTTP1 := !e.target.usesTLS && !e.settings.HTTP2 || time.Now().Before(m.http1EndTime)
+	if usesHTTP1 {
+		e.startSingleUseCall(call, nil)
+	}
+	return usesHTTP1
 }
 
 func (m *multiplexedTransport) assignWaitingCallsLocked() {
@@ -62,7 +73,11 @@ func (m *multiplexedTransport) assignWaitingCallsLocked() {
 
 // runConnection fails every waiting call if it cannot connect by deadline.
 func (m *multiplexedTransport) runConnection(deadline time.Time) {
-	connection, err := dialMultiplexedConnection(m, deadline)
+	connection, err := m.dialConnection(deadline)
+	if err == nil && connection.session == nil {
+		m.switchToHTTP1(connection.stream)
+		return
+	}
 	var failedCalls []*inFlightRequest
 	m.mutex.Lock()
 	m.isDialing = false
@@ -81,6 +96,19 @@ func (m *multiplexedTransport) runConnection(deadline time.Time) {
 	if err == nil {
 		connection.exchangeFrames()
 	}
+}
+
+func (m *multiplexedTransport) switchToHTTP1(stream net.Conn) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isDialing, m.http1EndTime = false, time.Now().Add(maxConnectionAge)
+	if len(m.waitingCalls) == 0 {
+		stream.Close()
+		return
+	}
+	m.endpoint.startSingleUseCall(m.waitingCalls[0], stream)
+	m.waitingCalls = m.waitingCalls[1:]
+	m.assignWaitingCallsLocked()
 }
 
 // takeUnsentCalls exchanges them for the empty buffer. isFinished means that connection will have no further call.

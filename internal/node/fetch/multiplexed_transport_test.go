@@ -116,3 +116,32 @@ func TestServiceWithoutHTTP2GetsNoRequest(t *testing.T) {
 		t.Errorf("the detail is %q, expected %q", detail, errNoHTTP2)
 	}
 }
+
+// No handler returns before all have begun, so a request that waited for a stream would never arrive.
+func TestNoRequestWaitsForAStreamOfAServerWithFewStreams(t *testing.T) {
+	t.Parallel()
+	const requestCount = 60
+	for _, streamCount := range []int{1, 32} {
+		var arrivedCount atomic.Int32
+		allArrived := make(chan struct{})
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if arrivedCount.Add(1) == requestCount {
+				close(allArrived)
+			}
+			select {
+			case <-allArrived:
+			case <-request.Context().Done():
+			}
+			replyWithAddress(writer, request)
+		}))
+		server.Config.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: streamCount}
+		client := protocolCase{isHTTP2: true}.startServerWith(t, server, topology.Endpoint{Timeout: topology.Duration(time.Minute)})
+		var burst []<-chan platform.FetchResult
+		for range requestCount {
+			burst = append(burst, startFetch(client, "key"))
+		}
+		for _, results := range burst {
+			expectStatus(t, results, platform.FetchReplied)
+		}
+	}
+}

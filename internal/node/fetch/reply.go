@@ -26,11 +26,10 @@ var (
 	errInvalidStatusLine = errors.New("the status or the version of the reply is invalid")
 )
 
-// classifyResponse reads the body of response, for both transports. It does not verify the signature.
+// classifyResponse reads the body of response, for every transport. It does not verify the signature.
 func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Response, hasInvalidFraming bool) platform.FetchResult {
-	// The status line of an HTTP/1.1 connection can state the version 2, but can set neither of these.
-	isHTTP2 := response.TLS != nil || response.Proto == protocolHTTP2
-	if response.StatusCode < http.StatusContinue || response.ProtoMajor != 1 && !isHTTP2 {
+	// A status line on an HTTP/1.1 connection can state the version 2, but not protocolHTTP2.
+	if response.StatusCode < http.StatusContinue || response.ProtoMajor != 1 && response.Proto != protocolHTTP2 {
 		return e.classifyExchangeError(errInvalidStatusLine)
 	}
 	body, err := readBody(response.Body, response.ContentLength)

@@ -144,13 +144,13 @@ func TestBurstSharesOneHTTP2ConnectionUntilItsMaximumAge(t *testing.T) {
 	if len(addresses) != 1 {
 		t.Fatalf("the requests came from %v, expected one address", addresses)
 	}
-	standard := client.getEndpoints()[endpointName].transport.(*standardTransport)
-	standard.mutex.Lock()
-	for _, connection := range standard.shared {
+	multiplexed := client.getEndpoints()[endpointName].transport.(*multiplexedTransport)
+	multiplexed.mutex.Lock()
+	for _, connection := range multiplexed.connections {
 		connection.openTime = time.Now().Add(-maxConnectionAge)
 	}
-	standard.mutex.Unlock()
-	standard.closeUnusedConnections()
+	multiplexed.mutex.Unlock()
+	multiplexed.closeUnusedConnections()
 	if result := expectStatus(t, startFetch(client, "key"), platform.FetchReplied); addresses[string(result.Body)] {
 		t.Error("the connection was reused after maxConnectionAge")
 	}
@@ -163,23 +163,27 @@ func TestOnlyAStreamThatTheServerRefusesIsUnsent(t *testing.T) {
 		frame, _ := binary.Append([]byte{0, 0, byte(4 * len(words)), kind, 0, 0, 0, 0, streamID}, binary.BigEndian, words)
 		return frame
 	}
+	status200 := []byte{0, 0, 1, headersFrame, 4, 0, 0, 0, 1, 0x88}
 	for name, test := range map[string]struct {
 		frame    []byte
 		expected platform.FetchStatus
 	}{
 		"refused stream":           {encodeFrame(resetFrame, 1, refusedStreamCode), platform.FetchNotSent},
 		"GOAWAY before the stream": {encodeFrame(goAwayFrame, 0, 0, 0), platform.FetchNotSent},
+		"refusal after the status": {append(status200, encodeFrame(resetFrame, 1, refusedStreamCode)...), platform.FetchLost},
+		"GOAWAY after the status":  {append(status200, encodeFrame(goAwayFrame, 0, 0, 0)...), platform.FetchLost},
 		"failed stream":            {encodeFrame(resetFrame, 1, internalErrorCode), platform.FetchLost},
 		"GOAWAY after the stream":  {encodeFrame(goAwayFrame, 0, 1, 0), platform.FetchLost},
 	} {
 		t.Run(name, func(t *testing.T) {
 			serveConnection := func(_ *http.Server, session *tls.Conn, _ http.Handler) {
+				_, _ = session.Write(encodeFrame(settingsFrame, 0))
 				_, err := io.CopyN(io.Discard, session, prefaceBytes)
 				for header := make([]byte, 9); err == nil && header[3] != headersFrame; {
 					_, _ = io.CopyN(io.Discard, session, int64(binary.BigEndian.Uint16(header[1:])))
 					_, err = io.ReadFull(session, header)
 				}
-				_, _ = session.Write(append(encodeFrame(settingsFrame, 0), test.frame...))
+				_, _ = session.Write(test.frame)
 				_ = session.CloseWrite()
 				_, _ = io.Copy(io.Discard, session)
 			}
