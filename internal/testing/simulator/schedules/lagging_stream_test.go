@@ -12,7 +12,8 @@ import (
 )
 
 func TestLaggingOutcomeStreamWaitsOnlyForUnconfirmedBlocks(t *testing.T) {
-	const count = 2500
+	// The second batch must end before the last block, whatever the size of the blocks.
+	const count = 5000
 	runSchedule(t, "stream", simulator.Options{}, func(s *scenario) {
 		s.startBurst(count, burstSubscription)
 		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
@@ -31,7 +32,7 @@ func TestLaggingOutcomeStreamWaitsOnlyForUnconfirmedBlocks(t *testing.T) {
 			s.World.RunUntil(func() bool { return cursor > previousCursor }, 500*time.Millisecond)
 			return cursor > previousCursor
 		}
-		s.require(readBatch() && outcomeCount < count, "the first batch is absent, or has all %d outcomes", count)
+		s.require(readBatch() && outcomeCount < count/3, "the first batch is absent, or has a third of the %d outcomes", count)
 
 		s.World.SetMessageFilter(func(message simulation.Message) bool { return decodeFrame(message).Confirmation == nil })
 		s.startScript(0)
