@@ -184,6 +184,9 @@ func (s *OutcomeService) ReadOutcomes(
 	l := s.leadership
 	serving, holdBlocks := l.leader, holdAnswer(l, request.NotLeader, done)
 	s.history.ReadBlocks(cursor, outcomeBatchBytes, includeAudit, func(blocks []*historypb.Block, err error) {
+		if s.confirmedLeader.Value() == serving && cursor < s.confirmedSequence {
+			blocks = blocks[:min(uint64(len(blocks)), s.confirmedSequence-cursor)]
+		}
 		switch {
 		case err != nil:
 			holdBlocks(nil, l.newUnavailableError(err))
