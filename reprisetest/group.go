@@ -25,7 +25,7 @@ func newGroup(index, groupCount int) *group {
 
 // needsEntry reports whether an entry at entryTime would change the state.
 func (g *group) needsEntry(entryTime int64) bool {
-	return g.nextEntry.SizeVT() > 0 || g.state.HasWakeUps() || g.state.HasDueTimer(entryTime)
+	return g.nextEntry.SizeVT() > 0 || g.state.HasBacklog() || g.state.HasDueTimer(entryTime)
 }
 
 // newStreamEntry returns an entry with the chunks and acknowledgments of sources that g has not applied.

@@ -69,7 +69,7 @@ func (c *Cluster) applyEntry(g *group, entry *enginepb.Entry) {
 	entry.FormatVersion, entry.Time = formatversion.Latest, c.time
 	// Groups number their transactions alike, so equal seeds would give several transactions the same values.
 	entry.RandomSeed = fmt.Append(nil, c.seed, g.index)
-	entry.TimerBudget, entry.WakeBudget = entryBudget, entryBudget
+	entry.ControlAllowance, entry.BacklogAllowance = entryBudget, entryBudget
 	// Apply may modify its entry, so it gets a copy, as it does from a real log.
 	logged := &enginepb.Entry{}
 	c.requireNoError(logged.UnmarshalVT(wire.Encode(entry)))

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/children"
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // Result tells a replica what an entry did. Everything in it, except EncodedBlock, is valid only until the next Apply.
@@ -59,7 +60,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	if entry.Exclusion != nil {
 		s.catalog.SetExclusion(entry.Exclusion)
 	}
-	applyEach(s, entry.Acknowledgments, s.exchange.TrimOutbox)
+	applyEach(s, entry.Acknowledgments, s.applyAcknowledgment)
 
 	// A scheduled start releases its reserved ID and deployment only after its transaction is open. Starts precede
 	// messages and cancellations, so that those find a transaction that starts in the same entry.
@@ -73,11 +74,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.home.ApplyCancellations(entry.Cancellations, entry.CancellationSubjects)
 	s.home.ApplyTerminations(entry.Terminations, entry.TerminationSubjects)
 	applyEach(s, entry.Chunks, s.receiveChunk)
-	s.channel.ContinueWakeUps(int(entry.WakeBudget))
-	s.channel.ContinueScans()
-	if !entry.PausesAnswers {
-		s.holds.DeliverAnswers()
-	}
+	s.runBacklog(int(entry.BacklogAllowance))
 	applyEach(s, entry.FetchResolutions, s.home.ApplyResolution)
 	applyPrefetched(s, entry.FetchReplies, s.home.PrefetchFetchReplies, s.home.RecordFetchReply)
 	s.home.ApplySteps(entry.Steps)
@@ -97,10 +94,10 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 		s.shared.FinishCommand()
 	}
 
-	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have budgets and
+	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have allowances and
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
 	// and each grant compares its time with the timeout.
-	s.timers.FireTimers(int(entry.TimerBudget))
+	s.runControl(int(entry.ControlAllowance))
 	s.advanceUpgrade(entry)
 
 	// The output hash is last, because a full audit hashes the sealed chunks and the new history position.
@@ -204,4 +201,24 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	}
 	buffer = tables.AppendWord(buffer, requestsHash)
 	s.shared.EncodeBuffer, s.shared.Root.OutputHash = buffer, xxh3.HashSeed(buffer, s.shared.Root.OutputHash)
+}
+
+// runBacklog has a budget of its own, so that neither the commands nor the backlog can starve the other.
+func (s *State) runBacklog(allowance int) {
+	commandBudget := s.shared.RenewBudget()
+	s.tasks.RunTasks(tasks.Backlog, allowance, s.runTurn)
+	s.shared.Budget = commandBudget
+}
+
+// runControl lets the tasks precede the timers, whose timeouts would otherwise follow them in the next entry.
+func (s *State) runControl(allowance int) {
+	s.shared.RenewBudget()
+	s.tasks.RunTasks(tasks.Control, allowance, s.runTurn)
+	s.shared.UsedWork = min(s.shared.UsedWork, s.shared.WorkLimit-1) // Lasting tasks must not stop the timers.
+	s.timers.FireTimers(allowance)
+}
+
+func (s *State) applyAcknowledgment(acknowledgment *enginepb.Acknowledgment) {
+	s.exchange.TrimOutbox(acknowledgment)
+	s.holds.ScheduleAnswers(int(acknowledgment.Group))
 }

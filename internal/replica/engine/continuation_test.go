@@ -28,7 +28,7 @@ func (c *cluster) requireBoundedEntries(limit int, measure func(*State) int) {
 
 func (c *cluster) setWorkBudget(budget int) {
 	for _, state := range c.states {
-		state.shared.WorkBudget = budget
+		state.shared.WorkLimit = budget
 	}
 }
 

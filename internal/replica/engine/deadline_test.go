@@ -45,7 +45,7 @@ func TestExtendedTTLExtendsDeduplication(t *testing.T) {
 	c.states[0].Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: c.time, Messages: []*enginepb.Message{message}})
 
 	expiryTime := c.time + limits.DefaultMessageTTL.Microseconds()
-	receipts := c.states[0].Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: expiryTime, TimerBudget: 1}).Block.Messages
+	receipts := c.states[0].Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: expiryTime, ControlAllowance: 1}).Block.Messages
 	if len(receipts) != 1 || receipts[0].ExpiryTime != expiryTime+channel.RecipientQueryInterval.Microseconds() ||
 		receipts[0].ContentDigest != deduplication.HashMessage(message) {
 		t.Errorf("the extension has the receipts %v, expected one with the message's content and new expiry time", receipts)
@@ -167,7 +167,7 @@ func TestBurstOfDeadlinesDelaysNoLaterDeadline(t *testing.T) {
 	c.startTransaction("later", "receive", waitInput{Sleep: time.Hour}, laterDeadline.Microseconds())
 	c.runUntilIdle()
 	for elapsed := burstDeadline; elapsed < laterDeadline+500*time.Millisecond; elapsed += 10 * time.Millisecond {
-		c.states[0].Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: c.time + elapsed.Microseconds(), TimerBudget: 16})
+		c.states[0].Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: c.time + elapsed.Microseconds(), ControlAllowance: 16})
 	}
 	if _, isOpen := c.states[0].home.FindTransactionNumber("later"); isOpen {
 		t.Error("the transaction is open 500 ms after its deadline")
@@ -187,7 +187,7 @@ func TestBurstOfSleepsAndTTLsDelaysNoDeadlineOrTimeout(t *testing.T) {
 	c.runUntilIdle()
 	s := c.states[0]
 	for elapsed := burstTime; elapsed < laterTime+50*time.Millisecond; elapsed += 10 * time.Millisecond {
-		s.Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: c.time + elapsed.Microseconds(), TimerBudget: 16})
+		s.Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: c.time + elapsed.Microseconds(), ControlAllowance: 16})
 	}
 	if _, isOpen := s.home.FindTransactionNumber("deadline"); isOpen {
 		t.Error("a transaction is open 50 ms after its deadline")

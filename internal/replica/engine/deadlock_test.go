@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -313,9 +314,9 @@ func TestLongCycleInOneGroupIsTraversedInSeveralEntries(t *testing.T) {
 	c.setWorkBudget(workBudget)
 	c.time += home.FirstProbeInterval.Microseconds()
 	entryCount := 0
-	for ; c.states[0].timers.HasDueTimer(c.time) && len(c.outcomes) == 0; entryCount++ {
+	for ; (c.states[0].HasDueTimer(c.time) || c.states[0].HasBacklog()) && len(c.outcomes) == 0; entryCount++ {
 		c.runRound()
-		if c.states[0].timers.HasContinuations() {
+		if c.states[0].tasks.HasTasks(tasks.Control) {
 			t.Fatal("hasContinuations is true, expected deferred probes to delay no timeout or barrier")
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -126,8 +126,6 @@ func (s *State) handleTimer(timer timers.Timer) {
 		s.home.ExpireRelease(subject)
 	case timers.Deadlock:
 		s.home.StartDeadlockProbe(subject)
-	case timers.Outcome:
-		s.home.ContinueOutcome(subject)
 	case timers.Withdrawal:
 		s.home.WithdrawPositions(subject)
 	case timers.QuarantinedRequest:
@@ -143,11 +141,6 @@ func (s *State) handleTimer(timer timers.Timer) {
 		s.participant.ConfirmTimeout(subject, operationID)
 	case timers.Prepares:
 		s.participant.VisitPrepares()
-	case timers.Positions:
-		s.participant.UpdatePositions(subject, operationID)
-	case timers.RemoteOutcome:
-		c := s.timers.TakeContinuation(timer)
-		s.participant.HandleOutcome(int(c.Group), s.exchange.DecodeStoredMessage(c.Address))
 	case timers.OverflowCheck:
 		if group, number := core.SplitReference(subject); group == s.shared.Group {
 			s.home.RepeatCommit(number)
@@ -155,21 +148,8 @@ func (s *State) handleTimer(timer timers.Timer) {
 			s.participant.RepeatPrepare(subject)
 		}
 
-	case timers.BlockedWaiters:
-		s.counter.ResumeBlockedWaiters(s.timers.TakeContinuation(timer))
-	case timers.AllBlockedWaiters:
-		s.counter.ResumeAllBlockedWaiters(s.timers.TakeContinuation(timer))
 	case timers.UndecidedWait:
 		s.counter.ExpireUndecidedWait(s.holds.FindParticipation(subject), operationID)
-
-	case timers.LockWaiters:
-		s.lock.ServeLockWaiters(s.timers.TakeContinuation(timer))
-	case timers.DeadlockWalk:
-		if source, message := s.exchange.TakeDeadlockMessage(timer); message.Kind == exchange.KindHolderDepth {
-			s.lock.StoreHolderDepth(source, message)
-		} else {
-			s.handleGroupMessage(source, message)
-		}
 
 	case timers.Message:
 		s.channel.ExpireMessage(subject)
@@ -184,19 +164,9 @@ func (s *State) handleTimer(timer timers.Timer) {
 		s.channel.StartSweep(subject)
 	case timers.Subscription:
 		s.channel.EndIdleSubscription(subject)
-	case timers.Publications:
-		s.channel.SendRetainedPublications(s.timers.TakeContinuation(timer))
-	case timers.Copies:
-		s.channel.DeleteCopies(s.timers.TakeContinuation(timer))
 
 	case timers.TopicTimeout:
 		s.exchange.ConfirmExpiry(subject, operationID)
-	case timers.Expired:
-		s.exchange.SendExpired(subject, operationID)
-	case timers.Barrier:
-		s.passBarrier(int(subject))
-	case timers.BarrierWaiters:
-		s.exchange.ResumeBarrierWaiters(int(subject))
 	}
 	s.finishCommand()
 }
@@ -205,8 +175,8 @@ func (s *State) handleTimer(timer timers.Timer) {
 func (s *State) handleExpired(source int, message *exchange.Message) {
 	switch {
 	case message.Transaction == exchange.BarrierTransaction:
-		// The continuations may have a COMMIT that preceded the answer.
-		if !s.timers.FollowContinuations(timers.Barrier, 0, uint64(source)) {
+		// The control tasks may have a COMMIT that preceded the answer.
+		if !s.tasks.Follow(tasks.New(tasks.Barrier, uint64(source), 0)) {
 			s.passBarrier(source)
 		}
 	case message.OperationID == exchange.PositionsOperation:
@@ -220,7 +190,7 @@ func (s *State) handleExpired(source int, message *exchange.Message) {
 
 func (s *State) passBarrier(group int) {
 	s.exchange.PassBarrier(group)
-	s.counter.ResumeAllBlockedWaiters(s.timers.NewContinuation(timers.AllBlockedWaiters, tables.AppendWord(nil, uint64(0))))
+	s.counter.ResumeAllBlockedWaiters(0)
 	s.exchange.ResumeBarrierWaiters(group)
 }
 
@@ -235,6 +205,59 @@ func (s *State) removeTimerMargin(timer timers.Timer) (ordinaryTime int64) {
 		return s.holds.FindParticipation(timer.Subject).FindHold(timer.GetOperationID()).TimeoutTime
 	case timers.Message:
 		return s.channel.RemoveExpiryMargin(timer.Subject)
+	}
+	return 0
+}
+
+// runTurn passes a task to its role, and returns the number of waiters that it has visited.
+func (s *State) runTurn(turn tasks.Turn) (waiterCount int) {
+	switch subject := turn.Subject; turn.Kind {
+	case tasks.Outcome:
+		s.home.ContinueOutcome(subject)
+	case tasks.RemoteOutcome:
+		c := s.tasks.TakeContinuation(turn)
+		s.participant.HandleOutcome(int(c.Group), s.exchange.DecodeStoredMessage(c.Address))
+	case tasks.Positions:
+		s.participant.UpdatePositions(subject, uint32(turn.Argument))
+	case tasks.Prepares:
+		s.participant.VisitPrepares()
+	case tasks.BlockedWaiters:
+		s.counter.ResumeBlockedWaiters(s.tasks.TakeContinuation(turn))
+	case tasks.AllBlockedWaiters:
+		s.counter.ResumeAllBlockedWaiters(subject)
+	case tasks.Publications:
+		s.channel.SendRetainedPublications(s.tasks.TakeContinuation(turn))
+	case tasks.Barrier:
+		s.passBarrier(int(subject))
+	case tasks.BarrierWaiters:
+		s.exchange.ResumeBarrierWaiters(int(subject))
+	case tasks.Confirmation:
+		s.participant.ConfirmTimeout(subject, uint32(turn.Argument))
+	case tasks.DeferredLockWaiters:
+		s.lock.ResumeDeferredWaiters(subject)
+	case tasks.Expired:
+		s.exchange.SendExpired(subject, uint32(turn.Argument))
+
+	case tasks.WakeUp:
+		return s.channel.ContinueWakeUp(subject, turn.Argument)
+	case tasks.KeyTurn:
+		return s.channel.ResumeKey(subject)
+	case tasks.Sweep:
+		return s.channel.ContinueSweep(subject, turn.Argument)
+	case tasks.Scans:
+		return s.channel.ContinueScans()
+	case tasks.LockWaiters:
+		return s.lock.ContinueGrants(s.tasks.TakeContinuation(turn))
+	case tasks.Answers:
+		return s.holds.DeliverAnswers(int(subject))
+	case tasks.Copies:
+		s.channel.DeleteCopies(s.tasks.TakeContinuation(turn))
+	case tasks.DeadlockWalk:
+		if source, message := s.exchange.TakeDeadlockMessage(turn); message.Kind == exchange.KindHolderDepth {
+			s.lock.StoreHolderDepth(source, message)
+		} else {
+			s.handleGroupMessage(source, message)
+		}
 	}
 	return 0
 }

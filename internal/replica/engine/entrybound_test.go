@@ -178,7 +178,7 @@ func TestLargeParticipationsEndInSeparateEntries(t *testing.T) {
 	const transactionCount, lockCount = 10, 50
 	for _, expected := range []string{"committed", abortcode.Terminated} {
 		c := newOrderingCluster(t, 2)
-		c.states[1].shared.WorkBudget, c.withholdDecisions = lockCount/2, true
+		c.states[1].shared.WorkLimit, c.withholdDecisions = lockCount/2, true
 		c.completeWith()
 		for number := range transactionCount {
 			address := keyspace.NewAddress(keyspace.Map, "name", c.findKey(number, 1))
@@ -250,12 +250,12 @@ func runSharedMessages(c *cluster, count int) {
 
 // The searches take many entries, during which the timeouts pass and the matching messages expire.
 func TestLongSearchesKeepTheOrderOfReceiversAndMessages(t *testing.T) {
-	const messageCount, scanBudget = 1000, 50
+	const messageCount = 1000
 	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
 		for owner := range 2 {
 			c := newOrderingCluster(t, 2)
 			c.executeStep = func(*home.Transaction) []byte { return nil }
-			c.states[0].shared.ScanBudget, c.states[1].shared.ScanBudget = scanBudget, scanBudget
+			c.setWorkBudget(2)
 			address := keyspace.NewAddress(kind, "name", c.findKey("key", owner))
 			c.startWithOperations(c.findKey("subscriber", 0), &programpb.Operation{
 				Kind: progress.OperationSelect, Cases: []*programpb.SelectCase{{Address: address, Sender: "absent"}},

@@ -135,7 +135,7 @@ func TestRandomStatesSurviveExportAndImport(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 3))}
-			runRandomSteps(t, generator, []int{1, core.DefaultWorkBudget}[seed%2], func(c *cluster) {
+			runRandomSteps(t, generator, []int{1, core.DefaultWorkLimit}[seed%2], func(c *cluster) {
 				if generator.IntN(10) == 0 {
 					c.requireLosslessConversion()
 				}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -25,7 +25,7 @@ func newFilteredReceiverBody(kind keyspace.Kind, key, sender string, expectedInd
 
 // The first turn of the wake-up passes over scanning waiters, whose searches end before its last turn.
 func TestScanningWaiterReceivesAMessageWhoseWakeUpHasPassedIt(t *testing.T) {
-	const receiverCount = 10 * channel.WakeUpQuantum
+	const receiverCount = 10 * tasks.Quantum
 	c := newPlacementCluster(t, 1)
 	state := c.states[0]
 	for range receiverCount {
@@ -121,7 +121,7 @@ func TestUnreachableParticipantOfASenderDelaysNoReceiver(t *testing.T) {
 func TestRenewedMessagesPrecedeLaterTimeouts(t *testing.T) {
 	const senderCount, messageCount = 3, 2 * core.FreeOutcomeWork
 	c := newPlacementCluster(t, 3)
-	c.states[1].shared.WorkBudget = 1
+	c.states[1].shared.WorkLimit = 1
 	key, account := c.findKey("key", 1), c.findKey("account", 2)
 	c.isCutOff[2] = true
 	for range senderCount {

@@ -8,7 +8,7 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/program/execution"
-	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // receiveFromTwoSenders selects between two filters of one key until a timeout. Its abort code lists the senders.
@@ -27,7 +27,7 @@ func receiveFromTwoSenders(tx *reprise.Tx, input waitInput) (int, error) {
 }
 
 func TestTwoFiltersOfOneKeyReceiveAllMessagesInOrder(t *testing.T) {
-	const senders, receiverCount = "b,a,b,b,a", 3 * channel.WakeUpQuantum
+	const senders, receiverCount = "b,a,b,b,a", 3 * tasks.Quantum
 	for _, messagesComeFirst := range []bool{true, false} {
 		runForEachKey(t, func(c *cluster, _ string, input waitInput) {
 			c.runtime = execution.NewRuntime(reprise.NewProgram("receive", receiveFromTwoSenders))

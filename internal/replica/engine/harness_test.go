@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -52,6 +53,7 @@ type cluster struct {
 	withholdDecisions bool
 	// checksInvariants calls CheckInvariants after each entry.
 	checksInvariants bool
+	drawAllowances   func() (control, backlog uint32)
 	// executeStep returns the next encoded step of a transaction.
 	executeStep func(*home.Transaction) []byte
 	applyEntry  func(state *State, encoded []byte) *Result
@@ -64,7 +66,7 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 		logs: make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
 	}
 	c.executeStep = func(t *home.Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
-	c.applyEntry = applyEncoded
+	c.applyEntry, c.drawAllowances = applyEncoded, getDefaultAllowances
 	for group := range groupCount {
 		c.states = append(c.states, New(group, groupCount))
 		c.states[group].AttachData(mapData{})
@@ -126,7 +128,7 @@ func (c *cluster) publishArrival(voyage string, ttl int64) {
 // runUntilIdle applies entries until no group has work left.
 func (c *cluster) runUntilIdle() {
 	for c.runRound(); slices.ContainsFunc(c.states, func(s *State) bool {
-		return c.next[s.shared.Group].SizeVT() > 0 || s.HasWakeUps() || s.timers.HasDueTimer(c.time)
+		return c.next[s.shared.Group].SizeVT() > 0 || s.HasBacklog() || s.HasDueTimer(c.time)
 	}); {
 		c.runRound()
 	}
@@ -169,7 +171,8 @@ func (c *cluster) newStep(t *home.Transaction) *enginepb.Step {
 
 func (c *cluster) applyNext(group int) {
 	entry, next := c.next[group], &enginepb.Entry{}
-	entry.Time, entry.TimerBudget, entry.WakeBudget = c.time, 100, 100
+	entry.Time = c.time
+	entry.ControlAllowance, entry.BacklogAllowance = c.drawAllowances()
 	c.next[group], c.logs[group] = next, append(c.logs[group], wire.Encode(entry))
 	result := c.applyEntry(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {
@@ -272,4 +275,14 @@ func getTransactions(s *State) *tables.RecordTable[home.Transaction, *home.Trans
 
 func getMessages(s *State) *tables.RecordTable[channel.StoredMessage, *channel.StoredMessage] {
 	return s.registry.Find("channel.messages").(*tables.RecordTable[channel.StoredMessage, *channel.StoredMessage])
+}
+
+func getDefaultAllowances() (control, backlog uint32) { return 100, 100 }
+
+// randomizeAllowances also withholds either class for several entries.
+func (c *cluster) randomizeAllowances(seed uint64) {
+	random, allowances := rand.New(rand.NewPCG(seed, 5)), []uint32{0, 0, 0, 1, 1, 2, 40, 1000}
+	c.drawAllowances = func() (control, backlog uint32) {
+		return allowances[random.IntN(len(allowances))], allowances[random.IntN(len(allowances))]
+	}
 }

@@ -88,13 +88,13 @@ func TestDisjointFiltersWithTwoTermsDelayNoOtherReceiver(t *testing.T) {
 
 func TestCoveredReservationNeedsNoScanBudget(t *testing.T) {
 	c := newPlacementCluster(t, 3)
-	c.states[1].shared.ScanBudget = 1
+	c.states[1].shared.WorkLimit = 1
 	testkit.RequireNoError(t, c.checkCoveredReservation())
 }
 
 func TestDisjointFiltersNeedNoScanBudget(t *testing.T) {
 	c := newPlacementCluster(t, 3)
-	c.states[1].shared.ScanBudget = 1
+	c.states[1].shared.WorkLimit = 1
 	testkit.RequireNoError(t, c.checkDisjointFilters())
 }
 

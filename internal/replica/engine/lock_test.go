@@ -2,10 +2,11 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -170,50 +171,67 @@ func TestFastClockAndDelayHideNoEarlierRelease(t *testing.T) {
 	c.requireOutcome(waiter, "committed")
 }
 
-// The leader sets PausesAnswers while many transactions wait for a step or a decision.
-func TestPausedAnswersPaceTheGrantsOfALock(t *testing.T) {
-	const waiterCount, workBudget = 100, 10
+func TestBacklogAllowancePacesTheGrantsOfALock(t *testing.T) {
+	const waiterCount = 10 * tasks.Quantum
 	c := newPlacementCluster(t, 1)
-	c.setWorkBudget(workBudget)
+	c.setWorkBudget(4 * tasks.Quantum)
 	holder := c.runBody(0, newLockerBody(time.Minute, time.Hour, "key"))
 	for range waiterCount {
-		c.queueBody(0, newLockerBody(time.Minute, 0, "shared:key"))
+		c.queueBody(0, newLockerBody(time.Minute, time.Minute, "shared:key"))
 	}
-	c.runUntilIdle()
+	writer := c.runBody(0, newLockerBody(time.Minute, 0, "key"))
+	receiver := c.runBody(0, newFilteredReceiverBody(keyspace.Channel, "other", "sender", 1))
 	c.next[0].Cancellations = []string{holder}
 	c.applyNext(0)
-	for range waiterCount {
-		c.next[0].PausesAnswers = true
+	for _, step := range []struct{ allowance, expectedCount int }{{0, 0}, {1, tasks.Quantum}, {2 * tasks.Quantum, 2 * tasks.Quantum}, {0, 0}} {
+		previousCount := countRows(c.states[0], "lock.waiters")
+		c.drawAllowances = func() (control, backlog uint32) { return 1000, uint32(step.allowance) }
 		c.applyNext(0)
-		if stepCount := len(c.next[0].Steps); stepCount > 0 {
-			t.Fatalf("an entry with PausesAnswers has made %d waiters runnable, expected none", stepCount)
+		if grantCount := previousCount - countRows(c.states[0], "lock.waiters"); grantCount != step.expectedCount {
+			t.Fatalf("an allowance of %d has granted %d locks, expected %d", step.allowance, grantCount, step.expectedCount)
 		}
 	}
-	// The lock became free in time, although the answers follow the timeouts.
+	// Only the timeouts of the lock wait for its grants.
 	c.time += time.Hour.Microseconds()
+	for range 20 {
+		c.applyNext(0)
+	}
+	c.requireOutcome(receiver, "committed")
+	c.requireOutcome(writer, "")
+	// The lock became free in time for the readers, although their answers follow their timeouts.
+	c.drawAllowances = getDefaultAllowances
 	c.advanceTime(time.Second)
+	c.requireOutcome(writer, "lock_timeout")
+	c.advanceTime(time.Hour)
 	delete(c.outcomes, holder)
-	c.requireCommitCount(waiterCount)
+	delete(c.outcomes, writer)
+	c.requireCommitCount(waiterCount + 1)
 	c.requireNoLeak()
 }
 
-func TestKnownIssueLockGrantsIgnoreTheBacklog(t *testing.T) {
-	const waiterCount, workBudget = 100, 10
+func TestUpgradeDoesNotOvertakeGrantsThatWaitForATurn(t *testing.T) {
+	const readerCount = 2 * tasks.Quantum
 	c := newPlacementCluster(t, 1)
-	c.setWorkBudget(workBudget)
 	holder := c.runBody(0, newLockerBody(time.Minute, time.Hour, "key"))
-	for range waiterCount {
-		c.queueBody(0, newLockerBody(time.Minute, 0, "shared:key"))
+	c.runBody(0, newLockerBody(time.Minute, time.Hour, "shared:key", "key"))
+	for range readerCount {
+		c.runBody(0, newLockerBody(time.Minute, 0, "shared:key"))
 	}
-	c.runUntilIdle()
+	c.runBody(0, newLockerBody(10*time.Hour, 0, "key"))
+	c.drawAllowances = func() (control, backlog uint32) { return 100, 0 }
 	c.next[0].Cancellations = []string{holder}
-	c.applyNext(0)
-	previousCount := countRows(c.states[0], "lock.waiters")
-	c.next[0].PausesAnswers = true
-	c.applyNext(0)
-	var err error
-	if grantCount := previousCount - countRows(c.states[0], "lock.waiters"); grantCount >= workBudget {
-		err = fmt.Errorf("an entry with PausesAnswers has granted %d locks, expected fewer than %d", grantCount, workBudget)
+	for _, interval := range []time.Duration{0, time.Hour} {
+		c.time += interval.Microseconds()
+		for range 10 {
+			c.applyNext(0)
+		}
 	}
-	testkit.ExpectFailure(t, err)
+	c.drawAllowances = getDefaultAllowances
+	c.runUntilIdle()
+	c.advanceTime(time.Second)
+	c.advanceTime(time.Hour)
+	c.advanceTime(time.Second)
+	delete(c.outcomes, holder)
+	c.requireCommitCount(readerCount + 2)
+	c.requireNoLeak()
 }

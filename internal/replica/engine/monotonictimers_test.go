@@ -27,7 +27,7 @@ func TestMonotonicTimerEndsTTLWithMargin(t *testing.T) {
 	if expiry := result.Block.Messages[0].ExpiryTime; expiry != entryTime+ttl+margin {
 		t.Errorf("the expiry time is %d, expected %d", expiry, entryTime+ttl+margin)
 	}
-	state.Apply(&enginepb.Entry{Time: entryTime + ttl, ElapsedTime: ttl, TimerBudget: 1})
+	state.Apply(&enginepb.Entry{Time: entryTime + ttl, ElapsedTime: ttl, ControlAllowance: 1})
 	if count := countRows(state, "timers.items"); count != 0 || state.shared.Root.MonotonicTimerCount != 0 {
 		t.Errorf("%d timer items and %d monotonic timers remain after the TTL, expected none",
 			count, state.shared.Root.MonotonicTimerCount)

@@ -31,11 +31,14 @@ func runWithRandomDelays(t *testing.T, test func(*delayedCluster)) {
 			}
 			for _, state := range c.states {
 				if seed%3 == 0 {
-					state.shared.WorkBudget, state.shared.ScanBudget = 1, 1
+					state.shared.WorkLimit = 1
 				}
 				if seed%5 == 0 {
 					state.SetAddressHashBits(1)
 				}
+			}
+			if seed%2 == 0 {
+				c.randomizeAllowances(uint64(seed))
 			}
 			test(c)
 			c.requireNoLeak()
@@ -57,7 +60,7 @@ func (c *delayedCluster) runDelayedRound() {
 	c.runRound()
 	// A reduced work budget needs several entries per round.
 	for group, state := range c.states {
-		for state.timers.HasDueTimer(c.time) {
+		for state.HasDueTimer(c.time) {
 			c.applyNext(group)
 		}
 	}

@@ -14,10 +14,10 @@ import (
 type Prediction struct {
 	// Visit gets each transaction with the record that would result, as from PredictRecord.
 	Visit func(t *home.Transaction, record []byte)
-	// WakeBudget is the remaining number of waiters that publications visit after their first turns.
-	WakeBudget int
-	// NeedsWakeBudget is set while Visit runs for such a waiter.
-	NeedsWakeBudget bool
+	// BacklogAllowance is the remaining number of waiters that publications visit after their first turns.
+	BacklogAllowance int
+	// NeedsBacklogAllowance is set while Visit runs for such a waiter.
+	NeedsBacklogAllowance bool
 }
 
 // PredictReceivers adds the receivers of a client's message to prediction. It looks at the first waiter of a channel
@@ -27,11 +27,11 @@ func (s *State) PredictReceivers(message *enginepb.Message, prediction *Predicti
 }
 
 func (s *State) predictMatches(content *enginepb.MessageContent, sequence uint64, prediction *Prediction) {
-	s.channel.PredictChoices(content, sequence, &prediction.WakeBudget, func(number uint64, choice *programpb.Choice, needsWakeBudget bool) {
-		prediction.NeedsWakeBudget = needsWakeBudget
+	s.channel.PredictChoices(content, sequence, &prediction.BacklogAllowance, func(number uint64, choice *programpb.Choice, needsBacklogAllowance bool) {
+		prediction.NeedsBacklogAllowance = needsBacklogAllowance
 		s.home.PredictAnswer(number, choice, prediction.Visit)
 	})
-	prediction.NeedsWakeBudget = false
+	prediction.NeedsBacklogAllowance = false
 }
 
 // PredictAnswers adds to prediction the transactions that the content of a chunk from another group resumes.

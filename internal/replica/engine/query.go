@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 	"github.com/gendry-freight/reprise/internal/replica/engine/lock"
 	"github.com/gendry-freight/reprise/internal/replica/engine/participant"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // GetTime returns the time of the last entry, in microseconds since the Unix epoch.
@@ -52,8 +53,8 @@ func (s *State) GetLastVersion2HistorySequence() uint64 {
 	return s.shared.Root.LastVersion2HistorySequence
 }
 
-// HasWakeUps reports whether a wake-up, a scanning waiter or a deferred answer waits for an entry.
-func (s *State) HasWakeUps() bool { return s.channel.HasWakeUps() || s.holds.HasDeliverableAnswers() }
+// HasBacklog reports whether a task waits for Entry.BacklogAllowance.
+func (s *State) HasBacklog() bool { return s.tasks.HasTasks(tasks.Backlog) }
 
 // ListLeaderWork returns the numbers of the transactions that wait for a step, a fetch or a decision, and
 // the sequences of the scheduled starts.
@@ -99,11 +100,16 @@ func (s *State) GetTimerLag() int64 { return s.shared.GetTimerLag() }
 // GetDeduplicationTimeLimit is [core.Shared.GetDeduplicationTimeLimit].
 func (s *State) GetDeduplicationTimeLimit() int64 { return s.shared.GetDeduplicationTimeLimit() }
 
-// HasDueTimer is [timers.State.HasDueTimer].
-func (s *State) HasDueTimer(entryTime int64) bool { return s.timers.HasDueTimer(entryTime) }
+// HasDueTimer reports whether an entry with the given time would use its ControlAllowance.
+func (s *State) HasDueTimer(entryTime int64) bool { return s.GetNextTimerTime() <= entryTime }
 
-// GetNextTimerTime is [timers.State.GetNextTimerTime].
-func (s *State) GetNextTimerTime() int64 { return s.timers.GetNextTimerTime() }
+// GetNextTimerTime is [timers.State.GetNextTimerTime], for which a control task counts as a due timer.
+func (s *State) GetNextTimerTime() int64 {
+	if s.tasks.HasTasks(tasks.Control) {
+		return min(s.GetTime(), s.timers.GetNextTimerTime())
+	}
+	return s.timers.GetNextTimerTime()
+}
 
 // GetMonotonicTimerDelay is [timers.State.GetMonotonicTimerDelay].
 func (s *State) GetMonotonicTimerDelay() int64 { return s.timers.GetMonotonicTimerDelay() }

@@ -165,11 +165,11 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 	hashBitCount := []int{2, 64}[generator.IntN(2)]
 	for _, state := range c.states {
 		state.SetAddressHashBits(hashBitCount)
-		state.shared.WorkBudget = workBudget
-		if workBudget == 1 {
-			state.shared.ScanBudget = 1
-		}
+		state.shared.WorkLimit = workBudget
 		marginRounds = append(marginRounds, generator.IntN(2*roundCount)-roundCount/2)
+	}
+	if workBudget == 1 {
+		c.randomizeAllowances(uint64(marginRounds[0]))
 	}
 	c.executeStep = func(t *home.Transaction) []byte { return generator.drawStep(t.OperationCount) }
 	for round := range roundCount {
@@ -270,7 +270,7 @@ func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
 		generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), breaksRules: seed%2 == 1}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			c := runRandomSteps(t, generator, []int{core.DefaultWorkBudget, 1}[seed/60], func(*cluster) {})
+			c := runRandomSteps(t, generator, []int{core.DefaultWorkLimit, 1}[seed/60], func(*cluster) {})
 			c.requireCacheIndependence(t, generator.Rand)
 			if !generator.breaksRules {
 				c.requireNoLeak()
@@ -281,5 +281,5 @@ func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
 
 func copyParameters(destination, source *State) {
 	destination.SetAddressHashBits(64 - int(source.shared.AddressHasher.Shift))
-	destination.shared.WorkBudget, destination.shared.ScanBudget = source.shared.WorkBudget, source.shared.ScanBudget
+	destination.shared.WorkLimit = source.shared.WorkLimit
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -128,12 +129,12 @@ func TestExpiredMessageIsFreedWhileItsReceiversWaitForTheNextOne(t *testing.T) {
 	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
 		runForEachGroup(t, func(c placementCluster, home int) {
 			key := c.findKey("key", 1)
-			for range 2 * channel.WakeUpQuantum {
+			for range 2 * tasks.Quantum {
 				c.queueBody(home, newReceiverBody(kind, key, time.Hour, "sender", "timeout"))
 			}
 			c.runUntilIdle()
 			c.sendMessage(keyspace.NewAddress(kind, "orders", key), "sender", second)
-			c.setConsumers(3 * channel.WakeUpQuantum)
+			c.setConsumers(3 * tasks.Quantum)
 			c.advanceTime(2 * time.Second)
 			if byteCount := c.states[0].channel.GetBufferedBytes("sender") + c.states[1].channel.GetBufferedBytes("sender"); byteCount != 0 {
 				c.Fatalf("%d bytes are buffered after the TTL, expected 0", byteCount)

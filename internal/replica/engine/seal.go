@@ -18,8 +18,8 @@ import (
 // group 0 has committed the upgrade.
 
 const (
-	// settlingBudget is the timer budget and the wake budget of an entry of SealCut.
-	settlingBudget = 1 << 16
+	// settlingAllowance is each allowance of an entry of SealCut.
+	settlingAllowance = 1 << 16
 	// maxSettlingRounds exceeds what the largest state needs at one work budget per round.
 	maxSettlingRounds = 1 << 17
 )
@@ -73,9 +73,9 @@ func (s *State) listSweepTimers() []timers.Timer {
 // DescribeUnsettledWork returns "" if the state can be exported once no chunk is in flight.
 func (s *State) DescribeUnsettledWork() string {
 	switch {
-	case s.timers.HasDueTimer(s.shared.Root.Time) || s.timers.GetMonotonicTimerDelay() <= 0 || len(s.listSweepTimers()) > 0:
+	case s.HasDueTimer(s.shared.Root.Time) || s.timers.GetMonotonicTimerDelay() <= 0 || len(s.listSweepTimers()) > 0:
 		return "due timers"
-	case s.HasWakeUps() || s.holds.GetDeferredAnswerCount() > 0:
+	case s.HasBacklog() || s.holds.GetDeferredAnswerCount() > 0:
 		return "undelivered messages"
 	case len(s.children.ListStartChecks()) > 0:
 		return "unchecked starts of child transactions"
@@ -127,7 +127,7 @@ func (s *State) modifyOutsideLog(numbers []uint64, modify func(number uint64)) *
 
 // newSettlingEntry returns an entry with all chunks and acknowledgments that are in flight to this group.
 func (s *State) newSettlingEntry(states []*State, change *enginepb.PhaseChange) *enginepb.Entry {
-	entry := &enginepb.Entry{PhaseChange: change, TimerBudget: settlingBudget, WakeBudget: settlingBudget}
+	entry := &enginepb.Entry{PhaseChange: change, ControlAllowance: settlingAllowance, BacklogAllowance: settlingAllowance}
 	for source, sender := range states {
 		stream := sender.exchange.GetStream(s.shared.Group)
 		entry.Acknowledgments = append(entry.Acknowledgments, &enginepb.Acknowledgment{Group: uint32(source), Sequence: stream.LastReceived})

@@ -122,7 +122,7 @@ func TestShardsOfRandomStatesAreExportedAndRemovedSeparately(t *testing.T) {
 	rowCounts := map[string]int{}
 	for seed := range uint64(12) {
 		generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 4))}
-		runRandomSteps(t, generator, core.DefaultWorkBudget, func(c *cluster) {
+		runRandomSteps(t, generator, core.DefaultWorkLimit, func(c *cluster) {
 			if generator.IntN(10) != 0 {
 				return
 			}

@@ -1,14 +1,14 @@
 // Package engine is the replicated state machine of one group. Apply is its only writer. It runs no user code and does no I/O
 // apart from the data store, and its result depends only on the log.
 //
-// This package has the order of an entry's phases, and dispatches commands, messages and timers to the roles in its
+// This package has the order of an entry's phases, and dispatches commands, messages, timers and tasks to the roles in its
 // subpackages. A package imports only those in lower rows:
 //
 //	home      participant
 //	          counter  lock  channel  children
 //	holds
 //	exchange  restoration
-//	timers    catalog  accounts
+//	timers    tasks  catalog  accounts
 //	core
 //	progress
 //	tables
@@ -33,6 +33,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/restoration"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -43,6 +44,7 @@ type State struct {
 	result   Result
 
 	timers      *timers.State
+	tasks       *tasks.Queue
 	exchange    *exchange.State
 	catalog     *catalog.State
 	restoration *restoration.State
@@ -64,24 +66,25 @@ func New(group, groupCount int) *State {
 	s.shared = shared
 	registry.AddStored("accounts", s.accounts)
 	s.timers = timers.NewState(timers.Config{Shared: shared, HandleTimer: s.handleTimer, RemoveMargin: s.removeTimerMargin}, registry)
-	s.exchange = exchange.NewState(exchange.Config{Shared: shared, Timers: s.timers}, registry)
+	s.tasks = tasks.NewQueue(shared, registry)
+	s.exchange = exchange.NewState(exchange.Config{Shared: shared, Timers: s.timers, Tasks: s.tasks}, registry)
 	s.catalog = catalog.NewState(catalog.Config{Shared: shared})
 	s.restoration = restoration.NewState(restoration.Config{Shared: shared, Catalog: s.catalog}, registry)
-	s.holds = holds.NewState(holds.Config{Shared: shared, Timers: s.timers, Exchange: s.exchange, Accounts: s.accounts}, registry)
+	s.holds = holds.NewState(holds.Config{Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts}, registry)
 	s.counter = counter.NewState(counter.Config{
-		Shared: shared, Timers: s.timers, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
+		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
 	}, registry)
 	s.lock = lock.NewState(lock.Config{
-		Shared: shared, Timers: s.timers, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
+		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
 	}, registry)
-	s.channel = channel.NewState(channel.Config{Shared: shared, Timers: s.timers, Exchange: s.exchange, Holds: s.holds}, registry)
+	s.channel = channel.NewState(channel.Config{Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Holds: s.holds}, registry)
 	s.children = children.NewState(children.Config{Shared: shared, Catalog: s.catalog, Report: &s.result.StartReport}, registry)
 	s.participant = participant.NewState(participant.Config{
-		Shared: shared, Timers: s.timers, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
+		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
 		Counter: s.counter, Lock: s.lock, Channel: s.channel, Children: s.children, Changes: &s.result.Changes,
 	}, registry)
 	s.home = home.NewState(home.Config{
-		Shared: shared, Timers: s.timers, Exchange: s.exchange, Catalog: s.catalog, Restoration: s.restoration, Holds: s.holds,
+		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Catalog: s.catalog, Restoration: s.restoration, Holds: s.holds,
 		Participant: s.participant, Report: &s.result.TransactionReport,
 	}, registry)
 	s.holds.SetHome(s.home)

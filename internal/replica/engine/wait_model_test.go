@@ -19,6 +19,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/testing/waitmodel"
 )
@@ -108,11 +109,12 @@ func newModelCluster(t *testing.T, seed int) *modelCluster {
 		sends: map[string]*programpb.Effect{}, preparedMessages: map[string]*waitmodel.Message{},
 	}
 	c.runUntilIdle()
+	c.randomizeAllowances(uint64(seed))
 	c.applyEntry, c.checksInvariants = c.applyCommands, false
 	for group, state := range c.states {
 		c.clockOffsets[group] = c.random.Int64N(3) * 2 * second
 		if seed%3 == 0 {
-			state.shared.ScanBudget = 1
+			state.shared.WorkLimit = 1
 		}
 	}
 	return c
@@ -228,11 +230,17 @@ func (c *modelCluster) applyCommands(s *State, encoded []byte) *Result {
 	tables.DecodeMessage(encoded, &entry)
 	var runnable, replayed []uint64
 	combined := &Result{}
-	apply := func(command *enginepb.Entry) {
-		for ; command.SizeVT() > 0 || s.HasWakeUps(); command = (&enginepb.Entry{}) {
-			command.FormatVersion, command.Time, command.WakeBudget = entry.FormatVersion, entry.Time+c.clockOffsets[s.shared.Group], 1000
-			if !c.holdsTimers[s.shared.Group] {
-				command.TimerBudget = 1000
+	// The model acts at once, so the tasks of a command end before the next one. Only time and timers overtake the backlog.
+	applyUntil := func(command *enginepb.Entry, endsBacklog bool) {
+		firesTimers := !c.holdsTimers[s.shared.Group]
+		hasWork := func() bool {
+			return s.tasks.HasTasks(tasks.Control) || endsBacklog && s.HasBacklog() || firesTimers && s.HasDueTimer(s.GetTime())
+		}
+		for ; command.SizeVT() > 0 || hasWork(); command = (&enginepb.Entry{}) {
+			command.FormatVersion, command.Time = entry.FormatVersion, entry.Time+c.clockOffsets[s.shared.Group]
+			command.ControlAllowance, command.BacklogAllowance = c.drawAllowances()
+			if !firesTimers && !s.tasks.HasTasks(tasks.Control) {
+				command.ControlAllowance = 0
 			}
 			result := s.Apply(command)
 			for _, t := range result.Runnable {
@@ -247,12 +255,18 @@ func (c *modelCluster) applyCommands(s *State, encoded []byte) *Result {
 			combined.EncodedBlock = append(combined.EncodedBlock, result.EncodedBlock...)
 			startPendingSweeps(s)
 		}
+	}
+	apply := func(command *enginepb.Entry) {
+		applyUntil(&enginepb.Entry{}, true)
+		applyUntil(command, false)
 		c.observeLockTimeouts(s)
 	}
 	now := entry.Time + c.clockOffsets[s.shared.Group]
 	c.owners[s.shared.Group].AdvanceTime(now)
-	apply(&enginepb.Entry{Time: now, Acknowledgments: entry.Acknowledgments})
+	applyUntil(&enginepb.Entry{Time: now, Acknowledgments: entry.Acknowledgments}, true)
+	c.observeLockTimeouts(s)
 	for _, start := range entry.Starts {
+		applyUntil(&enginepb.Entry{}, true) // A task takes sequences.
 		c.ids[core.NewReference(s.shared.Group, s.shared.Root.Sequence+1)] = start.Id
 		c.observeStep(s, s.shared.Root.Sequence+1, start.Step)
 		apply(&enginepb.Entry{Starts: []*enginepb.Start{start}})

@@ -9,16 +9,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // checkPublicationBatch returns an error if one entry answers over half of a topic key's waiters after a commit with
 // publicationCount publications.
 func checkPublicationBatch(t *testing.T, publicationCount int) (violation error) {
-	const waiterCount = 20 * channel.WakeUpQuantum
+	const waiterCount = 20 * tasks.Quantum
 	c := newPlacementCluster(t, 1)
-	c.setWorkBudget(channel.WakeUpQuantum)
+	c.setWorkBudget(tasks.Quantum)
 	for range waiterCount {
 		c.queueBody(0, newReceiverBody(keyspace.Topic, "key", time.Hour, "sender"))
 	}
@@ -38,11 +38,6 @@ func checkPublicationBatch(t *testing.T, publicationCount int) (violation error)
 	})
 	c.requireCommitCount(waiterCount + 1)
 	return violation
-}
-
-func TestKnownIssuePublicationsOfOneCommitExceedTheWakeBudget(t *testing.T) {
-	testkit.RequireNoError(t, checkPublicationBatch(t, 1))
-	testkit.ExpectFailure(t, checkPublicationBatch(t, 20))
 }
 
 // countDeliveryEntries returns the number of entries from a message to the commit of its receiver, after 1,000 waits of
@@ -87,7 +82,7 @@ func checkDeadlineBesideLockWaiters(t *testing.T, holdsLocks bool) error {
 	c.runUntilIdle()
 	for elapsed := time.Duration(0); elapsed <= deadline+500*time.Millisecond; elapsed += 50 * time.Millisecond {
 		c.states[0].Apply(&enginepb.Entry{
-			FormatVersion: formatversion.Latest, Time: c.time + elapsed.Microseconds(), TimerBudget: 16,
+			FormatVersion: formatversion.Latest, Time: c.time + elapsed.Microseconds(), ControlAllowance: 16,
 		})
 	}
 	if _, isOpen := c.states[0].home.FindTransactionNumber("unrelated"); isOpen {
@@ -99,4 +94,9 @@ func checkDeadlineBesideLockWaiters(t *testing.T, holdsLocks bool) error {
 func TestDeadlockProbesDelayNoDeadline(t *testing.T) {
 	testkit.RequireNoError(t, checkDeadlineBesideLockWaiters(t, false))
 	testkit.RequireNoError(t, checkDeadlineBesideLockWaiters(t, true))
+}
+
+func TestPublicationsOfOneCommitShareTheBudget(t *testing.T) {
+	testkit.RequireNoError(t, checkPublicationBatch(t, 1))
+	testkit.RequireNoError(t, checkPublicationBatch(t, 20))
 }

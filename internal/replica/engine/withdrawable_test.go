@@ -250,7 +250,7 @@ func TestUnconfirmedGrantCausesNoLastingRetries(t *testing.T) {
 	c.sendOrder(keyspace.Channel, key, "sender")
 	c.runBody(1, newReceiverBody(keyspace.Channel, key, time.Millisecond, "timeout"))
 	c.advanceTime(2 * time.Second)
-	if c.states[1].timers.HasDueTimer(c.time + second) {
+	if c.states[1].HasDueTimer(c.time + second) {
 		t.Errorf("a timer is due in %d microseconds, expected none within 1 s", c.states[1].timers.GetNextTimerTime()-c.time)
 	}
 }
@@ -270,7 +270,7 @@ func TestLateWithdrawalReachesOnlyTheRemainingWaits(t *testing.T) {
 func TestLongSearchWaitsForAWithdrawableGrant(t *testing.T) {
 	receiveWithBudget := func(scanBudget int) error {
 		c := newPlacementCluster(t, 2)
-		c.states[1].shared.ScanBudget = scanBudget
+		c.states[1].shared.WorkLimit = scanBudget
 		key := c.findKey("key", 1)
 		address := keyspace.NewAddress(keyspace.Channel, "orders", key)
 		filtered := orderChannel.Key(key).From("0").Where("class", "1")
@@ -286,7 +286,7 @@ func TestLongSearchWaitsForAWithdrawableGrant(t *testing.T) {
 		c.endOutageAfter(500 * time.Millisecond)
 		return c.checkCommit(id)
 	}
-	if err := receiveWithBudget(core.DefaultScanBudget); err != nil {
+	if err := receiveWithBudget(core.DefaultWorkLimit); err != nil {
 		t.Fatal(err)
 	}
 	testkit.RequireNoError(t, receiveWithBudget(10))

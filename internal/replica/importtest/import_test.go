@@ -92,8 +92,8 @@ func (c *cluster) applyEntry(group int) (hasWork bool) {
 	state, entry := c.states[group], c.next[group]
 	c.next[group] = &enginepb.Entry{}
 	c.addLeaderWork(state, entry)
-	hasWork = entry.SizeVT() > 0 || state.HasWakeUps() || state.HasDueTimer(c.time)
-	entry.Time, entry.TimerBudget, entry.WakeBudget = c.time, 100, 100
+	hasWork = entry.SizeVT() > 0 || state.HasBacklog() || state.HasDueTimer(c.time)
+	entry.Time, entry.ControlAllowance, entry.BacklogAllowance = c.time, 100, 100
 	for _, outcome := range state.Apply(entry).Block.Outcomes {
 		c.errorCodes[strings.Clone(outcome.Id)] = strings.Clone(outcome.ErrorCode)
 	}

@@ -184,7 +184,7 @@ func (d *dispatcher) createEntryComponents(c DispatcherConfig, initial *initialS
 		Self: c.Self, Term: d.term, Loop: d.stage, State: d.state, Link: d.link, History: initial.history, Tasks: d.tasks,
 		Outputs: d.outputs, Proposals: d.proposals, Steps: d.steps, Lookahead: d.lookahead,
 		Scheduler: d.scheduler, MaxBacklog: c.Settings.MaxBacklog, Refusals: initial.refusals,
-		GetTime: d.clock.GetTime, PredictWakeBudget: d.steps.PredictWakeBudget,
+		GetTime: d.clock.GetTime, PredictBacklogAllowance: d.steps.PredictBacklogAllowance,
 		MeasureLoad: load.MeasureLoad, CheckCongestion: d.congestion.CheckStart,
 	})
 	d.resumer = &resumer{link: d.link, startSlice: d.startSlice, slots: d.scheduler.NewAllowance(scheduler.ClassBacklog)}

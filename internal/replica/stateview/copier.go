@@ -77,7 +77,7 @@ func (c *Copier) GetSummary() Summary { return c.summary }
 
 func (c *Copier) updateSummary(groupCount int) {
 	s, state := &c.summary, c.state
-	s.Time, s.Usage, s.HasWakeUps = state.GetTime(), state.GetUsage(), state.HasWakeUps()
+	s.Time, s.Usage, s.HasBacklog = state.GetTime(), state.GetUsage(), state.HasBacklog()
 	s.IsQuiesced = state.IsQuiesced()
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
 	// Apply replaces the configuration instead of modifying it.
@@ -167,10 +167,10 @@ type Receiver struct {
 }
 
 // PredictReceivers returns the suspended transactions that messages would resume if they were applied now, by an entry
-// with the given wakeBudget. They are in the order of messages.
-func (c *Copier) PredictReceivers(messages []*enginepb.Message, wakeBudget int) []Receiver {
+// with the given backlogAllowance. They are in the order of messages.
+func (c *Copier) PredictReceivers(messages []*enginepb.Message, backlogAllowance int) []Receiver {
 	receivers, budget, index := make([]Receiver, 0, len(messages)), maxCopiedBytes, 0
-	prediction := newPrediction(wakeBudget, func(t Transaction) {
+	prediction := newPrediction(backlogAllowance, func(t Transaction) {
 		c.detachWithinBudget(&t, &budget)
 		receivers = append(receivers, Receiver{t, index})
 	})
@@ -184,9 +184,9 @@ func (c *Copier) PredictReceivers(messages []*enginepb.Message, wakeBudget int) 
 }
 
 // PredictAnswers is like PredictReceivers, for chunks of other groups.
-func (c *Copier) PredictAnswers(chunkContents [][]byte, wakeBudget int) (resumed []Transaction) {
+func (c *Copier) PredictAnswers(chunkContents [][]byte, backlogAllowance int) (resumed []Transaction) {
 	budget := maxCopiedBytes
-	prediction := newPrediction(wakeBudget, func(t Transaction) {
+	prediction := newPrediction(backlogAllowance, func(t Transaction) {
 		c.detachWithinBudget(&t, &budget)
 		resumed = append(resumed, t)
 	})

@@ -115,11 +115,11 @@ func (r Reader) CheckReplay(number uint64, target uint32, result *programpb.Task
 }
 
 // newPrediction returns a prediction that visits each transaction with the record that it would have.
-func newPrediction(wakeBudget int, visit func(Transaction)) *engine.Prediction {
-	prediction := &engine.Prediction{WakeBudget: wakeBudget}
+func newPrediction(backlogAllowance int, visit func(Transaction)) *engine.Prediction {
+	prediction := &engine.Prediction{BacklogAllowance: backlogAllowance}
 	prediction.Visit = func(t *engine.Transaction, record []byte) {
 		view := viewTransaction(t)
-		view.Record, view.NeedsWakeBudget = record, prediction.NeedsWakeBudget
+		view.Record, view.NeedsBacklogAllowance = record, prediction.NeedsBacklogAllowance
 		visit(view)
 	}
 	return prediction

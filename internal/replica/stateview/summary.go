@@ -21,7 +21,7 @@ type Summary struct {
 	Exclusion     *enginepb.Exclusion
 	// IsQuiesced is the result of engine.State.IsQuiesced.
 	IsQuiesced bool
-	HasWakeUps bool
+	HasBacklog bool
 
 	nextTimerTime, monotonicTimerDelay int64
 	deployments                        []Deployment

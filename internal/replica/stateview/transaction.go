@@ -34,8 +34,8 @@ type Transaction struct {
 	Status                                        Status
 	// IsPartial is set in a copy without Input, Record and Completion.
 	IsPartial bool
-	// NeedsWakeBudget is engine.Prediction.NeedsWakeBudget if Record is predicted.
-	NeedsWakeBudget bool
+	// NeedsBacklogAllowance is engine.Prediction.NeedsBacklogAllowance if Record is predicted.
+	NeedsBacklogAllowance bool
 }
 
 // NewTask returns the task that executes the transaction on its record.

@@ -219,6 +219,6 @@ func decodeEntry(data []byte) *enginepb.Entry {
 func describeEntry(data []byte) string {
 	entry := decodeEntry(data)
 	entry.FormatVersion, entry.SchemaFingerprint = 0, 0
-	entry.TimerBudget, entry.WakeBudget, entry.RandomSeed = 0, 0, nil
+	entry.ControlAllowance, entry.BacklogAllowance, entry.RandomSeed = 0, 0, nil
 	return entry.String()
 }

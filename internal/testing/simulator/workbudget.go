@@ -9,8 +9,7 @@ import (
 // setWorkBudget applies Options.WorkBudget, before state gets its next entry.
 func (c *Cluster) setWorkBudget(state *engine.State) {
 	if budget := c.options.WorkBudget; budget != 0 {
-		getField(reflect.ValueOf(state), "shared", "WorkBudget").SetInt(int64(budget))
-		getField(reflect.ValueOf(state), "shared", "ScanBudget").SetInt(int64(budget))
+		getField(reflect.ValueOf(state), "shared", "WorkLimit").SetInt(int64(budget))
 	}
 }
 
@@ -21,5 +20,5 @@ func (c *Cluster) hasExhaustedWorkBudget(state *engine.State) bool {
 }
 
 func getWorkBudget(state *engine.State) int {
-	return int(getField(reflect.ValueOf(state), "shared", "WorkBudget").Int())
+	return int(getField(reflect.ValueOf(state), "shared", "WorkLimit").Int())
 }

@@ -285,11 +285,10 @@ type Entry struct {
 	Decisions            []*Decision        `protobuf:"bytes,15,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// Finished transactions that every replica replays again.
 	ReplayRequests []uint64 `protobuf:"varint,16,rep,packed,name=replay_requests,json=replayRequests,proto3" json:"replay_requests,omitempty"`
-	// How many due timers fire, and how many waiters of mass wake-ups are visited.
-	TimerBudget uint32 `protobuf:"varint,17,opt,name=timer_budget,json=timerBudget,proto3" json:"timer_budget,omitempty"`
-	WakeBudget  uint32 `protobuf:"varint,18,opt,name=wake_budget,json=wakeBudget,proto3" json:"wake_budget,omitempty"`
-	// The entry delivers no deferred answer, because the leader has too many transactions to execute.
-	PausesAnswers bool `protobuf:"varint,60,opt,name=pauses_answers,json=pausesAnswers,proto3" json:"pauses_answers,omitempty"`
+	// How many due timers fire, and how many control tasks take a turn.
+	ControlAllowance uint32 `protobuf:"varint,17,opt,name=control_allowance,json=controlAllowance,proto3" json:"control_allowance,omitempty"`
+	// How many turns the tasks of the backlog take, plus how many waiters they visit.
+	BacklogAllowance uint32 `protobuf:"varint,18,opt,name=backlog_allowance,json=backlogAllowance,proto3" json:"backlog_allowance,omitempty"`
 	// The sequences of the buffered messages that an operator deletes.
 	MessageDeletions []uint64 `protobuf:"varint,90,rep,packed,name=message_deletions,json=messageDeletions,proto3" json:"message_deletions,omitempty"`
 	// Replicas compare their state hashes after this entry.
@@ -526,25 +525,18 @@ func (x *Entry) GetReplayRequests() []uint64 {
 	return nil
 }
 
-func (x *Entry) GetTimerBudget() uint32 {
+func (x *Entry) GetControlAllowance() uint32 {
 	if x != nil {
-		return x.TimerBudget
+		return x.ControlAllowance
 	}
 	return 0
 }
 
-func (x *Entry) GetWakeBudget() uint32 {
+func (x *Entry) GetBacklogAllowance() uint32 {
 	if x != nil {
-		return x.WakeBudget
+		return x.BacklogAllowance
 	}
 	return 0
-}
-
-func (x *Entry) GetPausesAnswers() bool {
-	if x != nil {
-		return x.PausesAnswers
-	}
-	return false
 }
 
 func (x *Entry) GetMessageDeletions() []uint64 {
@@ -2374,7 +2366,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xf4\x10\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xe3\x10\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2405,11 +2397,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"migrations\x12@\n" +
 	"\ffetch_claims\x18\x0e \x03(\v2\x1d.reprise.engine.v1.FetchClaimR\vfetchClaims\x129\n" +
 	"\tdecisions\x18\x0f \x03(\v2\x1b.reprise.engine.v1.DecisionR\tdecisions\x12'\n" +
-	"\x0freplay_requests\x18\x10 \x03(\x04R\x0ereplayRequests\x12!\n" +
-	"\ftimer_budget\x18\x11 \x01(\rR\vtimerBudget\x12\x1f\n" +
-	"\vwake_budget\x18\x12 \x01(\rR\n" +
-	"wakeBudget\x12%\n" +
-	"\x0epauses_answers\x18< \x01(\bR\rpausesAnswers\x12+\n" +
+	"\x0freplay_requests\x18\x10 \x03(\x04R\x0ereplayRequests\x12+\n" +
+	"\x11control_allowance\x18\x11 \x01(\rR\x10controlAllowance\x12+\n" +
+	"\x11backlog_allowance\x18\x12 \x01(\rR\x10backlogAllowance\x12+\n" +
 	"\x11message_deletions\x18Z \x03(\x04R\x10messageDeletions\x12\x14\n" +
 	"\x05audit\x18\x13 \x01(\bR\x05audit\x12\x1f\n" +
 	"\vrandom_seed\x18\x14 \x01(\fR\n" +

@@ -176,18 +176,6 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.PausesAnswers {
-		i--
-		if m.PausesAnswers {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.ElapsedTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedTime))
 		i--
@@ -345,15 +333,15 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.WakeBudget != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WakeBudget))
+	if m.BacklogAllowance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogAllowance))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.TimerBudget != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimerBudget))
+	if m.ControlAllowance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlAllowance))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2294,11 +2282,11 @@ func (m *Entry) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.TimerBudget != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimerBudget))
+	if m.ControlAllowance != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ControlAllowance))
 	}
-	if m.WakeBudget != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WakeBudget))
+	if m.BacklogAllowance != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogAllowance))
 	}
 	if m.Audit {
 		n += 3
@@ -2360,9 +2348,6 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.ElapsedTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedTime))
-	}
-	if m.PausesAnswers {
-		n += 3
 	}
 	if len(m.BarrierGroups) > 0 {
 		l = 0
@@ -3725,9 +3710,9 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimerBudget", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlAllowance", wireType)
 			}
-			m.TimerBudget = 0
+			m.ControlAllowance = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3737,16 +3722,16 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TimerBudget |= uint32(b&0x7F) << shift
+				m.ControlAllowance |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WakeBudget", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogAllowance", wireType)
 			}
-			m.WakeBudget = 0
+			m.BacklogAllowance = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3756,7 +3741,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WakeBudget |= uint32(b&0x7F) << shift
+				m.BacklogAllowance |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4196,26 +4181,6 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PausesAnswers", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PausesAnswers = bool(v != 0)
 		case 70:
 			if wireType == 0 {
 				var v uint32
@@ -9080,9 +9045,9 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimerBudget", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlAllowance", wireType)
 			}
-			m.TimerBudget = 0
+			m.ControlAllowance = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9092,16 +9057,16 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TimerBudget |= uint32(b&0x7F) << shift
+				m.ControlAllowance |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WakeBudget", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogAllowance", wireType)
 			}
-			m.WakeBudget = 0
+			m.BacklogAllowance = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9111,7 +9076,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WakeBudget |= uint32(b&0x7F) << shift
+				m.BacklogAllowance |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9552,26 +9517,6 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PausesAnswers", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PausesAnswers = bool(v != 0)
 		case 70:
 			if wireType == 0 {
 				var v uint32

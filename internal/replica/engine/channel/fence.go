@@ -109,7 +109,7 @@ func (s *State) EndPreparedMessages(p *holds.Participation, commit *exchange.Mes
 				s.deleteMessage(m)
 			}
 			if !progress.IsTopic(e.Address) {
-				s.resumeKey(s.HashAddress(e.Address))
+				s.ResumeKey(s.HashAddress(e.Address))
 			}
 		}
 	}
@@ -162,7 +162,7 @@ func (s *State) ConfirmGrant(p *holds.Participation, operationID uint32) {
 	}
 	addressHash := s.HashAddress(m.Content.Address)
 	s.holdConfirmedMessage(p, h, m)
-	s.resumeKey(addressHash)
+	s.ResumeKey(addressHash)
 }
 
 // holdConfirmedMessage repeats holdMessage after a confirmation, which may let h take m over.

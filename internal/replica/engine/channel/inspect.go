@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -158,7 +159,7 @@ func (s *State) GetBufferedBytes(sender string) int {
 // HasMatchingWaiter reports whether content passes the filter of one of the first candidates among its key's waiters.
 func (s *State) HasMatchingWaiter(content *enginepb.MessageContent) bool {
 	addressHash, position := s.HashAddress(content.Address), uint64(0)
-	for range WakeUpQuantum {
+	for range tasks.Quantum {
 		waiter, exists := s.waiters.seekCandidate(addressHash, content, position)
 		if !exists {
 			break

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -65,6 +66,7 @@ func (c *invariantChecker) checkWaiter(p *holds.Participation, h *holds.Hold) {
 	s := c.actual
 	c.expected.IndexHold(p, h)
 	if h.IsScanning() {
+		c.Require(s.tasks.Contains(tasks.New(tasks.Scans, 0, 0)), "reference %#x is scanning without a task", p.GetReference())
 		c.expected.updateScanItems(p, h, h.AppendCases(nil), tables.Insert)
 	}
 	for selected := range h.VisitCases {
@@ -78,7 +80,7 @@ func (c *invariantChecker) checkWaiter(p *holds.Participation, h *holds.Hold) {
 		}
 		m, _, _ = s.findEarliestOnAddress(p, h, h.AppendCases(nil), selected.Address)
 		isDelayed := m.isFenceFor(p) || s.keyFlags.HasKey(s.GetCaseKey(&selected)) || (!m.isCopy() && s.findCompetitor(h, m) != 0)
-		c.Require(s.wakeUps.GetCount() > 0 || isDelayed,
+		c.Require(s.tasks.HasTasks(tasks.Backlog) || isDelayed,
 			"reference %#x waits although %s has a message for it", p.GetReference(), core.DescribeAddress(selected.Address))
 	}
 }

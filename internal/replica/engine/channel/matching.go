@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -20,7 +21,7 @@ import (
 //
 // A fence therefore delays only the waiters that match it, and those that compete with a delayed waiter for a message.
 //
-// After each change, resumeKey retries the first wake-up and the first blocked waiter of the key until neither advances,
+// After each change, ResumeKey retries the first wake-up and the first blocked waiter of the key until neither advances,
 // which takes linear time for any number of equal waiters. The others may be independent of those two, so a sweep retries
 // them all after SweepInterval.
 const SweepInterval = 50 * time.Millisecond
@@ -35,19 +36,11 @@ const (
 
 // The values of keyFlag.flag.
 const (
-	keyHasTurn = iota
 	// keyHasSweep lasts from the start of the timer to the end of the sweep.
-	keyHasSweep
+	keyHasSweep = iota
 	// keyNeedsSweep is set by a change after the start of the last sweep.
 	keyNeedsSweep
 )
-
-// keyTurnFlag marks the turn of a key.
-const keyTurnFlag = 1 << 63
-
-// turn is a queued part of a wake-up. That of a copy has its sequence as cursor, and the next waiter's position as subject.
-// That of a key has keyTurnFlag plus the cursor of a sweep or zero, and the address hash.
-type turn struct{ sequence, cursor, subject uint64 }
 
 // wakingMessage is a channel message that has yet to be offered to the waiters from nextPosition on.
 type wakingMessage struct{ addressHash, message, nextPosition uint64 }
@@ -66,31 +59,33 @@ func (s *State) hasDelayedMatches(addressHash uint64) bool {
 	return s.wakingMessages.HasKey(addressHash) || s.blockedReceivers.HasKey(addressHash)
 }
 
-// scheduleKeyTurn calls resumeKey from the wake budget.
+// scheduleKeyTurn calls ResumeKey from the backlog.
 func (s *State) scheduleKeyTurn(addressHash uint64) {
-	if s.hasDelayedMatches(addressHash) && s.setKeyFlag(addressHash, keyHasTurn) {
-		s.queueTurn(keyTurnFlag, addressHash)
+	if s.hasDelayedMatches(addressHash) {
+		s.tasks.Add(tasks.New(tasks.KeyTurn, addressHash, 0))
 	}
 }
 
-func (s *State) runKeyTurn(next turn) (visitCount int) {
-	if cursor := next.cursor &^ keyTurnFlag; cursor != 0 {
-		return s.continueSweep(next.subject, cursor)
+// getVisitLimit returns the number of waiters for one turn of a wake-up. The first turn is part of its command, which covers
+// one waiter even without a budget.
+func (s *State) getVisitLimit() int {
+	if s.HasWork() {
+		return tasks.Quantum
 	}
-	s.keyFlags.Delete(keyFlag{addressHash: next.subject, flag: keyHasTurn})
-	return s.resumeKey(next.subject)
+	return 1
 }
 
-// resumeKey visits about WakeUpQuantum waiters and messages, and returns their number.
-func (s *State) resumeKey(addressHash uint64) (visitCount int) {
+// ResumeKey visits the waiters and messages of one turn, and returns their number.
+func (s *State) ResumeKey(addressHash uint64) (visitCount int) {
+	visitLimit := s.getVisitLimit()
 	for hasAdvanced := true; hasAdvanced && s.hasDelayedMatches(addressHash); {
-		if visitCount >= WakeUpQuantum {
+		if visitCount >= visitLimit {
 			s.scheduleKeyTurn(addressHash)
 			break
 		}
 		hasAdvanced = false
 		if first, exists := s.wakingMessages.SeekKey(addressHash, 0); exists {
-			waiterCount, status := s.advanceWakeUp(first, WakeUpQuantum-visitCount)
+			waiterCount, status := s.advanceWakeUp(first, visitLimit-visitCount)
 			visitCount, hasAdvanced = visitCount+waiterCount+1, status != wakeUpStalled
 		}
 		if first, exists := s.blockedReceivers.SeekKey(addressHash, 0); exists && !hasAdvanced {
@@ -113,12 +108,12 @@ func (s *State) scheduleSweep(addressHash uint64) {
 
 func (s *State) StartSweep(addressHash uint64) {
 	s.keyFlags.Delete(keyFlag{addressHash: addressHash, flag: keyNeedsSweep})
-	s.queueTurn(keyTurnFlag|1, addressHash)
+	s.tasks.Add(tasks.New(tasks.Sweep, addressHash, 1))
 }
 
-// continueSweep visits wake-ups and blocked waiters from cursor on. Their ranks come from one sequence.
-func (s *State) continueSweep(addressHash, cursor uint64) (visitCount int) {
-	for ; visitCount < WakeUpQuantum; visitCount++ {
+// ContinueSweep visits wake-ups and blocked waiters from cursor on. Their ranks come from one sequence.
+func (s *State) ContinueSweep(addressHash, cursor uint64) (visitCount int) {
+	for ; visitCount < tasks.Quantum; visitCount++ {
 		waking, hasWaking := s.wakingMessages.SeekKey(addressHash, cursor)
 		switch blocked, hasBlocked := s.blockedReceivers.SeekKey(addressHash, cursor); {
 		case hasBlocked && (!hasWaking || blocked.Position < waking.message):
@@ -127,7 +122,7 @@ func (s *State) continueSweep(addressHash, cursor uint64) (visitCount int) {
 				s.scheduleKeyTurn(addressHash)
 			}
 		case hasWaking:
-			waiterCount, status := s.advanceWakeUp(waking, WakeUpQuantum)
+			waiterCount, status := s.advanceWakeUp(waking, tasks.Quantum)
 			visitCount, cursor = visitCount+waiterCount, waking.message
 			if status != wakeUpUnfinished {
 				cursor++
@@ -143,7 +138,7 @@ func (s *State) continueSweep(addressHash, cursor uint64) (visitCount int) {
 			return visitCount
 		}
 	}
-	s.queueTurn(keyTurnFlag|cursor, addressHash)
+	s.tasks.Add(tasks.New(tasks.Sweep, addressHash, cursor))
 	return visitCount
 }
 
@@ -151,9 +146,9 @@ func (s *State) continueSweep(addressHash, cursor uint64) (visitCount int) {
 func (s *State) startMatching(m *StoredMessage) {
 	addressHash := s.HashAddress(m.Content.Address)
 	s.dequeueMessage(m)
-	s.continueChannelWakeUp(m, 0, WakeUpQuantum)
+	s.continueChannelWakeUp(m, 0, s.getVisitLimit())
 	// Each message pays for one turn, so that a queue drains however fast messages arrive.
-	s.resumeKey(addressHash)
+	s.ResumeKey(addressHash)
 }
 
 func (s *State) dequeueMessage(m *StoredMessage) {
@@ -236,7 +231,7 @@ func (s *State) findCompetitor(h *holds.Hold, m *StoredMessage) (position uint64
 		}
 		other, waiter := s.holds.FindWaiter(item)
 		for c := range waiter.VisitCases {
-			if visitCount == WakeUpQuantum || (s.canReceive(other, waiter, &c, m) && !other.HasMessage(m.Number)) {
+			if visitCount == tasks.Quantum || (s.canReceive(other, waiter, &c, m) && !other.HasMessage(m.Number)) {
 				return item.Position
 			}
 		}
@@ -336,11 +331,6 @@ func (s *State) queueMessage(m *StoredMessage, position uint64) {
 	s.setListed(m, true)
 }
 
-// WakeUpQuantum is the number of waiters that a wake-up visits in one turn. The first turn is part of
-// the message's own entry. The others are paid from the entries' wake budgets, in rotation, so that a
-// small wake-up does not wait for a large one.
-const WakeUpQuantum = 32
-
 // startWakeUp offers a channel message or a publication's copy to the waiters of its key, in their order.
 func (s *State) startWakeUp(m *StoredMessage) {
 	switch {
@@ -364,13 +354,21 @@ const (
 
 // runWakeUpTurn visits waiters from position on and returns how many. It queues the next turn if needed.
 func (s *State) runWakeUpTurn(m *StoredMessage, position uint64) (visitCount int) {
-	position, visitCount, status := s.visitWaiters(m, position, WakeUpQuantum)
+	position, visitCount, status := s.visitWaiters(m, position, s.getVisitLimit())
 	if status == wakeUpComplete {
 		s.endWakeUp(m)
 	} else {
-		s.queueTurn(m.Number, position)
+		s.tasks.Add(tasks.New(tasks.WakeUp, m.Number, position))
 	}
 	return visitCount
+}
+
+// ContinueWakeUp is the turn of a tasks.WakeUp.
+func (s *State) ContinueWakeUp(sequence, position uint64) (visitCount int) {
+	if m := s.messages.FindRecord(sequence); m != nil { // A copy is deleted with its subscription.
+		return s.runWakeUpTurn(m, position)
+	}
+	return 0
 }
 
 // visitWaiters offers m to at most visitLimit waiters from position on.
@@ -390,6 +388,7 @@ func (s *State) visitWaiters(
 		if visitCount == visitLimit {
 			return position, visitCount, wakeUpUnfinished
 		}
+		s.UsedWork += min(1, visitCount)
 		visitCount++
 		position = item.Position + 1
 		if isStalled := s.offerMessage(m, item); isStalled {
@@ -397,10 +396,6 @@ func (s *State) visitWaiters(
 		}
 	}
 	return position, visitCount, wakeUpComplete
-}
-
-func (s *State) queueTurn(message, position uint64) {
-	s.wakeUps.Insert(turn{sequence: s.TakeSequence(), cursor: message, subject: position})
 }
 
 func (s *State) endWakeUp(m *StoredMessage) {
@@ -436,26 +431,4 @@ func (s *State) offerCopy(m *StoredMessage, p *holds.Participation, h *holds.Hol
 	default:
 		s.grantMessage(p, h, cases, caseIndex, earliest)
 	}
-}
-
-func (s *State) ContinueWakeUps(budget int) {
-	for budget > 0 {
-		next, exists := s.wakeUps.Seek(turn{})
-		if !exists {
-			return
-		}
-		s.wakeUps.Delete(next)
-		budget--
-		if next.cursor&keyTurnFlag != 0 {
-			budget -= s.runKeyTurn(next)
-		} else if m := s.messages.FindRecord(next.cursor); m != nil { // A copy is deleted with its subscription.
-			budget -= s.runWakeUpTurn(m, next.subject)
-		}
-		s.FinishCommand()
-	}
-}
-
-// HasWakeUps reports whether a wake-up or a scanning waiter waits for an entry.
-func (s *State) HasWakeUps() bool {
-	return s.wakeUps.GetCount()+s.scanningWaiters.GetCount() > 0
 }

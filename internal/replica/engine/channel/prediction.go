@@ -7,12 +7,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // PredictChoices calls visit for each transaction of this group that a message would answer. It looks at the first waiter
-// of a channel only. A publication has a sequence, and pays from wakeBudget for the waiters after its first turn.
+// of a channel only. A publication has a sequence, and pays from backlogAllowance for the waiters after its first turn.
 func (s *State) PredictChoices(
-	content *enginepb.MessageContent, sequence uint64, wakeBudget *int, visit func(number uint64, choice *programpb.Choice, needsWakeBudget bool),
+	content *enginepb.MessageContent, sequence uint64, backlogAllowance *int, visit func(number uint64, choice *programpb.Choice, needsBacklogAllowance bool),
 ) {
 	addressHash, position := s.HashAddress(content.Address), uint64(0)
 	if !progress.IsTopic(content.Address) {
@@ -23,20 +24,20 @@ func (s *State) PredictChoices(
 		}
 		return
 	}
-	for visitCount := 0; visitCount < WakeUpQuantum || *wakeBudget > 0; visitCount++ {
-		if visitCount%WakeUpQuantum == 0 {
+	for visitCount := 0; visitCount < tasks.Quantum || *backlogAllowance > 0; visitCount++ {
+		if visitCount%tasks.Quantum == 0 {
 			s.prefetchWaiters(addressHash, content, position)
 		}
 		waiter, exists := s.waiters.seekCandidate(addressHash, content, position)
 		if !exists {
 			break
 		}
-		if visitCount >= WakeUpQuantum {
-			*wakeBudget--
+		if visitCount >= tasks.Quantum {
+			*backlogAllowance--
 		}
 		if number, choice := s.predictMatch(waiter, content); choice != nil {
 			choice.Number = int64(sequence)
-			visit(number, choice, visitCount >= WakeUpQuantum)
+			visit(number, choice, visitCount >= tasks.Quantum)
 		}
 		position = waiter.Position + 1
 	}

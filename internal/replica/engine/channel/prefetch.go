@@ -5,6 +5,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -33,7 +34,7 @@ func (s *State) PrefetchMatches(messages []*enginepb.Message) {
 
 // prefetchWaiters prepares for one turn of the wake-up of a copy, whose waiters are all in their home group.
 func (s *State) prefetchWaiters(addressHash uint64, content *enginepb.MessageContent, position uint64) {
-	for range WakeUpQuantum {
+	for range tasks.Quantum {
 		waiter, exists := s.waiters.seekCandidate(addressHash, content, position)
 		if !exists {
 			break

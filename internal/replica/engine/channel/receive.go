@@ -166,7 +166,7 @@ func (s *State) releaseMessage(p *holds.Participation, h *holds.Hold, consumed b
 	returnTime := s.getReturnTime(h)
 	tentative := s.removeTentativeGrant(p, h)
 	if tentative != nil {
-		defer s.resumeKey(s.HashAddress(tentative.Content.Address))
+		defer s.ResumeKey(s.HashAddress(tentative.Content.Address))
 	}
 	isUnconfirmed := s.removeWithdrawableGrant(p, h) != nil || tentative != nil
 	if owned := h.Owned; owned.Content != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -137,7 +138,7 @@ func (s *State) retainMessage(m *StoredMessage) bool {
 // hasEarlierWaiter reports whether a wait that began within the TTL of m may still receive it.
 func (s *State) hasEarlierWaiter(m *StoredMessage) bool {
 	addressHash, position := s.HashAddress(m.Content.Address), uint64(0)
-	for range WakeUpQuantum {
+	for range tasks.Quantum {
 		item, exists := s.waiters.seekCandidate(addressHash, m.Content, position)
 		if !exists {
 			return false

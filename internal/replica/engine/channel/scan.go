@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // The search for a case's first message skips the messages that have only some of its terms, and those that the
@@ -84,7 +85,7 @@ func (s *State) findMessage(
 		keys = append(keys, addressHash)
 	}
 	// The allowance suffices to skip a range and to confirm the message behind it.
-	allowance, isCacheable := min(s.ScanBudget, 2*uncachedSeekCount+3*len(keys)), len(keys) <= len(storage)
+	allowance, isCacheable := min(s.GetSeekLimit(), 2*uncachedSeekCount+3*len(keys)), len(keys) <= len(storage)
 	// The ranks of copies are not those of held messages.
 	mayHold := isCacheable && !progress.IsTopic(c.Address)
 	gapBegin, heldBegin, seekCount := nextRank, nextRank, 0
@@ -197,6 +198,7 @@ func (s *State) hasScanningWaiter(cases []progress.SelectCase) bool {
 func (s *State) StartScan(p *holds.Participation, h *holds.Hold, cases []progress.SelectCase) {
 	h.ScanRanks, p.Record.Modified = make([]uint64, len(cases)), true
 	s.updateScanItems(p, h, cases, tables.Insert)
+	s.tasks.Add(tasks.New(tasks.Scans, 0, 0))
 	s.setBlockedKeys(p, h, cases, nil)
 }
 
@@ -230,15 +232,11 @@ func rewindScan(p *holds.Participation, h *holds.Hold, cases []progress.SelectCa
 	}
 }
 
-// ContinueScans advances the scanning waiters.
-func (s *State) ContinueScans() {
-	if s.scanningWaiters.GetCount() == 0 {
-		return
-	}
-	commandSeekCount := s.RemainingSeekCount
-	s.RemainingSeekCount = s.ScanBudget
+// ContinueScans is the turn of tasks.Scans. It returns the number of searches that have ended.
+func (s *State) ContinueScans() (endedCount int) {
 	item, exists := s.scanningWaiters.Seek(scanningWaiter{})
-	for count := 0; exists && count < s.WorkBudget; count++ {
+	// Without seeks, a further turn in this entry would visit the following waiters again for nothing.
+	for exists = exists && s.RemainingSeekCount > 0; exists && endedCount < tasks.Quantum && s.TakeWork(1); {
 		p, h := s.holds.FindWaiter(holds.Waiter{Position: item.position, Transaction: item.transaction})
 		cases := s.DecodeCases(&h.Request)
 		p.Record.Modified = true
@@ -248,16 +246,27 @@ func (s *State) ContinueScans() {
 			}
 		} else if result := s.tryReceive(p, h, cases); result == receiveIncomplete {
 			s.scans.isFollowing = true
-		} else if result == receiveNothing && isExpiring(h) && !s.deferTimeout(p, h) {
-			s.endWait(p, h)
 		} else {
-			s.endScan(p, h, cases)
-			if result == receiveNothing {
-				s.resumeStalledWakeUps(h, cases)
-			}
+			s.completeScan(p, h, cases, result)
+			endedCount++
 		}
 		s.FinishCommand()
 		item, exists = s.scanningWaiters.Seek(scanningWaiter{position: item.position + 1})
 	}
-	s.RemainingSeekCount, s.scans.isFollowing = commandSeekCount, false
+	s.scans.isFollowing = false
+	if s.scanningWaiters.GetCount() > 0 {
+		s.tasks.Add(tasks.New(tasks.Scans, 0, 0))
+	}
+	return endedCount
+}
+
+func (s *State) completeScan(p *holds.Participation, h *holds.Hold, cases []progress.SelectCase, result receiveResult) {
+	if result == receiveNothing && isExpiring(h) && !s.deferTimeout(p, h) {
+		s.endWait(p, h)
+		return
+	}
+	s.endScan(p, h, cases)
+	if result == receiveNothing {
+		s.resumeStalledWakeUps(h, cases)
+	}
 }

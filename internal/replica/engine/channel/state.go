@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -22,6 +23,7 @@ import (
 type State struct {
 	*core.Shared
 	timers   *timers.State
+	tasks    *tasks.Queue
 	exchange *exchange.State
 	holds    *holds.State
 
@@ -38,8 +40,7 @@ type State struct {
 	// idleSubscriptions maps the generation of a subscription without waiters to its address.
 	idleSubscriptions tables.NumberMap
 
-	// matching.go describes these four.
-	wakeUps          tables.Set[turn]
+	// matching.go describes these three.
 	wakingMessages   tables.Set[wakingMessage]
 	blockedReceivers tables.Set[holds.Waiter]
 	keyFlags         tables.Set[keyFlag]
@@ -65,19 +66,19 @@ type State struct {
 type Config struct {
 	Shared   *core.Shared
 	Timers   *timers.State
+	Tasks    *tasks.Queue
 	Exchange *exchange.State
 	Holds    *holds.State
 }
 
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
-	s := &State{Shared: config.Shared, timers: config.Timers, exchange: config.Exchange, holds: config.Holds}
+	s := &State{Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, holds: config.Holds}
 	s.waiters.hasher, s.listed.hasher = &s.AddressHasher, &s.AddressHasher
 	registry.AddCached("channel.messages", &s.messages)
 	registry.AddStored("channel.subscriptions", &s.subscriptions)
 	registry.AddStored("channel.subscribers", &s.subscribers)
 	registry.AddStored("channel.idleSubscriptions", &s.idleSubscriptions)
-	registry.AddStored("channel.wakeUps", &s.wakeUps)
 	registry.AddStored("channel.wakingMessages", &s.wakingMessages)
 	registry.AddStored("channel.blockedReceivers", &s.blockedReceivers)
 	registry.AddStored("channel.keyFlags", &s.keyFlags)

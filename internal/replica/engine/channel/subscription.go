@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -60,13 +61,13 @@ func (s *State) EndIdleSubscription(generation uint64) {
 	}
 	s.idleSubscriptions.Delete(generation)
 	s.subscriptions.Delete(address)
-	s.DeleteCopies(s.timers.NewContinuation(timers.Copies, address))
+	s.DeleteCopies(tasks.NewContinuation(tasks.Copies, address))
 	s.sendSubscriptionChange(exchange.KindUnsubscribe, address, generation)
 }
 
 // DeleteCopies begins with the latest copy. If a new subscription interrupts it, the remaining copies are therefore the
 // first that the owner sends again, and no waiter can skip a publication.
-func (s *State) DeleteCopies(c timers.Continuation) {
+func (s *State) DeleteCopies(c tasks.Continuation) {
 	if s.subscriptions.Contains(c.Address) {
 		return
 	}
@@ -78,7 +79,7 @@ func (s *State) DeleteCopies(c timers.Continuation) {
 			continue
 		}
 		if !s.TakeWork(1) {
-			s.timers.DeferContinuation(c)
+			s.tasks.DeferContinuation(c)
 			return
 		}
 		s.deleteMessage(m)
@@ -103,7 +104,7 @@ func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address [
 }
 
 func (s *State) HandleSubscribe(source int, request *enginepb.TopicMessage) {
-	c := s.timers.NewContinuation(timers.Publications, request.Content.Address)
+	c := tasks.NewContinuation(tasks.Publications, request.Content.Address)
 	c.Group = uint32(source)
 	var list enginepb.Subscribers
 	s.subscribers.Read(c.Address, &list)
@@ -114,7 +115,7 @@ func (s *State) HandleSubscribe(source int, request *enginepb.TopicMessage) {
 }
 
 // SendRetainedPublications lets a new subscriber catch up, also with what is published meanwhile.
-func (s *State) SendRetainedPublications(c timers.Continuation) {
+func (s *State) SendRetainedPublications(c tasks.Continuation) {
 	var list enginepb.Subscribers
 	s.subscribers.Read(c.Address, &list)
 	for _, subscriber := range list.Subscribers {
@@ -125,12 +126,12 @@ func (s *State) SendRetainedPublications(c timers.Continuation) {
 	}
 }
 
-func (s *State) sendPublicationsFrom(c timers.Continuation, subscriber *enginepb.Subscriber) (nextSequence uint64) {
+func (s *State) sendPublicationsFrom(c tasks.Continuation, subscriber *enginepb.Subscriber) (nextSequence uint64) {
 	originals := &s.listed.originals
 	item, exists := originals.SeekKey(s.HashAddress(c.Address), subscriber.NextSequence)
 	for ; exists; item, exists = originals.Seek(item.getSuccessor()) {
 		if !s.TakeWork(1) {
-			s.timers.DeferContinuation(c)
+			s.tasks.DeferContinuation(c)
 			return item.rank
 		}
 		m := s.messages.FindRecord(item.message)

@@ -26,12 +26,12 @@ type Shared struct {
 	Root *enginepb.Root
 	Data Data
 
-	// WorkBudget limits UsedWork; see TakeWork. ScanBudget is the RemainingSeekCount at the start of an entry.
-	WorkBudget, UsedWork           int
-	ScanBudget, RemainingSeekCount int
-	History                        blockBuilder
-	Prefetches                     memory.PrefetchQueue
-	PrefetchStream                 memory.PrefetchStream
+	// WorkLimit is the size of each Budget. Only tests change it.
+	WorkLimit int
+	Budget
+	History        blockBuilder
+	Prefetches     memory.PrefetchQueue
+	PrefetchStream memory.PrefetchStream
 	// EncodeBuffer may be overwritten by any call into a role.
 	EncodeBuffer []byte
 
@@ -50,7 +50,7 @@ type Shared struct {
 func NewShared(group, groupCount int, block *historypb.Block) *Shared {
 	s := &Shared{
 		Group: group, GroupCount: groupCount, ShardMap: keyspace.NewInitialShardMap(groupCount), Root: &enginepb.Root{},
-		WorkBudget: DefaultWorkBudget, ScanBudget: DefaultScanBudget, History: blockBuilder{block: block},
+		WorkLimit: DefaultWorkLimit, History: blockBuilder{block: block},
 	}
 	for range groupCount {
 		s.Root.Streams = append(s.Root.Streams, &enginepb.Stream{})
@@ -69,7 +69,7 @@ type Data interface {
 
 // BeginEntry renews the budgets and the history block.
 func (s *Shared) BeginEntry() {
-	s.UsedWork, s.RemainingSeekCount = 0, s.ScanBudget
+	s.RenewBudget()
 	s.History.beginBlock()
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
-	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // RequestCommittedValue serves a reservation or an unlocked read. A transaction that is prepared on the
@@ -60,7 +60,7 @@ func (s *State) answerWithoutGrant(p *holds.Participation, h *holds.Hold) {
 	s.holds.AnswerHold(p, h, choice, 0)
 }
 
-func (s *State) ResumeBlockedWaiters(c timers.Continuation) {
+func (s *State) ResumeBlockedWaiters(c tasks.Continuation) {
 	if hasBudget := s.resumeWaiterQueue(c, &s.undecidedWaiters); hasBudget {
 		s.resumeWaiterQueue(c, &s.blockedWaiters)
 	}
@@ -69,7 +69,7 @@ func (s *State) ResumeBlockedWaiters(c timers.Continuation) {
 // resumeWaiterQueue stops at the first waiter on address that is still blocked: the later ones have blocking
 // timestamps at least as high, and follow the same marks. A later reservation may need a smaller amount, so
 // blockedWaiters is then searched by amount. undecidedWaiters is searched to the end of the scan budget first.
-func (s *State) resumeWaiterQueue(c timers.Continuation, queue *tables.Set[holds.Waiter]) (hasBudget bool) {
+func (s *State) resumeWaiterQueue(c tasks.Continuation, queue *tables.Set[holds.Waiter]) (hasBudget bool) {
 	if queue.GetCount() == 0 {
 		return true
 	}
@@ -81,7 +81,7 @@ func (s *State) resumeWaiterQueue(c timers.Continuation, queue *tables.Set[holds
 			continue
 		}
 		if !s.TakeWork(1) {
-			s.timers.DeferContinuation(c)
+			s.tasks.DeferContinuation(c)
 			return false
 		}
 		if s.tryCommittedValue(p, h, h.BlockingTimestamp) {
@@ -104,7 +104,7 @@ func (s *State) resumeWaiterQueue(c timers.Continuation, queue *tables.Set[holds
 
 // grantCoveredReservations grants the reservations of blockedWaiters that the free amount of c.address covers, the
 // smallest first. It visits no other waiter.
-func (s *State) grantCoveredReservations(c timers.Continuation) (hasBudget bool) {
+func (s *State) grantCoveredReservations(c tasks.Continuation) (hasBudget bool) {
 	key, addressHash := hashAddressUniquely(c.Address), s.HashAddress(c.Address)
 	for {
 		item, exists := s.blockedAmounts.SeekKey(key, 0)
@@ -117,7 +117,7 @@ func (s *State) grantCoveredReservations(c timers.Continuation) (hasBudget bool)
 		}
 		// The grant precedes its charge, so that each continuation makes progress after the charge for the first waiter.
 		if !s.TakeWork(1) {
-			s.timers.DeferContinuation(c)
+			s.tasks.DeferContinuation(c)
 			return false
 		}
 	}
@@ -176,7 +176,7 @@ func (s *State) RemoveHold(p *holds.Participation, h *holds.Hold) {
 	s.RemoveWaiter(p, h)
 	s.ReleaseHold(h)
 	if h.IsReservation() && s.MayCoverWaiters() {
-		s.ResumeBlockedWaiters(s.timers.NewContinuation(timers.BlockedWaiters, h.Address))
+		s.ResumeBlockedWaiters(tasks.NewContinuation(tasks.BlockedWaiters, h.Address))
 	}
 }
 
@@ -187,18 +187,17 @@ func (s *State) updateBlockedAmount(h *holds.Hold, action tables.Action) {
 	}
 }
 
-// ResumeAllBlockedWaiters visits State.blockedWaiters from the address hash in c.address on. Another address with an
-// equal hash is resumed by a later barrier or by the outcome.
-func (s *State) ResumeAllBlockedWaiters(c timers.Continuation) {
-	item, exists := s.blockedWaiters.Seek(holds.Waiter{Key: binary.LittleEndian.Uint64(c.Address)})
+// ResumeAllBlockedWaiters visits State.blockedWaiters from firstHash on. Another address with an equal hash is resumed by
+// a later barrier or by the outcome.
+func (s *State) ResumeAllBlockedWaiters(firstHash uint64) {
+	item, exists := s.blockedWaiters.Seek(holds.Waiter{Key: firstHash})
 	for ; exists; item, exists = s.blockedWaiters.Seek(holds.Waiter{Key: item.Key, Position: math.MaxUint64}) {
-		if s.UsedWork >= s.WorkBudget {
-			c.Address = tables.AppendWord(nil, item.Key)
-			s.timers.DeferContinuation(c)
+		if !s.HasWork() {
+			s.tasks.Add(tasks.New(tasks.AllBlockedWaiters, item.Key, 0))
 			return
 		}
 		_, h := s.holds.FindWaiter(item)
-		s.ResumeBlockedWaiters(s.timers.NewContinuation(timers.BlockedWaiters, h.Address))
+		s.ResumeBlockedWaiters(tasks.NewContinuation(tasks.BlockedWaiters, h.Address))
 		s.UsedWork++
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -20,6 +21,7 @@ import (
 type State struct {
 	*core.Shared
 	timers   *timers.State
+	tasks    *tasks.Queue
 	exchange *exchange.State
 	accounts *accounts.Table
 	holds    *holds.State
@@ -39,6 +41,7 @@ type waitingAmount struct{ addressKey, amount, position uint64 }
 type Config struct {
 	Shared   *core.Shared
 	Timers   *timers.State
+	Tasks    *tasks.Queue
 	Exchange *exchange.State
 	Accounts *accounts.Table
 	Holds    *holds.State
@@ -47,7 +50,7 @@ type Config struct {
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{
-		Shared: config.Shared, timers: config.Timers, exchange: config.Exchange, accounts: config.Accounts,
+		Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, accounts: config.Accounts,
 		holds: config.Holds,
 	}
 	registry.AddStored("counter.marks", &s.marks)
@@ -74,7 +77,7 @@ func (s *State) CheckInvariants(
 				expected.AddWaiter(p, h)
 				_, isBlocked := s.accounts.FindPrepared(h.Address, h.BlockingTimestamp, func(int, int64) bool { return true })
 				isBlocked = isBlocked || (h.BlockingTimestamp == noBlockingTimestamp && s.awaitsUndecided(h, 1))
-				c.Require(isBlocked || s.timers.HasContinuations(), "reference %#x waits on %s, which has no prepare at or below %d",
+				c.Require(isBlocked || s.tasks.HasTasks(tasks.Control), "reference %#x waits on %s, which has no prepare at or below %d",
 					p.GetReference(), core.DescribeAddress(h.Address), h.BlockingTimestamp)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -65,7 +66,7 @@ func (s *State) UnmarkUndecided(p *holds.Participation, sequence uint64) {
 // ResumeAffectedWaiters serves the waiters of each address that the outcome of p may have changed.
 func (s *State) ResumeAffectedWaiters(p *holds.Participation) {
 	for address := range p.VisitAffectedAddresses {
-		s.ResumeBlockedWaiters(s.timers.NewContinuation(timers.BlockedWaiters, address))
+		s.ResumeBlockedWaiters(tasks.NewContinuation(tasks.BlockedWaiters, address))
 	}
 }
 
@@ -123,7 +124,7 @@ func (s *State) updateUndecidedAmount(h *holds.Hold, action tables.Action) {
 
 // resumeWaitersByAmount grants the smallest reservations that wait for marks, and refuses the largest. It visits two
 // blocked ones at most, however many there are.
-func (s *State) resumeWaitersByAmount(c timers.Continuation) (hasBudget bool) {
+func (s *State) resumeWaitersByAmount(c tasks.Continuation) (hasBudget bool) {
 	key, addressHash := hashAddressUniquely(c.Address), s.HashAddress(c.Address)
 	for _, isAscending := range [...]bool{true, false} {
 		for {
@@ -134,8 +135,8 @@ func (s *State) resumeWaitersByAmount(c timers.Continuation) (hasBudget bool) {
 			if !isAscending {
 				item, _ = s.undecidedAmounts.SeekBefore(waitingAmount{addressKey: key, amount: math.MaxUint64})
 			}
-			if s.UsedWork >= s.WorkBudget {
-				s.timers.DeferContinuation(c)
+			if !s.HasWork() {
+				s.tasks.DeferContinuation(c)
 				return false
 			}
 			waiter, _ := s.undecidedWaiters.SeekKey(addressHash, item.position)

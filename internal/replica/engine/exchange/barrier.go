@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -61,7 +62,7 @@ func (s *State) ResumeBarrierWaiters(group int) {
 			s.SendBarrier(group)
 			return
 		case !s.TakeWork(1):
-			s.timers.Insert(timers.New(s.Root.Time, timers.BarrierWaiters, 0, uint64(group)))
+			s.tasks.Add(tasks.New(tasks.BarrierWaiters, uint64(group), 0))
 			return
 		}
 		s.barrierWaiters.Delete(waiter)
@@ -84,9 +85,9 @@ func (s *State) HandleExpire(transaction core.Reference, expiry *Message) {
 	}
 }
 
-// ConfirmExpiry lets EXPIRED follow the continuations, which may have an earlier publication.
+// ConfirmExpiry lets EXPIRED follow the control tasks, which may have an earlier publication.
 func (s *State) ConfirmExpiry(transaction core.Reference, operationID uint32) {
-	if !s.timers.FollowContinuations(timers.Expired, operationID, transaction) {
+	if !s.tasks.Follow(tasks.New(tasks.Expired, transaction, uint64(operationID))) {
 		s.SendExpired(transaction, operationID)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
-	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // One in RandomHolderPeriod probes ignores the other upgrades of a lock, whose home groups may be unreachable. As many
@@ -30,15 +30,15 @@ func (s *State) SendDepth(group int, kind enginepb.GroupMessageKind, number uint
 
 // DeferDeadlockMessage stores a PROBE_HOLDER or a HOLDER_DEPTH from the group source.
 func (s *State) DeferDeadlockMessage(source int, message *Message) {
-	c := s.timers.NewContinuation(timers.DeadlockWalk, message.EncodeStored())
+	c := tasks.NewContinuation(tasks.DeadlockWalk, message.EncodeStored())
 	c.Group = uint32(source)
-	s.timers.DeferContinuation(c)
+	s.tasks.DeferContinuation(c)
 	s.Root.DeferredWalkCount++
 }
 
-// TakeDeadlockMessage returns the arguments of DeferDeadlockMessage when its timer has fired.
-func (s *State) TakeDeadlockMessage(timer timers.Timer) (source int, message *Message) {
-	c := s.timers.TakeContinuation(timer)
+// TakeDeadlockMessage returns the arguments of DeferDeadlockMessage at its turn.
+func (s *State) TakeDeadlockMessage(turn tasks.Turn) (source int, message *Message) {
+	c := s.tasks.TakeContinuation(turn)
 	s.Root.DeferredWalkCount--
 	return int(c.Group), s.DecodeStoredMessage(c.Address)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -19,6 +20,7 @@ import (
 type State struct {
 	*core.Shared
 	timers *timers.State
+	tasks  *tasks.Queue
 
 	// outbox maps a chunkKey to the content of a chunk that is not yet acknowledged.
 	outbox         memory.Table
@@ -41,11 +43,12 @@ type barrierWaiter struct{ groupAndClock, kindAndOperation, subject uint64 }
 type Config struct {
 	Shared *core.Shared
 	Timers *timers.State
+	Tasks  *tasks.Queue
 }
 
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
-	s := &State{Shared: config.Shared, timers: config.Timers}
+	s := &State{Shared: config.Shared, timers: config.Timers, tasks: config.Tasks}
 	s.outgoing = make([]outgoingChunk, s.GroupCount)
 	registry.AddStored("exchange.outbox", &s.outbox)
 	registry.AddStored("exchange.barrierWaiters", &s.barrierWaiters)

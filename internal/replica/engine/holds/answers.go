@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // A short request or a release can lead to thousands of answers, each of which copies a large value into a record or
@@ -21,8 +22,6 @@ import (
 const (
 	// An answer of up to freeAnswerBytes is covered by its request.
 	freeAnswerBytes = 256
-	// answerBytesPerWork times the work budget limits the new answers of one entry. It delivers as many deferred bytes.
-	answerBytesPerWork = 2 << 10
 	// While a group has deferred answers, the limit of its new ones is divided by backlogDivisor.
 	backlogDivisor = 64
 	// No deferred answer is added to an outbox of maxAnswerOutboxBytes, and no new one to twice that.
@@ -38,12 +37,7 @@ type answerQueue struct {
 	// The key of byTransaction is a reference, and that of byValue a value key.
 	byTransaction, byValue tables.Set[keyedAnswer]
 
-	// The remaining fields are reset for each entry.
-	usedBytes int
-	// defersAll is set during the continuation of a lock's grants. Each answer leads to a step, so the leader must be
-	// able to pause them.
-	defersAll bool
-	// valueKeys saves hashing a value once per answer. It has no effect on a result.
+	// valueKeys saves hashing a value once per answer. It lasts for one entry, and has no effect on a result.
 	valueKeys map[valueIdentity]uint64
 }
 
@@ -94,20 +88,20 @@ func (q *answerQueue) storeValue(choice *programpb.Choice) uint64 {
 // takeAnswerBytes reports whether this entry can deliver choice to the transaction of p, and then charges its size.
 func (s *State) takeAnswerBytes(p *Participation, choice *programpb.Choice) bool {
 	q := &s.answers
-	if q.defersAll || q.hasTransaction(p.GetReference()) {
+	if q.hasTransaction(p.GetReference()) {
 		return false
 	}
-	size, limit := choice.SizeVT(), s.WorkBudget*answerBytesPerWork
+	size, limit := choice.SizeVT(), s.GetAnswerByteLimit()
 	if size <= freeAnswerBytes {
 		return true
 	}
 	if q.byHome.HasKey(uint64(p.Home)) {
 		limit /= backlogDivisor
 	}
-	if q.usedBytes+size > limit || s.Root.Streams[p.Home].UnacknowledgedBytes >= 2*maxAnswerOutboxBytes {
+	if s.UsedAnswerBytes+size > limit || s.Root.Streams[p.Home].UnacknowledgedBytes >= 2*maxAnswerOutboxBytes {
 		return false
 	}
-	q.usedBytes += size
+	s.UsedAnswerBytes += size
 	return true
 }
 
@@ -120,6 +114,7 @@ func (s *State) deferAnswer(home int, message *exchange.Message) {
 	q.messages.Put(sequence, message.EncodeStored())
 	q.byHome.Insert(deferredAnswer{home: uint64(home), sequence: sequence, valueKey: valueKey})
 	q.byTransaction.Insert(keyedAnswer{key: core.NewReference(home, message.Transaction), sequence: sequence})
+	s.ScheduleAnswers(home)
 }
 
 // findDeliverableAnswer returns the first item of byHome for a group whose outbox has room.
@@ -130,25 +125,25 @@ func (s *State) findDeliverableAnswer(home int) (item deferredAnswer, exists boo
 	return s.answers.byHome.SeekKey(uint64(home), 0)
 }
 
-func (s *State) HasDeliverableAnswers() bool {
-	for home := range s.GroupCount {
-		if _, exists := s.findDeliverableAnswer(home); exists {
-			return true
+// DeliverAnswers is the turn of a tasks.Answers.
+func (s *State) DeliverAnswers(home int) (answerCount int) {
+	for ; answerCount < tasks.Quantum && s.HasWork() && s.UsedAnswerBytes < s.GetAnswerByteLimit(); answerCount++ {
+		item, exists := s.findDeliverableAnswer(home)
+		if !exists {
+			break
 		}
+		s.UsedAnswerBytes += s.deliverAnswer(item)
+		s.UsedWork++
+		s.FinishCommand()
 	}
-	return false
+	s.ScheduleAnswers(home)
+	return answerCount
 }
 
-// DeliverAnswers serves the groups in rotation.
-func (s *State) DeliverAnswers() {
-	remainingCount, remainingBytes := s.WorkBudget, s.WorkBudget*answerBytesPerWork
-	for remainingCount > 0 && remainingBytes > 0 && s.HasDeliverableAnswers() {
-		for home := range s.GroupCount {
-			if item, exists := s.findDeliverableAnswer(home); exists {
-				remainingCount, remainingBytes = remainingCount-1, remainingBytes-s.deliverAnswer(item)
-				s.FinishCommand()
-			}
-		}
+// ScheduleAnswers is called when home gets a deferred answer, and when its outbox shrinks.
+func (s *State) ScheduleAnswers(home int) {
+	if _, exists := s.findDeliverableAnswer(home); exists {
+		s.tasks.Add(tasks.New(tasks.Answers, uint64(home), 0))
 	}
 }
 
@@ -183,9 +178,6 @@ func (s *State) HasDeferredAnswer(transaction core.Reference) bool {
 
 // GetDeferredAnswerCount returns the number of queued answers.
 func (s *State) GetDeferredAnswerCount() int { return s.answers.messages.GetCount() }
-
-// SetDefersAnswers makes AnswerHold queue every answer, whatever its size.
-func (s *State) SetDefersAnswers(defersAll bool) { s.answers.defersAll = defersAll }
 
 // AnswerHold passes the choice for a hold to its transaction. sequence is from getAnswerSequence, or zero.
 func (s *State) AnswerHold(p *Participation, h *Hold, choice *programpb.Choice, sequence uint64) {

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -21,6 +22,7 @@ import (
 type State struct {
 	*core.Shared
 	timers   *timers.State
+	tasks    *tasks.Queue
 	exchange *exchange.State
 	accounts *accounts.Table
 
@@ -46,13 +48,14 @@ func (s *State) SetHome(home Home) { s.home = home }
 type Config struct {
 	Shared   *core.Shared
 	Timers   *timers.State
+	Tasks    *tasks.Queue
 	Exchange *exchange.State
 	Accounts *accounts.Table
 }
 
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
-	s := &State{Shared: config.Shared, timers: config.Timers, exchange: config.Exchange, accounts: config.Accounts}
+	s := &State{Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, accounts: config.Accounts}
 	registry.AddCached("holds.participations", &s.participations)
 	registry.AddStored("holds.answers", &s.answers.messages)
 	registry.AddStored("holds.answerValues", &s.answers.values)
@@ -62,10 +65,10 @@ func NewState(config Config, registry *tables.Registry) *State {
 	return s
 }
 
-// BeginEntry renews the budget of the answers.
+// BeginEntry invalidates the records of the previous entry.
 func (s *State) BeginEntry() {
 	s.participations.ReuseRecords()
-	s.answers.usedBytes, s.answers.valueKeys = 0, nil
+	s.answers.valueKeys = nil
 }
 
 // EndCommand invalidates the participations of other groups' transactions.

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -276,7 +277,7 @@ func (s *State) getAuditWork(t *Transaction) int {
 func (s *State) takeOutcomeWork(t *Transaction) bool {
 	hasBudget := s.TakeWork(max(0, len(t.local.Holds)+len(t.local.Effects)-core.FreeOutcomeWork) + s.getAuditWork(t))
 	if !hasBudget {
-		s.timers.Insert(timers.New(s.Root.Time, timers.Outcome, 0, t.Number))
+		s.tasks.Add(tasks.New(tasks.Outcome, t.Number, 0))
 	}
 	return hasBudget
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/restoration"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -32,6 +33,7 @@ import (
 type State struct {
 	*core.Shared
 	timers      *timers.State
+	tasks       *tasks.Queue
 	exchange    *exchange.State
 	catalog     *catalog.State
 	restoration *restoration.State
@@ -90,6 +92,7 @@ type Participant interface {
 type Config struct {
 	Shared      *core.Shared
 	Timers      *timers.State
+	Tasks       *tasks.Queue
 	Exchange    *exchange.State
 	Catalog     *catalog.State
 	Restoration *restoration.State
@@ -101,7 +104,7 @@ type Config struct {
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{
-		Shared: config.Shared, timers: config.Timers, exchange: config.Exchange, catalog: config.Catalog,
+		Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, catalog: config.Catalog,
 		restoration: config.Restoration, holds: config.Holds, participant: config.Participant, report: config.Report,
 	}
 	s.transactions.HandleWrite = s.updateSummaries

@@ -184,7 +184,7 @@ func (s *State) HandleWaitDepthQuery(waiter core.Reference, operationID uint32, 
 // HandleHolderDepth defers the report for lack of budget, or behind an earlier one that may have been deferred.
 func (s *State) HandleHolderDepth(source int, message *exchange.Message) {
 	switch {
-	case s.Root.DeferredWalkCount > 0 || s.UsedWork >= s.WorkBudget:
+	case s.Root.DeferredWalkCount > 0 || !s.HasWork():
 		s.exchange.DeferDeadlockMessage(source, message)
 	default:
 		s.StoreHolderDepth(source, message)

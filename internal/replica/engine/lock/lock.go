@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -16,18 +17,28 @@ func (s *State) RequestLock(p *holds.Participation, h *holds.Hold) {
 	isHolder, hasWaiters := p.SumGrants(h.Address).LockCount > 0, s.waiters.HasKey(s.HashAddress(h.Address))
 	if isHolder && hasWaiters {
 		// An upgrade must not overtake the waiters behind one whose timer is overdue.
-		s.ServeLockWaiters(s.timers.NewContinuation(timers.LockWaiters, h.Address))
+		s.serveLockWaiters(tasks.NewContinuation(tasks.LockWaiters, h.Address))
 	}
-	if (isHolder || !hasWaiters) && s.tryLock(p, h) {
+	// It must not overtake those whose grants wait only for a turn either.
+	isDeferred := isHolder && h.Exclusive && hasWaiters && s.hasContinuation(h.Address) && p.SumGrants(h.Address).ExclusiveCount == 0
+	if (isHolder || !hasWaiters) && !isDeferred && s.tryLock(p, h) {
 		return
 	}
 	h.Position = s.TakeSequence()
-	if !isHolder {
+	if !isHolder || isDeferred {
 		h.Position += holds.NonHolderPosition
 	}
 	p.InsertHold(h)
 	s.AddWaiter(p, h)
-	s.ServeLockWaiters(s.timers.NewContinuation(timers.LockWaiters, h.Address))
+	if isDeferred {
+		s.deferredWaiters.Insert(s.holds.NewWaiter(p, h))
+	}
+	s.serveLockWaiters(tasks.NewContinuation(tasks.LockWaiters, h.Address))
+}
+
+func (s *State) hasContinuation(address []byte) bool {
+	var lock enginepb.LockState
+	return s.locks.Read(address, &lock) && lock.HasContinuation
 }
 
 // conflictsWithHolders reports whether h is incompatible with the holds of other transactions.
@@ -89,19 +100,48 @@ func (s *State) listUndecidedHomes(p *holds.Participation, h *holds.Hold, clock 
 	return homes
 }
 
-// ConfirmLockTimeout is ConfirmTimeout for a lock.
+// ConfirmLockTimeout ends the wait of h, whose timeout has passed, unless it may yet be granted the lock.
 func (s *State) ConfirmLockTimeout(p *holds.Participation, h *holds.Hold) {
 	// The timer of an expired waiter before h may not have fired yet.
-	s.ServeLockWaiters(s.timers.NewContinuation(timers.LockWaiters, h.Address))
+	s.serveLockWaiters(tasks.NewContinuation(tasks.LockWaiters, h.Address))
 	var lock enginepb.LockState
 	s.locks.Read(h.Address, &lock)
 	switch {
 	case h.Position == 0 || p.FindWaitingHold(h.Position) == nil:
 	case lock.HasContinuation:
-		s.timers.FollowContinuations(timers.Confirmation, h.ID, p.GetReference())
+		s.deferredWaiters.Insert(s.holds.NewWaiter(p, h))
 	case h.IsTooLate(getFreeTime(&lock, p, h)) || !s.isTimeoutUndecided(p, h):
 		s.holds.AnswerEndedWait(p, h)
 		s.RemoveHold(p, h)
+	}
+}
+
+// ContinueGrants is the turn of a tasks.LockWaiters. The deferred waiters follow its last grant.
+func (s *State) ContinueGrants(c tasks.Continuation) (waiterCount int) {
+	waiterCount, isComplete := s.serveLockWaiters(c)
+	if addressHash := s.HashAddress(c.Address); isComplete && s.deferredWaiters.HasKey(addressHash) {
+		s.tasks.Add(tasks.New(tasks.DeferredLockWaiters, addressHash, 0))
+	}
+	return waiterCount
+}
+
+// ResumeDeferredWaiters is the turn of a tasks.DeferredLockWaiters.
+func (s *State) ResumeDeferredWaiters(addressHash uint64) {
+	for waiter, exists := s.deferredWaiters.SeekKey(addressHash, 0); exists; waiter, exists = s.deferredWaiters.SeekKey(addressHash, 0) {
+		if !s.TakeWork(1) {
+			s.tasks.Add(tasks.New(tasks.DeferredLockWaiters, addressHash, 0))
+			return
+		}
+		s.deferredWaiters.Delete(waiter)
+		p, h := s.holds.FindWaiter(waiter)
+		if h.TimeoutTime != 0 && h.TimeoutTime <= s.GetTimerTime() {
+			s.tasks.Add(tasks.New(tasks.Confirmation, waiter.Transaction, uint64(h.ID)))
+		}
+		if h.Position >= holds.NonHolderPosition && p.SumGrants(h.Address).LockCount > 0 {
+			p.Record.Modified = true
+			s.promoteLockWaiters(p, h.Address)
+			s.serveLockWaiters(tasks.NewContinuation(tasks.LockWaiters, h.Address))
+		}
 	}
 }
 
@@ -133,19 +173,18 @@ func (s *State) AddLockHold(p *holds.Participation, h *holds.Hold) {
 	s.locks.Write(h.Address, &lock)
 }
 
-// ServeLockWaiters grants the lock in queue order, up to the first waiter that has to go on waiting.
+// serveLockWaiters grants the lock in queue order, up to the first waiter that has to go on waiting.
 // It ends the waits for which it is too late.
 //
-// All waiters but the first are paid from the work budget. The release times tell a continuation for which waiters the
-// lock was free before their timeout.
-func (s *State) ServeLockWaiters(c timers.Continuation) {
+// One turn serves tasks.Quantum waiters, and pays for all but the first from the budget. The release times tell a later turn
+// for which waiters the lock was free before their timeout.
+func (s *State) serveLockWaiters(c tasks.Continuation) (servedCount int, isComplete bool) {
 	var lock enginepb.LockState
 	s.locks.Read(c.Address, &lock)
-	if lock.HasContinuation && !c.IsResumed {
-		return
+	if lock.HasContinuation && !c.IsResumed() {
+		return 0, false
 	}
-	addressHash, servedCount, hasBudget := s.HashAddress(c.Address), 0, true
-	s.holds.SetDefersAnswers(c.IsResumed)
+	addressHash, hasBudget := s.HashAddress(c.Address), true
 	item, exists := s.waiters.SeekKey(addressHash, 0)
 	for ; exists; item, exists = s.waiters.SeekKey(addressHash, item.Position+1) {
 		p, h := s.holds.FindWaiter(item)
@@ -156,9 +195,9 @@ func (s *State) ServeLockWaiters(c timers.Continuation) {
 		if !isTooLate && conflictsWithHolders(&lock, p, h) {
 			break
 		}
-		hasBudget = servedCount == 0 || s.TakeWork(1+s.GetByteWork(p.GetRecordBytes()))
+		hasBudget = servedCount == 0 || servedCount < tasks.Quantum && s.TakeWork(1+s.GetByteWork(p.GetRecordBytes()))
 		if !hasBudget {
-			s.timers.DeferContinuation(c)
+			s.tasks.DeferContinuation(c)
 			break
 		}
 		if isTooLate {
@@ -176,21 +215,26 @@ func (s *State) ServeLockWaiters(c timers.Continuation) {
 		lock = enginepb.LockState{}
 		s.locks.Read(c.Address, &lock)
 	}
-	s.holds.SetDefersAnswers(false)
 	if lock.HoldCount == 0 && hasBudget {
 		s.locks.Delete(c.Address)
 	} else if lock.HasContinuation == hasBudget {
 		lock.HasContinuation = !hasBudget
 		s.locks.Write(c.Address, &lock)
 	}
+	return servedCount, hasBudget
 }
 
 // promoteLockWaiters gives the waiters of a holder the positions of upgrades, and reports whether it has any.
 func (s *State) promoteLockWaiters(p *holds.Participation, address []byte) (hasPromoted bool) {
 	for _, h := range p.ListLockWaiters(address) {
-		s.waiters.Delete(s.holds.NewWaiter(p, h))
+		previous := s.holds.NewWaiter(p, h)
+		s.waiters.Delete(previous)
 		p.MoveWaiter(h, h.Position&^holds.NonHolderPosition)
 		s.waiters.Insert(s.holds.NewWaiter(p, h))
+		if s.deferredWaiters.Contains(previous) {
+			s.deferredWaiters.Delete(previous)
+			s.deferredWaiters.Insert(s.holds.NewWaiter(p, h))
+		}
 		s.UsedWork, hasPromoted = s.UsedWork+1, true
 	}
 	return hasPromoted
@@ -222,7 +266,7 @@ func (s *State) ReleaseHold(p *holds.Participation, h *holds.Hold) {
 	} else {
 		s.recordEndedLockWait(h)
 	}
-	s.ServeLockWaiters(s.timers.NewContinuation(timers.LockWaiters, h.Address))
+	s.serveLockWaiters(tasks.NewContinuation(tasks.LockWaiters, h.Address))
 }
 
 // AddWaiter queues h. The entry that answers it may not name its address, so the account is retained.
@@ -235,6 +279,7 @@ func (s *State) AddWaiter(p *holds.Participation, h *holds.Hold) {
 func (s *State) RemoveWaiter(p *holds.Participation, h *holds.Hold) {
 	if h.Position != 0 {
 		s.waiters.Delete(s.holds.NewWaiter(p, h))
+		s.deferredWaiters.Delete(s.holds.NewWaiter(p, h))
 		s.holds.StopWaitTimers(p, h)
 		s.accounts.GetAccount(h.Address).Release()
 	}
@@ -253,8 +298,7 @@ func (s *State) IsLocked(address []byte) bool { return s.locks.Contains(address)
 // MayGrantLock reports whether the lock of h is being passed on, or all its holders may have committed before cut. The
 // answer to a barrier follows every such commit.
 func (s *State) MayGrantLock(p *holds.Participation, h *holds.Hold, cut *enginepb.GroupCut) bool {
-	var lock enginepb.LockState
-	if s.locks.Read(h.Address, &lock) && lock.HasContinuation {
+	if s.hasContinuation(h.Address) {
 		return true
 	}
 	homes := s.listUndecidedHomes(p, h, cut.Clock)

@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -22,6 +23,7 @@ import (
 type State struct {
 	*core.Shared
 	timers   *timers.State
+	tasks    *tasks.Queue
 	exchange *exchange.State
 	accounts *accounts.Table
 	holds    *holds.State
@@ -29,6 +31,8 @@ type State struct {
 	// locks is keyed by address.
 	locks   tables.Map[*enginepb.LockState]
 	waiters tables.Set[holds.Waiter]
+	// deferredWaiters has those whose timeout or upgrade waits for the continuation of their lock.
+	deferredWaiters tables.Set[holds.Waiter]
 	// waitingHolders has those of the holders whose transactions wait for a lock, ranked by their depth.
 	holders, waitingHolders tables.Set[holderRow]
 }
@@ -43,6 +47,7 @@ type holderRow struct {
 type Config struct {
 	Shared   *core.Shared
 	Timers   *timers.State
+	Tasks    *tasks.Queue
 	Exchange *exchange.State
 	Accounts *accounts.Table
 	Holds    *holds.State
@@ -51,11 +56,12 @@ type Config struct {
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{
-		Shared: config.Shared, timers: config.Timers, exchange: config.Exchange, accounts: config.Accounts,
+		Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, accounts: config.Accounts,
 		holds: config.Holds,
 	}
 	registry.AddStored("lock.locks", &s.locks)
 	registry.AddStored("lock.waiters", &s.waiters)
+	registry.AddStored("lock.deferredWaiters", &s.deferredWaiters)
 	registry.AddStored("lock.holders", &s.holders)
 	registry.AddStored("lock.waitingHolders", &s.waitingHolders)
 	return s
@@ -87,7 +93,7 @@ func (s *State) CheckInvariants(c *core.Checker, participations []*holds.Partici
 	for _, address := range s.locks.ListKeys() {
 		var lock enginepb.LockState
 		s.locks.Read(address, &lock)
-		c.Require(!lock.HasContinuation || s.timers.HasContinuations(), "the lock %s has lost its continuation", core.DescribeAddress(address))
+		c.Require(!lock.HasContinuation || s.tasks.HasTasks(tasks.Backlog), "the lock %s has lost its continuation", core.DescribeAddress(address))
 		holdCounts.Write(address, &enginepb.LockState{HoldCount: lock.HoldCount, ExclusiveHoldCount: lock.ExclusiveHoldCount})
 	}
 	c.RequireEqual("lock.locks", &holdCounts, &expected.locks)

@@ -9,7 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
-	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // This file has the two-phase commit of a participant that is not the transaction's home.
@@ -91,7 +91,7 @@ func (s *State) endParticipation(p *holds.Participation, committed bool) {
 func (s *State) unmarkPrepared(p *holds.Participation) {
 	for address := range p.VisitPreparedAddresses {
 		s.accounts.GetAccount(address).RemovePrepared(p.PrepareTimestamp)
-		s.counter.ResumeBlockedWaiters(s.timers.NewContinuation(timers.BlockedWaiters, address))
+		s.counter.ResumeBlockedWaiters(tasks.NewContinuation(tasks.BlockedWaiters, address))
 	}
 }
 
@@ -123,9 +123,9 @@ func (s *State) HandleOutcome(source int, message *exchange.Message) {
 	transaction := core.NewReference(source, message.Transaction)
 	if p := s.holds.FindParticipation(transaction); p != nil {
 		if !s.TakeWork(max(0, len(p.Holds)+len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())) {
-			c := s.timers.NewContinuation(timers.RemoteOutcome, message.EncodeStored())
+			c := tasks.NewContinuation(tasks.RemoteOutcome, message.EncodeStored())
 			c.Group = uint32(source)
-			s.timers.DeferContinuation(c)
+			s.tasks.DeferContinuation(c)
 			return
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/lock"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -29,6 +30,7 @@ import (
 type State struct {
 	*core.Shared
 	timers   *timers.State
+	tasks    *tasks.Queue
 	exchange *exchange.State
 	accounts *accounts.Table
 	holds    *holds.State
@@ -51,6 +53,7 @@ type State struct {
 type Config struct {
 	Shared   *core.Shared
 	Timers   *timers.State
+	Tasks    *tasks.Queue
 	Exchange *exchange.State
 	Accounts *accounts.Table
 	Holds    *holds.State
@@ -64,7 +67,7 @@ type Config struct {
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{
-		Shared: config.Shared, timers: config.Timers, exchange: config.Exchange, accounts: config.Accounts,
+		Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, accounts: config.Accounts,
 		holds: config.Holds, counter: config.Counter, lock: config.Lock, channel: config.Channel,
 		children: config.Children, changes: config.Changes,
 	}

@@ -4,7 +4,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
-	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // ExpireWait is called when a Wait has fired.
@@ -16,10 +16,10 @@ func (s *State) ExpireWait(transaction core.Reference, operationID uint32) {
 	}
 }
 
-// scheduleConfirmation lets ConfirmTimeout follow the owners of the topics of h and all continuations, which may have an
+// scheduleConfirmation lets ConfirmTimeout follow the owners of the topics of h and all control tasks, which may have an
 // earlier publication or release.
 func (s *State) scheduleConfirmation(p *holds.Participation, h *holds.Hold) {
-	if !h.AwaitsTopicOwner() && !s.timers.FollowContinuations(timers.Confirmation, h.ID, p.GetReference()) {
+	if !h.AwaitsTopicOwner() && !s.tasks.Follow(tasks.New(tasks.Confirmation, p.GetReference(), uint64(h.ID))) {
 		s.ConfirmTimeout(p.GetReference(), h.ID)
 	}
 }

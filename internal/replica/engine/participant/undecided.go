@@ -6,6 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -68,7 +69,7 @@ func (s *State) VisitPrepares() {
 		for item, exists := s.findFirstPrepare(home); exists; item, exists = s.findFirstPrepare(home) {
 			p := s.holds.FindParticipation(item.transaction)
 			if !s.TakeWork(1 + len(p.Holds) + len(p.Effects)) {
-				s.timers.Insert(timers.New(s.Root.Time, timers.Prepares, 0, 0))
+				s.tasks.Add(tasks.New(tasks.Prepares, 0, 0))
 				return
 			}
 			s.prepares.Delete(item)
@@ -102,13 +103,12 @@ func (s *State) UpdatePositions(transaction core.Reference, action uint32) {
 	if p == nil {
 		return
 	}
-	s.timers.Delete(timers.New(0, timers.Positions, positionsWithdrawal, transaction))
-	if renewal := timers.New(0, timers.Positions, positionsRenewal, transaction); s.timers.Contains(renewal) {
-		s.timers.Delete(renewal)
+	s.tasks.Remove(tasks.New(tasks.Positions, transaction, uint64(positionsWithdrawal)))
+	if s.tasks.Remove(tasks.New(tasks.Positions, transaction, uint64(positionsRenewal))) {
 		s.exchange.SendOperationMessage(p.Home, exchange.KindExpired, p.Number, exchange.PositionsOperation)
 	}
 	if !s.TakeWork(max(0, len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())) {
-		s.timers.Insert(timers.New(0, timers.Positions, action, transaction))
+		s.tasks.Add(tasks.New(tasks.Positions, transaction, uint64(action)))
 		return
 	}
 	s.channel.EndPreparedMessages(p, nil)

@@ -17,7 +17,7 @@ const (
 	queueSleeps
 	queueTTLs
 	// The remaining queues follow the log time instead of the timer clock.
-	queueContinuations
+	queueRetries
 	queueProbes
 	timerQueueCount
 )
@@ -28,7 +28,7 @@ const (
 	timerQuantum = 16
 )
 
-// Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's budget.
+// Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's allowance.
 const (
 	recentDeadlineAge     = 400 * time.Millisecond
 	recentDeadlineDivisor = 4
@@ -44,10 +44,10 @@ func (k Kind) getQueue() timerQueue {
 		return queueSleeps
 	case Message, HeldMessage, Retention:
 		return queueTTLs
-	case Deadlock, DeadlockWalk:
+	case Deadlock:
 		return queueProbes
 	}
-	return queueContinuations
+	return queueRetries
 }
 
 func (q timerQueue) getFirstKey() uint64 { return uint64(q) << timerQueueShift }
@@ -63,15 +63,10 @@ func (s *State) findFirstTimer(queue timerQueue) (timer Timer, logTime int64) {
 	switch {
 	case !exists || timer.key >= (queue+1).getFirstKey():
 		return timer, math.MaxInt64
-	case queue < queueContinuations:
+	case queue < queueRetries:
 		return timer, s.GetLogTime(timer.GetTime())
 	}
 	return timer, timer.GetTime()
-}
-
-// HasDueTimer reports whether an entry with the given time and a timer budget would fire a timer.
-func (s *State) HasDueTimer(entryTime int64) bool {
-	return s.GetNextTimerTime() <= entryTime
 }
 
 // GetNextTimerTime returns the least Entry.Time with which the next entry fires a timer, or math.MaxInt64.
@@ -87,28 +82,28 @@ func (s *State) GetNextTimerTime() int64 {
 	return nextTime
 }
 
-func (s *State) FireTimers(budget int) {
+func (s *State) FireTimers(allowance int) {
 	s.UsedWork = 0
-	for ; budget > 0 && s.UsedWork < s.WorkBudget && s.GetMonotonicTimerDelay() <= 0; budget-- {
+	for ; allowance > 0 && s.HasWork() && s.GetMonotonicTimerDelay() <= 0; allowance-- {
 		s.fireMonotonicTimer()
 	}
-	budget -= s.fireRecentDeadlines(budget / recentDeadlineDivisor)
+	allowance -= s.fireRecentDeadlines(allowance / recentDeadlineDivisor)
 	queue := timerQueue(s.Root.NextTimerQueue)
 	s.Root.NextTimerQueue = 0
 	for idleCount := timerQueue(0); idleCount < timerQueueCount; queue = (queue + 1) % timerQueueCount {
-		if budget == 0 || s.UsedWork >= s.WorkBudget {
+		if allowance == 0 || !s.HasWork() {
 			s.Root.NextTimerQueue = uint32(queue)
 			return
 		}
 		idleCount++
-		if firedCount := s.fireQueue(queue, min(budget, timerQuantum)); firedCount > 0 {
-			budget, idleCount = budget-firedCount, 0
+		if firedCount := s.fireQueue(queue, min(allowance, timerQuantum)); firedCount > 0 {
+			allowance, idleCount = allowance-firedCount, 0
 		}
 	}
 }
 
-func (s *State) fireQueue(queue timerQueue, budget int) (firedCount int) {
-	for ; firedCount < budget && s.UsedWork < s.WorkBudget; firedCount++ {
+func (s *State) fireQueue(queue timerQueue, allowance int) (firedCount int) {
+	for ; firedCount < allowance && s.HasWork(); firedCount++ {
 		timer, logTime := s.findFirstTimer(queue)
 		if logTime > s.Root.Time {
 			break
@@ -118,14 +113,14 @@ func (s *State) fireQueue(queue timerQueue, budget int) (firedCount int) {
 	return firedCount
 }
 
-// fireRecentDeadlines lets up to budget deadlines overtake a backlog of older timers, and returns their number.
-func (s *State) fireRecentDeadlines(budget int) (firedCount int) {
+// fireRecentDeadlines lets up to allowance deadlines overtake a backlog of older timers, and returns their number.
+func (s *State) fireRecentDeadlines(allowance int) (firedCount int) {
 	minTime := max(0, s.GetTimerTime()-recentDeadlineAge.Microseconds())
 	// Without older deadlines, the timers keep their order.
 	if oldest, exists := s.seekDeadlineTimer(0); !exists || oldest.GetTime() >= minTime {
 		return 0
 	}
-	for ; firedCount < budget && s.UsedWork < s.WorkBudget/recentDeadlineDivisor; firedCount++ {
+	for ; firedCount < allowance && s.UsedWork < s.WorkLimit/recentDeadlineDivisor; firedCount++ {
 		timer, exists := s.seekDeadlineTimer(minTime)
 		if !exists || timer.GetTime() > s.GetTimerTime() {
 			break

@@ -1,9 +1,8 @@
-// Package timers stores the timers and continuations of all roles, and fires the due ones within the budget of an entry.
+// Package timers stores the timers of all roles, and fires the due ones within the allowance of an entry.
 //
 // Invariants:
 //   - No timer fires early. One may fire any number of entries late, so commands check deadlines and TTLs themselves.
 //   - The timers of one queue fire in order. No rule may rest on the order of timers in different queues.
-//   - A continuation keeps the time of its cause, so it precedes every later timer of its queue.
 //   - The role that sets a timer checks its presence, with RequireTimer.
 package timers
 
@@ -23,8 +22,6 @@ type State struct {
 	items tables.Set[Timer]
 	// deadlines has that of each transaction that is not aborting. The home role derives it.
 	deadlines memory.Timeline
-	// continuations maps the subject of a continuation's timer to its address.
-	continuations tables.NumberMap
 }
 
 // Config has what the role uses.
@@ -38,7 +35,6 @@ type Config struct {
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{Shared: config.Shared, handleTimer: config.HandleTimer, removeMargin: config.RemoveMargin}
 	registry.AddStored("timers.items", &s.items)
-	registry.AddStored("timers.continuations", &s.continuations)
 	registry.AddDerived("timers.deadlines", &s.deadlines)
 	return s
 }
@@ -72,22 +68,8 @@ const (
 	TopicTimeout  Kind = 93 // The timeout in an EXPIRE, by reference.
 	OverflowCheck Kind = 94 // The next attempt to prepare or commit a credit, by reference.
 
-	// These kinds are above those of the continuations, so that they follow all of an equal time.
-	Confirmation   Kind = 95 // The next attempt to confirm the timeout of a waiting hold, by reference.
-	Expired        Kind = 96 // The answer to an EXPIRE, by reference.
-	Barrier        Kind = 97 // The effect of the answer to a barrier, by group.
-	BarrierWaiters Kind = 98 // The start of the remaining timers that have waited for a barrier, by group.
+	Confirmation Kind = 95 // The next attempt to confirm the timeout of a waiting hold, by reference.
 
-	// The remaining kinds are continuations.
-	Outcome           Kind = 7  // The local part of a transaction's commit or abort.
-	BlockedWaiters    Kind = 8  // The answers to reservations and reads after a prepared transaction has ended.
-	Publications      Kind = 9  // The retained publications for a new subscriber.
-	Copies            Kind = 10 // The deletion of an ended subscription's copies.
-	LockWaiters       Kind = 20 // The grants of a released lock.
-	RemoteOutcome     Kind = 21 // The commit or abort of another group's transaction.
-	Positions         Kind = 26 // The withdrawal or renewal of the positions of prepared messages, by reference.
-	AllBlockedWaiters Kind = 28 // The answers to reservations and reads after a barrier.
-	DeadlockWalk      Kind = 45 // The next move of a deadlock probe without a list of waits.
 )
 
 // New returns the timer that is due at time, on the clock of the queue of kind.

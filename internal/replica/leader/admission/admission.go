@@ -63,10 +63,10 @@ type Config struct {
 	MaxBacklog int
 	// Refusals gets the present refusals, for other goroutines.
 	Refusals *atomic.Pointer[Refusals]
-	// GetTime returns the group's time, and PredictWakeBudget is as in steps.Config.
-	GetTime           func() int64
-	PredictWakeBudget func() int
-	MeasureLoad       func(Backlog) OverloadStatus
+	// GetTime returns the group's time, and PredictBacklogAllowance is as in steps.Config.
+	GetTime                 func() int64
+	PredictBacklogAllowance func() int
+	MeasureLoad             func(Backlog) OverloadStatus
 	// CheckCongestion returns the refusal of a start with the given first step, or nil.
 	CheckCongestion func(firstStep *enginepb.Step) *request.Error
 }

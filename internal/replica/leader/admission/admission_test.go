@@ -116,7 +116,7 @@ func submitWrites(state *engine.State, overload OverloadStatus, writes []request
 		Term: term.New(loop), State: new(copier.GetSummary()), Link: newDirectLink(copier),
 		History: &f.history, Tasks: tasks,
 		Proposals: f.proposals, Steps: &f.predictor,
-		GetTime: func() int64 { return 0 }, PredictWakeBudget: func() int { return 0 },
+		GetTime: func() int64 { return 0 }, PredictBacklogAllowance: func() int { return 0 },
 		MeasureLoad: func(Backlog) OverloadStatus { return overload },
 	})
 	batch := NewRequest(writes, nil)

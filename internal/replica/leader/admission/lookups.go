@@ -31,7 +31,7 @@ type lookupQuery struct {
 	messages           []*enginepb.Message
 	digests            []messageDigest
 	needsMessageUsages bool
-	wakeBudget         int
+	backlogAllowance   int
 }
 
 // stateAnswer has the lists of a lookupQuery. messageUsages is nil unless the query needs it.
@@ -56,7 +56,7 @@ func (a *Controller) FlushLookups() {
 	batch := &lookupBatch{transactions: a.transactionLookups, messages: a.messageLookups}
 	a.transactionLookups = make([]*write, 0, len(batch.transactions))
 	a.messageLookups = make([]*write, 0, len(batch.messages))
-	query, link, store := batch.newQuery(a.PredictWakeBudget()), a.Link, a.History
+	query, link, store := batch.newQuery(a.PredictBacklogAllowance()), a.Link, a.History
 	link.PostToState(func(copier *stateview.Copier) {
 		// The history and the state are read in one event, so no transaction moves from one to the other in between.
 		state := copier.GetState()
@@ -69,9 +69,9 @@ func (a *Controller) FlushLookups() {
 	})
 }
 
-func (b *lookupBatch) newQuery(wakeBudget int) *lookupQuery {
+func (b *lookupBatch) newQuery(backlogAllowance int) *lookupQuery {
 	query := &lookupQuery{
-		ids: listTransactionIDs(b.transactions), wakeBudget: wakeBudget,
+		ids: listTransactionIDs(b.transactions), backlogAllowance: backlogAllowance,
 		messages: make([]*enginepb.Message, len(b.messages)), digests: make([]messageDigest, len(b.messages)),
 	}
 	for i, w := range b.messages {
@@ -93,7 +93,7 @@ func listTransactionIDs(writes []*write) []string {
 func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 	state := copier.GetState()
 	answer := &stateAnswer{
-		usages: make([]idUsage, len(q.ids)), receivers: copier.PredictReceivers(q.messages, q.wakeBudget),
+		usages: make([]idUsage, len(q.ids)), receivers: copier.PredictReceivers(q.messages, q.backlogAllowance),
 	}
 	for i, id := range q.ids {
 		if i%engine.PrefetchBatchSize == 0 {

@@ -7,11 +7,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// The leader does not know how many timers an entry will find due. Each may therefore fire minTimerBudget without a
+// The leader does not know how many timers an entry will find due. Each may therefore fire minControlAllowance without a
 // grant, and one more for every commandsPerTimer commands.
 const (
-	minTimerBudget   = 16
-	commandsPerTimer = 16
+	minControlAllowance = 16
+	commandsPerTimer    = 16
 )
 
 // Allowances passes the scheduler's grants to Apply, for the work that waits in the replicated state.
@@ -31,7 +31,7 @@ func NewAllowances(s *scheduler.Scheduler) *Allowances {
 // UpdateDemand precedes each Dispatch. It asks for slots for the work that the last entry has left.
 func (a *Allowances) UpdateDemand(state *stateview.Summary, defersTimers bool) {
 	a.timers.SetDemand(!defersTimers && state.HasDueTimer(state.Time, 0))
-	a.wakeUps.SetDemand(state.HasWakeUps)
+	a.wakeUps.SetDemand(state.HasBacklog)
 }
 
 // GetActiveCount returns the number of granted slots that are not yet applied.
@@ -43,10 +43,10 @@ func (a *Allowances) hasGrants() bool {
 	return a.timers.GetGrantedCount()+a.wakeUps.GetGrantedCount() > 0
 }
 
-// fillEntry keeps a larger WakeBudget that the entry's predicted steps need.
+// fillEntry keeps a larger BacklogAllowance that the entry's predicted steps need.
 func (a *Allowances) fillEntry(entry *enginepb.Entry, commandCount int) {
-	entry.TimerBudget = uint32(minTimerBudget + commandCount/commandsPerTimer + a.timers.GetGrantedCount())
-	entry.WakeBudget = max(entry.WakeBudget, uint32(a.wakeUps.GetGrantedCount()))
+	entry.ControlAllowance = uint32(minControlAllowance + commandCount/commandsPerTimer + a.timers.GetGrantedCount())
+	entry.BacklogAllowance = max(entry.BacklogAllowance, uint32(a.wakeUps.GetGrantedCount()))
 }
 
 func (a *Allowances) handleProposed() {

@@ -133,7 +133,7 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	entry.FetchAttesters = p.SelectFetchAttester()
 	p.Configuration.fillEntry(entry)
 	if p.DefersTimers() {
-		entry.TimerBudget = 0
+		entry.ControlAllowance = 0
 	}
 	entry.Acknowledgments = p.AppendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]

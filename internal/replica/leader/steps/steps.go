@@ -21,10 +21,10 @@ import (
 const (
 	// blockedChecksPerTick is the number of blocked transactions that one tick checks.
 	blockedChecksPerTick = 256
-	// The steps of up to maxPredictedWakeUps waiters of a new wake-up are executed ahead. Each adds one to the wake budget
-	// of its entry, and wakeBudgetOverhead pays for the turns themselves.
+	// The steps of up to maxPredictedWakeUps waiters of a new wake-up are executed ahead. Each adds one to the backlog allowance
+	// of its entry, and turnAllowance pays for the turns themselves.
 	maxPredictedWakeUps = 512
-	wakeBudgetOverhead  = 32
+	turnAllowance       = 32
 )
 
 // Config holds the dependencies of a Runner.
@@ -90,8 +90,8 @@ type Run struct {
 	// isSlow is set once the task is older than taskqueue.WithdrawalInterval.
 	isSlow bool
 	class  taskqueue.Class
-	// needsWakeBudget is from stateview.Transaction.
-	needsWakeBudget bool
+	// needsBacklogAllowance is from stateview.Transaction.
+	needsBacklogAllowance bool
 	// source is what the run executes. It is kept only for predictSuccessor.
 	source *stateview.Transaction
 	// Sibling is the previous run that rests on the same message, or nil.
@@ -180,19 +180,19 @@ func popNumbers(queue *fifo.Queue[uint64], maxCount int) []uint64 {
 	return numbers
 }
 
-// PredictWakeBudget returns engine.Prediction.WakeBudget for one query. An unfinished wake-up would use a share of it.
-func (s *Runner) PredictWakeBudget() int {
-	if s.State.HasWakeUps {
+// PredictBacklogAllowance returns engine.Prediction.BacklogAllowance for one query. An unfinished wake-up would use a share of it.
+func (s *Runner) PredictBacklogAllowance() int {
+	if s.State.HasBacklog {
 		return 0
 	}
 	return max(0, min(maxPredictedWakeUps, s.Scheduler.GetWindow()/2-s.runs.Len()))
 }
 
 func (s *Runner) queryAnswers() {
-	contents, wakeBudget := s.chunkContents, s.PredictWakeBudget()
+	contents, backlogAllowance := s.chunkContents, s.PredictBacklogAllowance()
 	s.chunkContents = nil
 	term.QueryState(s.Link, func(copier *stateview.Copier) []stateview.Transaction {
-		return copier.PredictAnswers(contents, wakeBudget)
+		return copier.PredictAnswers(contents, backlogAllowance)
 	}, func(resumed []stateview.Transaction) {
 		for i := 0; i < len(resumed) && s.getFreeDirectCount() > 0; i++ {
 			if run := s.PredictStep(&resumed[i], true); run != nil {
@@ -224,7 +224,7 @@ func (s *Runner) executeStep(t *stateview.Transaction, class taskqueue.Class, is
 	run.transaction, run.deployment, run.isConfirmed = t.Number, t.Deployment, isConfirmed
 	run.class, run.recordHash = class, engine.HashTask(task)
 	run.step.InputHash = t.HashInput()
-	run.isLatest, run.needsWakeBudget = true, t.NeedsWakeBudget
+	run.isLatest, run.needsBacklogAllowance = true, t.NeedsBacklogAllowance
 	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
 		s.retireRun(replaced)
 	}
@@ -307,8 +307,8 @@ func (s *Runner) proposeIfReady(run *Run) {
 	}
 	entry := s.Proposals.ReserveEntry(len(run.step.Progress))
 	entry.Steps = append(entry.Steps, &run.step)
-	if run.needsWakeBudget {
-		entry.WakeBudget = max(entry.WakeBudget, wakeBudgetOverhead) + 1
+	if run.needsBacklogAllowance {
+		entry.BacklogAllowance = max(entry.BacklogAllowance, turnAllowance) + 1
 	}
 	if run.source != nil {
 		s.predictSuccessor(run)

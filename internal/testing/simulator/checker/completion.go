@@ -34,7 +34,7 @@ func (c *Checker) DescribeUnfinishedWork() string {
 		}
 	}
 	for _, g := range c.groups {
-		if usage := g.state.GetUsage(); usage.ParticipationCount+usage.LeaderWorkCount > 0 || g.state.HasWakeUps() {
+		if usage := g.state.GetUsage(); usage.ParticipationCount+usage.LeaderWorkCount > 0 || g.state.HasBacklog() {
 			return fmt.Sprintf("group %d has wake-ups or the usage %+v", g.group, usage)
 		}
 	}

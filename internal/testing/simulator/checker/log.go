@@ -291,7 +291,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	c.checkEntryBound(g, entryBytes, outboxBytes, result)
 
 	g.resolveMigrations(migrating)
-	if g.state.HasWakeUps() {
+	if g.state.HasBacklog() {
 		c.countEvent("wake-up spans entries")
 	}
 	for _, stored := range result.Runnable {

@@ -38,7 +38,7 @@ func (c *Checker) checkOrderAfterRestore(r *restoredCluster) {
 		for _, state := range r.states {
 			r.applyEntry(state, &enginepb.Entry{
 				Time: now, RestoreUpdates: []*enginepb.RestoreUpdate{{ResumesTimers: true}},
-				TimerBudget: resumedEntryBudget, WakeBudget: resumedEntryBudget,
+				ControlAllowance: resumedEntryBudget, BacklogAllowance: resumedEntryBudget,
 			})
 		}
 		for r.deliverChunks() {

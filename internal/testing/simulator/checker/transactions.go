@@ -223,7 +223,7 @@ func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 
 func (c *Checker) checkDeadlines(g *groupLog, entry *enginepb.Entry) {
 	g.openTransactions = slices.DeleteFunc(g.openTransactions, func(t *transaction) bool { return t.outcome != nil })
-	awaitsLease := entry.TimerBudget == 0 && g.lastProposal.trueTime-g.termStartTime <= maxLeaseWait.Microseconds()
+	awaitsLease := entry.ControlAllowance == 0 && g.lastProposal.trueTime-g.termStartTime <= maxLeaseWait.Microseconds()
 	if awaitsLease || c.config.HasExhaustedWorkBudget(g.state) {
 		return
 	}

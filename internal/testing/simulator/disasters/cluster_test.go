@@ -153,7 +153,7 @@ func (c *cluster) runRound() (hasWork bool) {
 	c.time += roundDuration.Microseconds()
 	for index, g := range c.groups {
 		hasChunks, hasTransactions := c.proposeChunks(index), c.proposeLeaderWork(g)
-		hasWork = hasWork || hasChunks || hasTransactions || g.next.SizeVT() > 0 || g.HasWakeUps() || g.HasDueTimer(c.time)
+		hasWork = hasWork || hasChunks || hasTransactions || g.next.SizeVT() > 0 || g.HasBacklog() || g.HasDueTimer(c.time)
 		c.applyNext(g)
 	}
 	return hasWork
@@ -243,7 +243,7 @@ func (c *cluster) advanceFetch(g *group, t *engine.Transaction, pending *enginep
 
 func (c *cluster) applyNext(g *group) *engine.Result {
 	const budget = 100
-	g.next.FormatVersion, g.next.Time, g.next.TimerBudget, g.next.WakeBudget = formatversion.Latest, c.time, budget, budget
+	g.next.FormatVersion, g.next.Time, g.next.ControlAllowance, g.next.BacklogAllowance = formatversion.Latest, c.time, budget, budget
 	entry := &enginepb.Entry{}
 	testkit.RequireNoError(c, entry.UnmarshalVT(wire.Encode(g.next)))
 	g.next = &enginepb.Entry{}

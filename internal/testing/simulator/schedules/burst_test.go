@@ -105,7 +105,7 @@ func TestCommitsResumeBeforeInheritedWorkIsLoaded(t *testing.T) {
 			ids := s.startBurst(count, burstSubscription)
 			s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
 			s.FindLeader(0).TaskDuration = time.Second
-			s.runUntil("all are runnable", func() bool { return !s.Checker.GetState(0).HasWakeUps() })
+			s.runUntil("all are runnable", func() bool { return !s.Checker.GetState(0).HasBacklog() })
 			return ids
 		},
 	} {

@@ -194,13 +194,13 @@ func TestLeaderDiesDuringMassWakeUp(t *testing.T) {
 		for _, nextID := range []string{"second", "third"} {
 			s.injectAtEntry(&s.Hooks.OnCommit, 0, func(*enginepb.Entry) bool {
 				leader := s.FindLeader(0)
-				return state.HasWakeUps() && leader != nil && leader.GetStatus().Term > crashedTerm
+				return state.HasBacklog() && leader != nil && leader.GetStatus().Term > crashedTerm
 			}, func(*simulator.Node) {
 				crashedTerm = s.FindLeader(0).GetStatus().Term
 				stopNodes(s.FindLeader(0))
 			})
 			matchedCount := state.GetUsage().LeaderWorkCount
-			s.require(state.HasWakeUps() && matchedCount > 0 && matchedCount < waiterCount, "%d waiters are matched at the crash", matchedCount)
+			s.require(state.HasBacklog() && matchedCount > 0 && matchedCount < waiterCount, "%d waiters are matched at the crash", matchedCount)
 			s.Publish(newMessage(script.NewsTopic, key, nextID))
 		}
 		for _, id := range ids {

@@ -30,7 +30,7 @@ func TestLoopingProgramBlocksNoOtherAndIsWithdrawn(t *testing.T) {
 		ids := s.startBurst(8500, burstSubscription)
 		s.WorkerFaults.IsQueuedForever = isBurstTask
 		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
-		s.runUntil("all are runnable", func() bool { return !s.Checker.GetState(0).HasWakeUps() })
+		s.runUntil("all are runnable", func() bool { return !s.Checker.GetState(0).HasBacklog() })
 		s.createAccount(0, 1)
 		s.terminateBurst(ids)
 		s.commitTransactions(0, 1)
