@@ -32,6 +32,8 @@ type markTable struct {
 	// hash covers each mark and the sum of each counter. It does not depend on the order of writes.
 	hash      uint64
 	markCount int
+	// generation counts the calls of FreezeContent. A counter of an earlier generation is immutable.
+	generation uint64
 }
 
 // undecidedMark has the amount that the outcome of one transaction can make available. sequence is not zero.
@@ -47,6 +49,7 @@ type counterMarks struct {
 	// addressHash is equal on all replicas.
 	addressHash uint64
 	address     []byte
+	generation  uint64
 	// The initial storage suffices for the usual counter, which has one mark.
 	blockStorage   [1][]undecidedMark
 	markStorage    [2]undecidedMark
@@ -65,19 +68,36 @@ func (t *markTable) findCounter(address []byte) *counterMarks {
 
 func (t *markTable) ensureCounter(address []byte) *counterMarks {
 	hash, key := getMarkKey(address)
-	c := t.counters.Get(hash, key)
-	if c != nil {
-		return c
+	if c := t.counters.Get(hash, key); c != nil {
+		return t.makeWritable(hash, c)
 	}
+	return t.addCounter(hash, address)
+}
+
+func (t *markTable) addCounter(hash uint64, address []byte) (c *counterMarks) {
 	if lastIndex := len(t.freeList) - 1; lastIndex >= 0 {
 		c, t.freeList = t.freeList[lastIndex], t.freeList[:lastIndex]
 	} else {
 		c = &counterMarks{}
 		c.address, c.blocks = c.addressStorage[:0], append(c.blockStorage[:0], c.markStorage[:0])
 	}
-	c.address, c.addressHash = append(c.address[:0], address...), xxh3.Hash(address)
+	c.address, c.addressHash, c.generation = append(c.address[:0], address...), xxh3.Hash(address), t.generation
 	t.counters.Put(hash, unsafe.String(unsafe.SliceData(c.address), len(c.address)), c)
 	return c
+}
+
+// makeWritable replaces c by a copy if a frozen view may read it.
+func (t *markTable) makeWritable(hash uint64, c *counterMarks) *counterMarks {
+	if c.generation == t.generation {
+		return c
+	}
+	t.counters.Delete(getMarkKey(c.address))
+	copied := t.addCounter(hash, c.address)
+	copied.sumHigh, copied.sumLow, copied.blocks[0] = c.sumHigh, c.sumLow, append(copied.blocks[0], c.blocks[0]...)
+	for _, block := range c.blocks[1:] {
+		copied.blocks = append(copied.blocks, slices.Clone(block))
+	}
+	return copied
 }
 
 // addAmount creates or increases the mark with sequence on address. Its amount saturates at math.MaxInt64.
@@ -117,6 +137,7 @@ func (t *markTable) deleteMark(address []byte, sequence uint64) {
 	if !exists {
 		return
 	}
+	c = t.makeWritable(hash, c)
 	block := c.blocks[blockIndex]
 	t.subtractFromTotals(c, block[index])
 	c.blocks[blockIndex] = append(block[:index], block[index+1:]...)
@@ -223,25 +244,25 @@ const (
 	markSequenceTag = 3*wire.TagStride + wire.VarintTag
 )
 
-// FreezeContent implements memory.Container. It copies the marks, of which each commit in progress has a few.
+// FreezeContent implements memory.Container. It copies one pointer for each counter, and reads none of them.
 func (t *markTable) FreezeContent() memory.View {
-	view := make(markView, 0, t.counters.Len())
-	for c := range t.counters.VisitValues {
-		encoded := wire.AppendBytes(nil, markAddressTag, c.address)
-		for mark := range c.visitMarks {
-			encoded = wire.AppendNumber(wire.AppendNumber(encoded, markAmountTag, mark.amount), markSequenceTag, mark.sequence)
-		}
-		view = append(view, encoded)
-	}
-	return view
+	t.generation++
+	return slices.AppendSeq(make(markView, 0, t.counters.Len()), t.counters.VisitValues)
 }
 
-// markView has the encoding of each counter.
-type markView [][]byte
+// markView has counters that no longer change.
+type markView []*counterMarks
 
 // Dump sorts the counters, because the order of the hash table differs between processes.
 func (v markView) Dump(writer *bufio.Writer) error {
-	return tables.BytesView(slices.Concat(slices.SortedFunc(slices.Values(v), bytes.Compare)...)).Dump(writer)
+	var encoded []byte
+	for _, c := range slices.SortedFunc(slices.Values(v), func(a, b *counterMarks) int { return bytes.Compare(a.address, b.address) }) {
+		encoded = wire.AppendBytes(encoded, markAddressTag, c.address)
+		for mark := range c.visitMarks {
+			encoded = wire.AppendNumber(wire.AppendNumber(encoded, markAmountTag, mark.amount), markSequenceTag, mark.sequence)
+		}
+	}
+	return tables.BytesView(encoded).Dump(writer)
 }
 
 func (markView) Release() {}

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -39,10 +40,12 @@ func (m markModel) awaitsUndecided(h *holds.Hold, missingAmount int64, firstAwai
 	return missingAmount == 0 || len(marks) >= MaxSummedMarks
 }
 
-func dumpMarks(t *testing.T, table *markTable) []byte {
+func dumpMarks(t *testing.T, table *markTable) []byte { return dumpView(t, table.FreezeContent()) }
+
+func dumpView(t *testing.T, view memory.View) []byte {
 	var dump bytes.Buffer
 	writer := bufio.NewWriter(&dump)
-	testkit.RequireNoError(t, table.FreezeContent().Dump(writer))
+	testkit.RequireNoError(t, view.Dump(writer))
 	testkit.RequireNoError(t, writer.Flush())
 	return dump.Bytes()
 }
@@ -73,6 +76,7 @@ func requireEqualMarks(t *testing.T, table *markTable, model markModel) {
 func TestMarkTableMatchesModel(t *testing.T) {
 	random, s, model := rand.New(rand.NewPCG(1, 2)), &State{Shared: core.NewShared(0, 1, nil)}, markModel{}
 	amounts := []int64{0, 1, 2, 3, 100, math.MaxUint32, math.MaxInt64}
+	frozen, frozenDump := s.marks.FreezeContent(), dumpMarks(t, &s.marks)
 	for step := range 60_000 {
 		// Two counters have several blocks, and only the first has small sums. Some addresses exceed addressStorage.
 		counterIndex, sequenceCount, amountCount := random.IntN(3), uint64(600), len(amounts)
@@ -106,6 +110,10 @@ func TestMarkTableMatchesModel(t *testing.T) {
 		}
 		if step%251 == 0 {
 			requireEqualMarks(t, &s.marks, model)
+			if !bytes.Equal(dumpView(t, frozen), frozenDump) {
+				t.Fatalf("step %d: a write has changed a frozen view", step)
+			}
+			frozen, frozenDump = s.marks.FreezeContent(), dumpMarks(t, &s.marks)
 		}
 		if step%8999 == 0 {
 			dump := dumpMarks(t, &s.marks)
@@ -162,16 +170,13 @@ func TestMarkSumIsExactAfterSaturation(t *testing.T) {
 }
 
 // FreezeContent runs on the state stage, and the outage of a participant lets marks accumulate.
-func TestKnownIssueSnapshotEncodesAllMarksOnTheStateStage(t *testing.T) {
-	const counterCount, maxAllocationCount = 20_000, 2000
+func TestFreezingMarksEncodesNone(t *testing.T) {
+	const counterCount, maxAllocationCount = 20_000, 8
 	var table markTable
 	for index := range uint64(counterCount) {
 		table.addAmount(fmt.Append(nil, "account-", index), 1+index, 1)
 	}
-	var err error
 	if count := testing.AllocsPerRun(1, func() { table.FreezeContent().Release() }); count > maxAllocationCount {
-		err = fmt.Errorf("FreezeContent made %v allocations for %d counters, expected at most %d",
-			count, counterCount, maxAllocationCount)
+		t.Errorf("FreezeContent made %v allocations for %d counters, expected at most %d", count, counterCount, maxAllocationCount)
 	}
-	testkit.ExpectFailure(t, err)
 }
