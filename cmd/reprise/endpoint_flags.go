@@ -11,12 +11,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// endpointFlags describes endpoints on the command line. Each flag is repeatable.
+// endpointFlags describes endpoints on the command line.
 type endpointFlags struct {
+	path                                                               string
 	urls, keys, headers, publicHeaders, idempotentNames, readOnlyNames []string
 }
 
 func (f *endpointFlags) registerFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&f.path, "endpoints-file", "", "a TOML `FILE` with the [endpoints.NAME] tables of a topology")
 	flags.StringArrayVar(&f.urls, "endpoint", nil, "an endpoint that programs can fetch from, as `NAME=URL`; repeatable")
 	flags.StringArrayVar(&f.keys, "endpoint-key", nil, "an Ed25519 key that signs the endpoint's replies, as `NAME=BASE64`; repeatable")
 	flags.StringArrayVar(&f.headers, "endpoint-header", nil, "a credential for the endpoint's requests, as `NAME=HEADER:VALUE`; repeatable")
@@ -67,6 +69,18 @@ func (f *endpointFlags) parseEndpoints() (map[string]topology.Endpoint, error) {
 			endpoint, isDefined := endpoints[name]
 			if !isDefined || !option.apply(&endpoint, value) {
 				return nil, fmt.Errorf("%s is not of the form %s, with a NAME that --endpoint defines", option.flag, option.form)
+			}
+			endpoints[name] = endpoint
+		}
+	}
+	if f.path != "" {
+		loaded, err := topology.LoadEndpoints(f.path)
+		if err != nil {
+			return nil, err
+		}
+		for name, endpoint := range loaded {
+			if _, isDefined := endpoints[name]; isDefined {
+				return nil, fmt.Errorf("--endpoint and --endpoints-file both define %q", name)
 			}
 			endpoints[name] = endpoint
 		}

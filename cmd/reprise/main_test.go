@@ -121,6 +121,18 @@ func TestNodeWithoutCredentialsRefusesToListenBeyondLoopback(t *testing.T) {
 	}
 }
 
+func TestEndpointsFileAddsToTheFlags(t *testing.T) {
+	flags := endpointFlags{path: filepath.Join(t.TempDir(), "endpoints.toml"), urls: []string{"feed=http://127.0.0.1:1/"}}
+	testkit.RequireNoError(t, os.WriteFile(flags.path, []byte("[endpoints.bank]\nurl = 'http://127.0.0.1:1/'\nmax_requests_per_second = 10"), 0o600))
+	if endpoints, err := flags.parseEndpoints(); err != nil || len(endpoints) != 2 || endpoints["bank"].MaxRequestsPerSecond != 10 {
+		t.Errorf("the endpoints are %+v with the error %v, expected feed and bank", endpoints, err)
+	}
+	flags.urls[0] = "bank=http://127.0.0.1:1/"
+	if _, err := flags.parseEndpoints(); err == nil {
+		t.Error("two definitions of bank are accepted")
+	}
+}
+
 func TestEndpointFlagsKeepSeparatorsInValues(t *testing.T) {
 	const key = "O2onvM62pC1io6jQKm8Nc2UyFXcd4kOmOsBIoYtZ2ik="
 	flags := endpointFlags{

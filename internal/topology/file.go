@@ -13,7 +13,18 @@ import (
 )
 
 // Load reads and validates a topology file. Errors have the form "PATH:LINE: FIELD: CAUSE".
-func Load(path string) (*Topology, error) {
+func Load(path string) (*Topology, error) { return loadFile(path, (*Topology).Validate) }
+
+// LoadEndpoints is like Load, for a file that needs only the endpoints.
+func LoadEndpoints(path string) (map[string]Endpoint, error) {
+	topology, err := loadFile(path, func(t *Topology) error { return ValidateEndpoints(t.Endpoints) })
+	if err != nil {
+		return nil, err
+	}
+	return topology.Endpoints, nil
+}
+
+func loadFile(path string, validate func(*Topology) error) (*Topology, error) {
 	document, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read topology: %w", err)
@@ -22,7 +33,7 @@ func Load(path string) (*Topology, error) {
 	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(topology); err != nil {
 		return nil, describeDecodeError(path, err)
 	}
-	if err := topology.Validate(); err != nil {
+	if err := validate(topology); err != nil {
 		if invalidField, ok := errors.AsType[*fieldError](err); ok {
 			if line := findLine(document, invalidField.field); line > 0 {
 				return nil, fmt.Errorf("%s:%d: %w", path, line, err)
