@@ -458,7 +458,7 @@ var bugs = []bug{
 		"!h.AwaitsTopicOwner() && ",
 		""},
 	{"time-out-by-home-clock", "replica/engine/exchange/fields.go",
-		"if pending.HasFixedTimeout {\n\t\tmessage.Timestamp",
+		"if pending.HasFixedTimeout || pending.TimeoutTime >= core.UnconvertedCutoff {\n\t\tmessage.Timestamp",
 		"if true {\n\t\tmessage.Timestamp"},
 	{"lock-timeout-without-barrier", "replica/engine/lock/lock.go",
 		"p.GetReference())\n\t}\n\treturn len(homes) > 0",
