@@ -18,7 +18,7 @@ func (w *Workload) RunSlowStepBurst() {
 		group.Go(func() { w.submitWrite(w.getClientRoute(), start) })
 	}
 	group.Wait()
-	w.submitWithRetries(w.newMessage(schema.ArrivalsTopic, contract.Voyage, contract.Payee))
+	w.submitWrite(w.getClientRoute(), w.newMessage(schema.ArrivalsTopic, contract.Voyage, contract.Payee))
 	for _, id := range ids {
 		w.waitForOutcome(w.getClientRoute(), id)
 	}
