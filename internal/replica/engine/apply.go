@@ -151,9 +151,11 @@ func (s *State) endEntry() {
 
 // drainLocalQueues reviews a transaction only while no answer and no message is queued.
 func (s *State) drainLocalQueues() {
-	s.exchange.DeliverLocalMessages(s.home.HandleLocalAnswer, s.handleGroupMessage)
-	for s.home.ReviewNextTransaction() {
+	for s.exchange.HasLocalMessages() || s.home.HasDueReview() {
 		s.exchange.DeliverLocalMessages(s.home.HandleLocalAnswer, s.handleGroupMessage)
+		if s.home.HasDueReview() {
+			s.home.ReviewNextTransaction()
+		}
 	}
 }
 

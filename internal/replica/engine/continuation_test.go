@@ -26,7 +26,7 @@ func (c *cluster) requireBoundedEntries(limit int, measure func(*State) int) {
 	}
 }
 
-func (c *cluster) setWorkBudget(budget int) {
+func (c *cluster) setWorkLimit(budget int) {
 	for _, state := range c.states {
 		state.shared.WorkLimit = budget
 	}
@@ -35,7 +35,7 @@ func (c *cluster) setWorkBudget(budget int) {
 func TestManyBlockedReservationsResumeInSeveralEntries(t *testing.T) {
 	const waiterCount, budget = 100, 4
 	c := newCluster(t, 2)
-	c.setWorkBudget(budget)
+	c.setWorkLimit(budget)
 	c.checksInvariants, c.withholdDecisions = true, true
 	deposit, depositID := settlement.Deposit{Account: c.findKey("shipper", 0), Amount: 1 << 40}, c.findKey("id", 1)
 	c.startTransaction(depositID, settlement.DepositProgram, deposit, 0)
@@ -56,7 +56,7 @@ func TestLastOfManyRetainedPublicationsWinsAgainstATimeout(t *testing.T) {
 	const publicationCount, budget = 100, 4
 	for owner := range 2 {
 		c := newOrderingCluster(t, 2)
-		c.setWorkBudget(budget)
+		c.setWorkLimit(budget)
 		c.executeStep = func(*home.Transaction) []byte { return nil }
 		address := keyspace.NewAddress(keyspace.Topic, "name", c.findKey("key", owner))
 		for index := range publicationCount {
@@ -91,7 +91,7 @@ func TestLargeTransactionsEndInSeparateEntries(t *testing.T) {
 	const transactionCount, lockCount = 10, 50
 	for _, expected := range []string{"committed", abortcode.Terminated} {
 		c := newOrderingCluster(t, 1)
-		c.setWorkBudget(lockCount / 2)
+		c.setWorkLimit(lockCount / 2)
 		c.completeWith()
 		for index := range transactionCount {
 			var operations []*programpb.Operation

@@ -126,7 +126,7 @@ func TestCoveredReservationsAreGrantedWithinTheBudgetAfterAReload(t *testing.T) 
 			c.runBody(1, newDebitBody(1, key))
 		}
 		c.states[1] = reloadState(t, c.states[1])
-		c.setWorkBudget(budget)
+		c.setWorkLimit(budget)
 		c.requireBoundedEntries(2*budget, func(s *State) int { return countRows(s, "counter.blockedWaiters") })
 		c.runBody(1, newCreditBody(waiterCount, key))
 		c.requireCommitCount(waiterCount + 2)

@@ -187,7 +187,7 @@ func TestReportsOfDepthsArePaidFromTheWorkBudget(t *testing.T) {
 			return err
 		})
 	}
-	c.setWorkBudget(workBudget)
+	c.setWorkLimit(workBudget)
 	c.applyEntry = func(state *State, encoded []byte) *Result {
 		previousCount := countRows(state, "lock.waitingHolders")
 		result := applyEncoded(state, encoded)
@@ -275,7 +275,7 @@ func TestLongCycleEndsOnlyItsEarliestTimeout(t *testing.T) {
 	for _, groupCount := range []int{1, 3} {
 		for _, count := range []int{8, 9, 10, 300} {
 			c := newLargeDeadlockCluster(t, groupCount)
-			c.setWorkBudget(50)
+			c.setWorkLimit(50)
 			var victim string
 			for index := range count {
 				victim = c.queueLockPair(index, fmt.Sprint(index), fmt.Sprint((index+1)%count),
@@ -311,13 +311,13 @@ func TestLongCycleInOneGroupIsTraversedInSeveralEntries(t *testing.T) {
 		c.queueLockPair(index, fmt.Sprint(index), fmt.Sprint((index+1)%count), time.Minute)
 	}
 	c.advanceTime(time.Second)
-	c.setWorkBudget(workBudget)
+	c.setWorkLimit(workBudget)
 	c.time += home.FirstProbeInterval.Microseconds()
 	entryCount := 0
 	for ; (c.states[0].HasDueTimer(c.time) || c.states[0].HasBacklog()) && len(c.outcomes) == 0; entryCount++ {
 		c.runRound()
 		if c.states[0].tasks.HasTasks(tasks.Control) {
-			t.Fatal("hasContinuations is true, expected deferred probes to delay no timeout or barrier")
+			t.Fatal("a control task is queued, expected deferred probes to delay no timeout or barrier")
 		}
 	}
 	if entryCount < 2*count/workBudget {

@@ -131,7 +131,7 @@ func TestManySharedWaitersGetALockThatWasFreeBeforeTheirTimeout(t *testing.T) {
 	const waiterCount, budget = 100, 4
 	for owner := range 2 {
 		c := newOrderingCluster(t, 2)
-		c.setWorkBudget(budget)
+		c.setWorkLimit(budget)
 		key, holderID, lastID := c.findKey("key", owner), c.findKey("holder", owner), c.findKey("last", 0)
 		c.startTransaction(holderID, "lock", waitInput{Keys: []string{key}, Timeout: time.Minute, Sleep: time.Hour}, 0)
 		for number := range waiterCount {
@@ -255,7 +255,7 @@ func TestLongSearchesKeepTheOrderOfReceiversAndMessages(t *testing.T) {
 		for owner := range 2 {
 			c := newOrderingCluster(t, 2)
 			c.executeStep = func(*home.Transaction) []byte { return nil }
-			c.setWorkBudget(2)
+			c.setWorkLimit(2)
 			address := keyspace.NewAddress(kind, "name", c.findKey("key", owner))
 			c.startWithOperations(c.findKey("subscriber", 0), &programpb.Operation{
 				Kind: progress.OperationSelect, Cases: []*programpb.SelectCase{{Address: address, Sender: "absent"}},

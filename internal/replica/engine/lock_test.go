@@ -174,7 +174,7 @@ func TestFastClockAndDelayHideNoEarlierRelease(t *testing.T) {
 func TestBacklogAllowancePacesTheGrantsOfALock(t *testing.T) {
 	const waiterCount = 10 * tasks.Quantum
 	c := newPlacementCluster(t, 1)
-	c.setWorkBudget(4 * tasks.Quantum)
+	c.setWorkLimit(4 * tasks.Quantum)
 	holder := c.runBody(0, newLockerBody(time.Minute, time.Hour, "key"))
 	for range waiterCount {
 		c.queueBody(0, newLockerBody(time.Minute, time.Minute, "shared:key"))

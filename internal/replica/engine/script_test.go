@@ -73,7 +73,7 @@ func (s *script) runCommand(t *testing.T, command string, arguments []string, in
 	case "reset":
 		*s = script{cluster: newCluster(t, s.parseNumber(arguments[0])), names: map[string]string{}, recordLengths: map[string]int{}}
 		s.checksInvariants, s.applyEntry = true, s.applyAndPrint
-		s.setWorkBudget(cmp.Or(s.parseNumber(arguments[1]), core.DefaultWorkLimit))
+		s.setWorkLimit(cmp.Or(s.parseNumber(arguments[1]), core.DefaultWorkLimit))
 	case "send":
 		address := s.parseAddress(arguments[0])
 		entry := s.next[keyspace.GetOwner(address, len(s.states))]

@@ -18,7 +18,7 @@ import (
 func checkPublicationBatch(t *testing.T, publicationCount int) (violation error) {
 	const waiterCount = 20 * tasks.Quantum
 	c := newPlacementCluster(t, 1)
-	c.setWorkBudget(tasks.Quantum)
+	c.setWorkLimit(tasks.Quantum)
 	for range waiterCount {
 		c.queueBody(0, newReceiverBody(keyspace.Topic, "key", time.Hour, "sender"))
 	}

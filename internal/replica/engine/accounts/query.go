@@ -57,6 +57,7 @@ func (t *Table) GetValue(address []byte) []byte {
 	return committed.encodeValue(nil)
 }
 
+// GetTentativeAmounts returns those of one counter.
 func (t *Table) GetTentativeAmounts(address []byte) TentativeAmounts {
 	amounts := TentativeAmounts{Address: address, Reserved: t.readValue(memory.HashKey(address)).Reserved}
 	if a := t.findAccount(memory.HashKey(address)); a != nil {

@@ -118,6 +118,7 @@ func (v *accountValue) encodeValue(buffer []byte) []byte {
 // Retain keeps the account in memory for a later entry that does not name it, until the matching release.
 func (a *Account) Retain() { a.retainCount++ }
 
+// Release ends one Retain.
 func (a *Account) Release() { a.retainCount-- }
 
 func (a *Account) isInUse() bool { return a.retainCount > 0 || a.prepared.count > 0 }

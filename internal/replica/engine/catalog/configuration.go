@@ -29,6 +29,7 @@ func (s *State) FindEndpoint(name string) *enginepb.EndpointDeclaration {
 	return nil
 }
 
+// IsReadOnly is false for an endpoint that the configuration does not declare.
 func (s *State) IsReadOnly(endpoint string) bool { return s.FindEndpoint(endpoint).GetReadOnly() }
 
 // GetClusterID returns the ID from which idempotency keys derive. A restored group has none in its configuration at first.

@@ -58,6 +58,7 @@ func (s *State) FindDeployment(digest []byte) uint32 {
 	return 0
 }
 
+// ChangeDeployment stages, activates, pauses, resumes or removes a deployment.
 func (s *State) ChangeDeployment(change *enginepb.DeploymentChange) {
 	existing := s.GetDeployment(s.FindDeployment(change.Digest))
 	if change.Manifest != nil && existing == nil {
@@ -96,6 +97,7 @@ func (s *State) ChangeDeployment(change *enginepb.DeploymentChange) {
 	existing.Revision = s.Root.DeploymentRevision
 }
 
+// BuildRoutes derives the routes from the deployments.
 func (s *State) BuildRoutes() {
 	s.routes, s.activations = map[route]uint32{}, s.listActivations()
 	for _, deployment := range s.Root.Deployments {
@@ -115,6 +117,7 @@ func (s *State) BuildRoutes() {
 // GetExclusion returns the replica whose mismatch is ignored, or nil. The caller must not modify it.
 func (s *State) GetExclusion() *enginepb.Exclusion { return s.Root.Exclusion }
 
+// SetExclusion replaces the exclusion. One without deployments ends it.
 func (s *State) SetExclusion(exclusion *enginepb.Exclusion) {
 	s.Root.Exclusion = nil
 	if len(exclusion.Deployments) > 0 {

@@ -91,6 +91,7 @@ func (s *State) ExportSubscribers(e *core.Exporter) {
 	}
 }
 
+// ImportMessage adds a message or a copy, and wakes no waiter.
 func (s *State) ImportMessage(row *exportpb.Message) {
 	m := s.messages.CreateRecord(row.Sequence)
 	m.Content = &enginepb.MessageContent{Address: row.Address, Id: row.Id, Sender: row.Sender, Payload: row.Payload}
@@ -158,6 +159,7 @@ func (s *State) ChooseSelectors(waiter holds.Waiter) {
 	}
 }
 
+// ImportSubscription adds a subscription of this group.
 func (s *State) ImportSubscription(row *exportpb.Subscription) {
 	subscription := &enginepb.Subscription{Generation: row.Generation, WaiterCount: row.WaiterCount, IdleTimeoutTime: row.IdleTimeoutTime}
 	s.subscriptions.Write(row.Address, subscription)
@@ -166,6 +168,7 @@ func (s *State) ImportSubscription(row *exportpb.Subscription) {
 	}
 }
 
+// ImportSubscriber adds a subscriber to a topic key of this group.
 func (s *State) ImportSubscriber(row *exportpb.Subscriber) {
 	var list enginepb.Subscribers
 	s.subscribers.Read(row.Address, &list)

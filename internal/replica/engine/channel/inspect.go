@@ -200,6 +200,7 @@ func (s *State) copyMessage(sequence uint64) *enginepb.StoredMessage {
 	return copied
 }
 
+// CopyGrantedContent returns the message of h, which is granted and not rejected.
 func (s *State) CopyGrantedContent(h *holds.Hold) *enginepb.MessageContent {
 	if h.Owned.Content == nil {
 		return s.copyMessage(h.Message).Content

@@ -106,6 +106,7 @@ func (s *State) scheduleSweep(addressHash uint64) {
 	}
 }
 
+// StartSweep is called when a timers.Sweep has fired.
 func (s *State) StartSweep(addressHash uint64) {
 	s.keyFlags.Delete(keyFlag{addressHash: addressHash, flag: keyNeedsSweep})
 	s.tasks.Add(tasks.New(tasks.Sweep, addressHash, 1))

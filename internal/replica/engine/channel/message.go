@@ -19,14 +19,19 @@ type StoredMessage struct {
 	enginepb.StoredMessage
 }
 
+// IsCold lets a tables.RecordTable store the record.
 func (m *StoredMessage) IsCold() bool { return m.Listed && !m.Waking }
 
+// ClearFields lets a tables.RecordTable store the record.
 func (m *StoredMessage) ClearFields() { m.StoredMessage = enginepb.StoredMessage{} }
 
+// InitializeFields lets a tables.RecordTable store the record.
 func (*StoredMessage) InitializeFields() {}
 
+// AppendCell lets a tables.RecordTable store the record.
 func (m *StoredMessage) AppendCell(buffer []byte) []byte { return wire.Append(buffer, m) }
 
+// DecodeCell lets a tables.RecordTable store the record.
 func (m *StoredMessage) DecodeCell(content []byte) { tables.DecodeMessage(content, m) }
 
 func (m *StoredMessage) isCopy() bool { return m.OriginSequence != 0 }
@@ -41,6 +46,7 @@ func (s *State) hasExpired(m *StoredMessage) bool {
 		(s.GetTimerTime() >= m.ExpiryTime || s.timers.IsMonotonicTimerDue(timers.Message, m.Number))
 }
 
+// AcceptClientMessage adds the receipt of message to the history, and offers it to the waiters.
 func (s *State) AcceptClientMessage(message *enginepb.Message) {
 	m := s.createMessage(s.takeMessagePosition(message.Content.Address, message.PublicationSequence))
 	s.History.AddReceipt(message.Digest, message.ContentDigest, s.acceptMessage(message.Content, message.Ttl, 0, message.Consumers, m))

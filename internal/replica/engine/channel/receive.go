@@ -60,6 +60,7 @@ func (s *State) tryReceive(p *holds.Participation, h *holds.Hold, cases []progre
 	return result
 }
 
+// RequestMessage grants the new hold h a message, or makes it a waiter.
 func (s *State) RequestMessage(p *holds.Participation, h *holds.Hold, cases []progress.SelectCase) {
 	h.StartTime = s.GetTimerTime()
 	result := receiveIncomplete

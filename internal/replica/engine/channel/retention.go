@@ -61,6 +61,7 @@ func (s *State) setRetention(m *StoredMessage, retention *enginepb.MessageRetent
 	m.Retention, m.Modified = retention, true
 }
 
+// HandleRecipientReport extends a default TTL, or asks about the next possible recipient.
 func (s *State) HandleRecipientReport(source int, report *enginepb.RecipientQuery) {
 	m := s.messages.ModifyRecord(report.Message)
 	switch {
@@ -167,7 +168,7 @@ func (s *State) awaitsSubscriber(m *StoredMessage) bool {
 		})
 }
 
-// CheckRetention is called when a Retention has fired.
+// CheckRetention is called when a timers.Retention has fired.
 func (s *State) CheckRetention(sequence uint64) {
 	if m := s.messages.ModifyRecord(sequence); m != nil {
 		s.updateMessageIndex(m)

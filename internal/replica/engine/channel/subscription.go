@@ -48,6 +48,7 @@ func (s *State) addIdleSubscription(address []byte, subscription *enginepb.Subsc
 	s.timers.Insert(timers.New(subscription.IdleTimeoutTime, timers.Subscription, 0, subscription.Generation))
 }
 
+// EndIdleSubscription is called when a timers.Subscription has fired.
 func (s *State) EndIdleSubscription(generation uint64) {
 	address, _ := s.idleSubscriptions.Get(generation)
 	if s.fences.HasKey(s.HashAddress(address)) {
@@ -103,6 +104,7 @@ func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address [
 	s.exchange.SendMessage(s.GetOwner(address), &exchange.Message{Kind: kind, Topic: topic})
 }
 
+// HandleSubscribe adds source as a subscriber, and sends it the retained publications.
 func (s *State) HandleSubscribe(source int, request *enginepb.TopicMessage) {
 	c := tasks.NewContinuation(tasks.Publications, request.Content.Address)
 	c.Group = uint32(source)
@@ -145,6 +147,7 @@ func (s *State) sendPublicationsFrom(c tasks.Continuation, subscriber *enginepb.
 	return 0
 }
 
+// HandleUnsubscribe removes source from the subscribers.
 func (s *State) HandleUnsubscribe(source int, request *enginepb.TopicMessage) {
 	var list enginepb.Subscribers
 	s.subscribers.Read(request.Content.Address, &list)

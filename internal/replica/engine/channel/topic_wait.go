@@ -30,6 +30,7 @@ func (s *State) startTopicWait(p *holds.Participation, h *holds.Hold, address []
 	}
 }
 
+// HandleStart reports the start and the timeout of a wait on this group's clock.
 func (s *State) HandleStart(home int, start *exchange.Message) {
 	reply, timeout := s.exchange.NewMessage(exchange.KindStarted, start.Transaction), s.exchange.ReadTimeout(start)
 	reply.OperationID, reply.Timeout, reply.StartTime = start.OperationID, start.Timeout, s.GetTimerTime()
@@ -46,6 +47,7 @@ func (s *State) ConvertTopicCutoff(timer timers.Timer) {
 	s.HandleStart(home, &exchange.Message{Transaction: number, OperationID: timer.GetOperationID(), Timestamp: core.RemoveCutoffMark(timer.GetTime())})
 }
 
+// HandleStarted lets a waiter receive the copies from owner.
 func (s *State) HandleStarted(owner int, reply *exchange.Message) {
 	p, h := s.holds.ModifyWait(core.NewReference(s.Group, reply.Transaction), reply.OperationID)
 	w := h.FindTopicWait(owner)

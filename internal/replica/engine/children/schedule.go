@@ -34,6 +34,7 @@ func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
 	return nil
 }
 
+// RemoveScheduledStart ends a start and its reservation, if it is still scheduled.
 func (s *State) RemoveScheduledStart(sequence uint64) {
 	start := s.GetScheduledStart(sequence)
 	if start == nil {
@@ -54,6 +55,7 @@ func (s *State) ExportScheduledStarts(e *core.Exporter) {
 	}
 }
 
+// ImportScheduledStart adds a start and its reservation.
 func (s *State) ImportScheduledStart(row *exportpb.ScheduledStart) {
 	start := core.ImportStart(row)
 	if HasReservation(start) {

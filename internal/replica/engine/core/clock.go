@@ -107,6 +107,7 @@ func (s *Shared) GetDelay(due DueTime) int64 {
 	return delay
 }
 
+// GetTimeout returns the zero DueTime if pending has no timeout.
 func GetTimeout(pending *enginepb.PendingOperation) DueTime {
 	return DueTime{pending.TimeoutTime, pending.MonotonicTimeoutTime}
 }

@@ -38,6 +38,7 @@ func (e *Exporter) FinishExport() error {
 	return e.err
 }
 
+// RecordError fails the export unless err is nil.
 func (e *Exporter) RecordError(err error) { e.err = cmp.Or(e.err, err) }
 
 func (e *Exporter) flushBatch() {
@@ -67,6 +68,7 @@ func ExportStart(start *enginepb.Start) *exportpb.ScheduledStart {
 	}
 }
 
+// ImportStart reverses ExportStart.
 func ImportStart(row *exportpb.ScheduledStart) *enginepb.Start {
 	return &enginepb.Start{
 		Id: row.Id, Program: row.Program, Input: row.Input, Duration: row.Duration, Deployment: row.Deployment, Annotations: row.Annotations,

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
+// NewFailure returns the cause of an abort. Its text is replicated, so it must be deterministic.
 func NewFailure(code, format string, arguments ...any) *enginepb.Failure {
 	return &enginepb.Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }

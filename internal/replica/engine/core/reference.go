@@ -5,8 +5,10 @@ type Reference = uint64
 
 const HomeBits = 12
 
+// NewReference combines a transaction's home and number.
 func NewReference(home int, number uint64) Reference { return number<<HomeBits | uint64(home) }
 
+// SplitReference reverses NewReference.
 func SplitReference(r Reference) (home int, number uint64) {
 	return int(r & (1<<HomeBits - 1)), r >> HomeBits
 }
@@ -17,6 +19,7 @@ type TransactionReference struct {
 	Number uint64
 }
 
+// NewTransactionReference is SplitReference for callers outside the engine.
 func NewTransactionReference(r Reference) TransactionReference {
 	home, number := SplitReference(r)
 	return TransactionReference{home, number}

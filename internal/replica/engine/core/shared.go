@@ -73,15 +73,19 @@ func (s *Shared) BeginEntry() {
 	s.History.beginBlock()
 }
 
+// TakeSequence returns a number above all earlier ones of this group.
 func (s *Shared) TakeSequence() uint64 {
 	s.Root.Sequence++
 	return s.Root.Sequence
 }
 
+// GetOwner returns the group of address.
 func (s *Shared) GetOwner(address []byte) int { return s.ShardMap.GetOwner(address) }
 
+// GetHome returns the group of a transaction ID.
 func (s *Shared) GetHome(id string) int { return s.ShardMap.GetHome(id) }
 
+// GetUpgradePhase returns PhaseServing unless an upgrade is in progress.
 func (s *Shared) GetUpgradePhase() enginepb.UpgradePhase {
 	return s.Root.Upgrade.GetChange().GetPhase()
 }
@@ -97,6 +101,7 @@ const (
 	PhaseCommitted = enginepb.UpgradePhase_UPGRADE_PHASE_COMMITTED
 )
 
+// NewCut returns the present position of this group, for a cancellation.
 func (s *Shared) NewCut() *enginepb.GroupCut {
 	return &enginepb.GroupCut{
 		Group: uint32(s.Group), Sequence: s.Root.Sequence, PublicationSequence: s.Root.PublicationSequence, Clock: s.Root.Clock,

@@ -48,6 +48,7 @@ func (s *State) AwaitsPreparedChanges(p *holds.Participation, effects []progress
 	return len(fullCounters) > 0
 }
 
+// CheckCounterChange returns a failure if e exceeds the reservations of p or the limit of its counter.
 func (s *State) CheckCounterChange(p *holds.Participation, e *progress.Effect) *enginepb.Failure {
 	if e.Delta < 0 {
 		if reserved := p.SumGrants(e.Address).Reserved; reserved+e.Delta < 0 {

@@ -60,6 +60,7 @@ func (s *State) answerWithoutGrant(p *holds.Participation, h *holds.Hold) {
 	s.holds.AnswerHold(p, h, choice, 0)
 }
 
+// ResumeBlockedWaiters answers the reservations and reads of c.Address that no longer have to wait.
 func (s *State) ResumeBlockedWaiters(c tasks.Continuation) {
 	if hasBudget := s.resumeWaiterQueue(c, &s.undecidedWaiters); hasBudget {
 		s.resumeWaiterQueue(c, &s.blockedWaiters)

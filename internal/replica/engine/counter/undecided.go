@@ -43,6 +43,7 @@ func (s *State) InsertMarks(p *holds.Participation, sequence uint64) {
 	}
 }
 
+// DeleteMarks reverses InsertMarks.
 func (s *State) DeleteMarks(p *holds.Participation, sequence uint64) {
 	for address := range p.VisitAffectedAddresses {
 		if keyspace.GetKind(address) == keyspace.Counter {

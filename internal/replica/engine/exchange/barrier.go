@@ -12,8 +12,6 @@ import (
 //
 // A reported commit may not have arrived yet. Reads, lock timeouts and overflows that it would change therefore wait for a
 // barrier to its home. They never wait for the decision itself, which may depend on further groups or on the waiter.
-//
-// State.barrierWaiters holds (group and clock, Rank, Value) for each timer that waits for a barrier above that clock.
 const (
 	BarrierTransaction = 0
 	barrierGroupShift  = 64 - core.HomeBits
@@ -92,6 +90,7 @@ func (s *State) ConfirmExpiry(transaction core.Reference, operationID uint32) {
 	}
 }
 
+// SendExpired answers an EXPIRE.
 func (s *State) SendExpired(transaction core.Reference, operationID uint32) {
 	home, number := core.SplitReference(transaction)
 	s.SendOperationMessage(home, KindExpired, number, operationID)

@@ -33,3 +33,6 @@ func (s *State) DeliverLocalMessages(handleAnswer func(LocalAnswer), handleMessa
 	}
 	s.localMessages = tables.TruncateSlice(s.localMessages)
 }
+
+// HasLocalMessages reports whether an answer or a message within this group is queued.
+func (s *State) HasLocalMessages() bool { return len(s.localAnswers)+len(s.localMessages) > 0 }

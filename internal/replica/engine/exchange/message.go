@@ -192,6 +192,7 @@ func (s *State) DecodeStoredMessage(encoded []byte) *Message {
 	return message
 }
 
+// NewMessage returns a message that is valid until ResetMessages.
 func (s *State) NewMessage(kind enginepb.GroupMessageKind, transaction uint64) *Message {
 	message := s.messages.AllocateElement()
 	message.Kind, message.Transaction = kind, transaction

@@ -71,6 +71,7 @@ func (s *State) GetChunk(group int, sequence uint64) []byte {
 	return content
 }
 
+// TrimOutbox deletes the acknowledged chunks.
 func (s *State) TrimOutbox(acknowledgment *enginepb.Acknowledgment) {
 	group := int(acknowledgment.Group)
 	stream := s.Root.Streams[group]

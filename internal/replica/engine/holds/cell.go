@@ -20,6 +20,7 @@ const (
 	holdIsScanning
 )
 
+// AppendFields appends p to a cell.
 func (p *Participation) AppendFields(buffer []byte) []byte {
 	buffer = tables.AppendNumber(tables.AppendNumber(buffer, p.PrepareTimestamp), len(p.Holds))
 	for _, h := range p.Holds {
@@ -37,6 +38,7 @@ func (p *Participation) AppendFields(buffer []byte) []byte {
 	return buffer
 }
 
+// ReadFields reverses AppendFields.
 func (p *Participation) ReadFields(r *tables.CellReader) {
 	p.PrepareTimestamp = r.ReadInt64()
 	for range r.ReadNumber() {

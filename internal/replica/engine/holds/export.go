@@ -57,6 +57,7 @@ func (s *State) ExportHolds(p *Participation, filter ShardFilter) (rows []*expor
 	return rows
 }
 
+// ImportRequest returns the request of an exported hold.
 func ImportRequest(row *exportpb.Hold) progress.Request {
 	requested := progress.Request{
 		ID: row.Operation, Kind: programpb.OperationKind(row.Kind), Address: row.Address, Amount: row.Amount, Cases: row.Cases,

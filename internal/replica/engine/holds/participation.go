@@ -55,7 +55,7 @@ type Hold struct {
 	Owned        OwnedMessage
 	// DeadlineTime is zero, or when the wait of another group's transaction ends without an answer.
 	DeadlineTime int64
-	// StartTime is when a SELECT began to wait. A granted one has the due time of its HeldMessage instead, or zero.
+	// StartTime is when a SELECT began to wait. A granted one has the due time of its timers.HeldMessage instead, or zero.
 	StartTime  int64
 	TopicWaits []TopicWait
 	// ScanRanks is nil, or has for each case of a scanning waiter the rank at which its search continues.
@@ -65,6 +65,7 @@ type Hold struct {
 // GetHolderDepth returns the reported depth of the transaction of a granted LOCK, which has no other use for amount.
 func (h *Hold) GetHolderDepth() int64 { return h.Amount }
 
+// CopyFields returns a copy of h for an operator.
 func (h *Hold) CopyFields() *enginepb.Hold {
 	const operationTag = 1*wire.TagStride + wire.BytesTag
 	copied := &enginepb.Hold{
@@ -75,6 +76,7 @@ func (h *Hold) CopyFields() *enginepb.Hold {
 	return copied
 }
 
+// IsScanning reports whether the search for a message for h is unfinished.
 func (h *Hold) IsScanning() bool { return h.ScanRanks != nil }
 
 // IsReservation reports whether h is part of the reserved amount of its counter.
@@ -92,10 +94,12 @@ func (h *Hold) FindTopicWait(owner int) *TopicWait {
 	return nil
 }
 
+// AwaitsTopicOwner reports whether the owner of a topic has yet to confirm the timeout of h.
 func (h *Hold) AwaitsTopicOwner() bool {
 	return slices.ContainsFunc(h.TopicWaits, func(w TopicWait) bool { return !w.IsConfirmed })
 }
 
+// DefersTimeouts reports whether the withdrawable grant of h delays the timeouts of other waiters.
 func (h *Hold) DefersTimeouts() bool {
 	return h.IsWithdrawable() && h.Amount != progress.WithdrawableAmount
 }
@@ -113,10 +117,12 @@ func (p *Participation) ClearFields() {
 	p.index, p.PrepareTimestamp, p.PrepareTime, p.OverflowCheck, p.createdHoldCount = nil, 0, 0, OverflowCheck{}, 0
 }
 
+// InitializeLists makes p a part of record, without holds and effects.
 func (p *Participation) InitializeLists(record *tables.RecordHeader) {
 	p.Record, p.Holds, p.Effects = record, p.holdPointers[:0], p.effectStorage[:0]
 }
 
+// GetReference returns that of the transaction.
 func (p *Participation) GetReference() core.Reference { return core.NewReference(p.Home, p.Number) }
 
 // GetRecordBytes returns the size of the transaction's choice record if it is in this group, and otherwise zero.
@@ -136,6 +142,7 @@ func (p *Participation) AllocateHold() *Hold {
 	return &Hold{}
 }
 
+// InsertHold adds h to the list, and to no queue.
 func (p *Participation) InsertHold(h *Hold) {
 	p.Holds = tables.InsertSorted(p.Holds, h, func(other *Hold) bool { return other.ID > h.ID })
 	p.index.updateTotals(h, 1)
@@ -157,6 +164,7 @@ func (p *Participation) FindHold(id uint32) *Hold {
 	return nil
 }
 
+// RemoveHold reverses InsertHold.
 func (p *Participation) RemoveHold(h *Hold) {
 	first := p.searchHolds(h.ID)
 	p.Holds = tables.DeleteElement(p.Holds, first+slices.Index(p.Holds[first:], h))
@@ -279,6 +287,7 @@ func (p *Participation) FindWaitingHold(position uint64) *Hold {
 	return nil
 }
 
+// SumGrants sums the granted holds of p on address.
 func (p *Participation) SumGrants(address []byte) (totals grantTotals) {
 	if index := p.getIndex(); index != nil {
 		return index.grants[string(address)]
@@ -305,13 +314,16 @@ type RemoteParticipation struct {
 	Participation
 }
 
+// InitializeFields lets a tables.RecordTable store the record.
 func (p *RemoteParticipation) InitializeFields() {
 	p.Home, p.Participation.Number = core.SplitReference(p.RecordHeader.Number)
 	p.InitializeLists(&p.RecordHeader)
 }
 
+// AppendCell lets a tables.RecordTable store the record.
 func (p *RemoteParticipation) AppendCell(buffer []byte) []byte { return p.AppendFields(buffer) }
 
+// DecodeCell lets a tables.RecordTable store the record.
 func (p *RemoteParticipation) DecodeCell(content []byte) {
 	p.ReadFields(&tables.CellReader{Content: content})
 }
@@ -326,6 +338,7 @@ func (p *RemoteParticipation) IsCold() bool {
 // ClearLists forgets the holds and effects, which the caller has released.
 func (p *Participation) ClearLists() { p.Effects, p.Holds, p.index = nil, nil, nil }
 
+// SumEffectBytes returns the encoded size of the effects.
 func (p *Participation) SumEffectBytes() (byteCount int) {
 	for i := range p.Effects {
 		byteCount += len(p.Effects[i].Encoded)

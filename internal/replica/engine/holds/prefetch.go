@@ -46,6 +46,7 @@ func (s *State) PrefetchOutcomes() {
 	}
 }
 
+// AddOutcomePrefetch announces the accounts that a commit of p changes.
 func (s *State) AddOutcomePrefetch(p *Participation) {
 	for i := range tables.GetFirstElements(p.Effects) {
 		if e := &p.Effects[i]; e.ChangesAccount() {
@@ -54,6 +55,7 @@ func (s *State) AddOutcomePrefetch(p *Participation) {
 	}
 }
 
+// AddEffectPrefetch announces the counters of the first effects.
 func (s *State) AddEffectPrefetch(effects []progress.Effect) {
 	for i := range tables.GetFirstElements(effects) {
 		if effects[i].Kind == progress.EffectAdd {
@@ -62,6 +64,7 @@ func (s *State) AddEffectPrefetch(effects []progress.Effect) {
 	}
 }
 
+// AddAccountPrefetch announces address if this group owns it.
 func (s *State) AddAccountPrefetch(address []byte) {
 	if s.GetOwner(address) == s.Group {
 		s.accounts.AddPrefetch(address)

@@ -29,6 +29,7 @@ func (h *Hold) IsTooLate(availableTime int64) bool {
 	return (h.TimeoutTime != 0 && availableTime >= h.TimeoutTime) || h.IsPastDeadline(availableTime)
 }
 
+// IsPastDeadline reports whether the deadline of another group's transaction has passed at time.
 func (h *Hold) IsPastDeadline(time int64) bool { return h.DeadlineTime != 0 && time >= h.DeadlineTime }
 
 // StartWaitTimers is called for a new waiting hold. monotonicTime is that of its timeout.
@@ -41,6 +42,7 @@ func (s *State) StartWaitTimers(p *Participation, h *Hold, monotonicTime int64) 
 	}
 }
 
+// StopWaitTimers reverses StartWaitTimers.
 func (s *State) StopWaitTimers(p *Participation, h *Hold) {
 	if h.TimeoutTime != 0 {
 		s.timers.DeleteTimer(timers.New(h.TimeoutTime, timers.Wait, h.ID, p.GetReference()))
@@ -75,6 +77,7 @@ func (s *State) IsTimeoutDue(p *Participation, h *Hold) bool {
 	return h.TimeoutTime != 0 && s.GetDelay(s.timers.FindDueTime(timers.New(h.TimeoutTime, timers.Wait, h.ID, p.GetReference()))) <= progress.PollTimeout
 }
 
+// AnswerEndedWait answers h with TIMEOUT, or returns its request if the deadline has passed.
 func (s *State) AnswerEndedWait(p *Participation, h *Hold) {
 	if h.IsPastDeadline(s.GetTimerTime()) {
 		message := s.exchange.NewMessage(exchange.KindReturnRequest, p.Number)

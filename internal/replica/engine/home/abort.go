@@ -91,19 +91,15 @@ func (s *State) scheduleReview(t *Transaction) {
 	}
 }
 
-// ReviewNextTransaction performs one scheduled review, and reports false if none is due.
-func (s *State) ReviewNextTransaction() bool {
-	if s.defersReviews {
-		return false
-	}
-	if s.reviewedCount == len(s.reviews) {
-		s.reviews, s.reviewedCount = s.reviews[:0], 0
-		return false
-	}
-	s.reviewedCount++
-	s.reviewTransaction(s.transactions.ModifyRecord(s.reviews[s.reviewedCount-1]))
-	return true
+// ReviewNextTransaction performs the first scheduled review. It requires HasDueReview.
+func (s *State) ReviewNextTransaction() {
+	number := s.reviews[0]
+	s.reviews = s.reviews[1:]
+	s.reviewTransaction(s.transactions.ModifyRecord(number))
 }
+
+// HasDueReview reports whether a review is scheduled, and is not deferred.
+func (s *State) HasDueReview() bool { return len(s.reviews) > 0 && !s.defersReviews }
 
 // reviewTransaction aborts t if a deadline, a cancellation or a failure is no longer delayed. t may be nil.
 func (s *State) reviewTransaction(t *Transaction) {

@@ -98,6 +98,7 @@ func (s *State) sendCheck(t *Transaction, awaited *enginepb.AwaitedOperation, gr
 	s.exchange.SendMessage(group, message)
 }
 
+// HandleChecked records an owner's answer to a CHECK.
 func (s *State) HandleChecked(source int, message *exchange.Message) {
 	t := s.expireOrModifyTransaction(message.Transaction)
 	if t == nil || t.Cancellation.GetSequence() != message.Check.Cancellation {
@@ -135,7 +136,7 @@ func (s *State) HandleChecked(source int, message *exchange.Message) {
 	}
 }
 
-// RepeatCheck handles a Check, whose subject combines the owner and the transaction's number like a reference.
+// RepeatCheck handles a timers.Check, whose subject combines the owner and the transaction's number like a reference.
 func (s *State) RepeatCheck(subject uint64, operationID uint32) {
 	owner, number := core.SplitReference(subject)
 	t := s.expireOrModifyTransaction(number)

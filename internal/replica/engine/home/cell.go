@@ -76,6 +76,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 	return t.local.AppendFields(tables.AppendNumber(buffer, t.local.Home))
 }
 
+// DecodeCell lets a tables.RecordTable store the record.
 func (t *Transaction) DecodeCell(content []byte) {
 	r := &tables.CellReader{Content: content}
 	flags := r.ReadUint8()

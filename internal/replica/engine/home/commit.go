@@ -74,12 +74,14 @@ func (t *Transaction) awaitParticipants() {
 	t.Ending.Awaited = append(t.awaitedStorage[:0], t.Participants...)
 }
 
+// RequestReplay lists a transaction for another replay, unless it has a decision.
 func (s *State) RequestReplay(number uint64) {
 	if t := s.transactions.FindRecord(number); t != nil && t.NeedsDecision() {
 		s.report.Replays = append(s.report.Replays, t)
 	}
 }
 
+// ApplyDecision applies the result of a transaction's attestations.
 func (s *State) ApplyDecision(decision *enginepb.Decision) {
 	if decision.FetchOperation != nil {
 		s.applyFetchMismatch(decision)
@@ -109,6 +111,7 @@ func (s *State) ApplyDecision(decision *enginepb.Decision) {
 	s.commitIfReady(t)
 }
 
+// HandlePrepared records the answer of source to a PREPARE.
 func (s *State) HandlePrepared(source int, message *exchange.Message) {
 	t := s.expireOrModifyTransaction(message.Transaction)
 	if t == nil || t.IsHeld() {
@@ -215,6 +218,7 @@ func (s *State) sendOutcome(t *Transaction, message *exchange.Message) {
 	}
 }
 
+// HandleAborted records that source has released the holds of an aborted transaction.
 func (s *State) HandleAborted(source int, number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil {
 		t.removeAwaited(source)
@@ -282,6 +286,7 @@ func (s *State) takeOutcomeWork(t *Transaction) bool {
 	return hasBudget
 }
 
+// ContinueOutcome is the turn of a tasks.Outcome.
 func (s *State) ContinueOutcome(number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil && t.Phase == phaseAborting {
 		s.releaseAborted(t)

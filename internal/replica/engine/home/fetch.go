@@ -147,6 +147,7 @@ func (s *State) ClaimFetch(claim *enginepb.FetchClaim) {
 	s.reportFetch(&s.report.Claimed, t, pending)
 }
 
+// ApplyFetchUpdate ends an attempt that has no usable answer.
 func (s *State) ApplyFetchUpdate(update *enginepb.FetchUpdate) {
 	t, pending := s.expireOrModifyPending(update.Transaction, update.Operation)
 	if pending == nil {

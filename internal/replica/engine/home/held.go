@@ -67,6 +67,7 @@ func (s *State) revokePrepares(t *Transaction) (awaitedGroups []uint32) {
 	return t.Ending.Awaited
 }
 
+// HandleUnprepared records that source has revoked the prepare of a held transaction.
 func (s *State) HandleUnprepared(source int, number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil && t.IsHeld() {
 		t.removeAwaited(source)

@@ -86,6 +86,7 @@ func (s *State) forgetEndedIDs() {
 // shortDigestBytes of a deployment's digest identify it for an operator.
 const shortDigestBytes = 6
 
+// HandleRecipientQuery tells source whether an open transaction may still receive a message.
 func (s *State) HandleRecipientQuery(source int, query *enginepb.RecipientQuery) {
 	report := &enginepb.RecipientQuery{Message: query.Message, KeyPartIndex: query.KeyPartIndex}
 	if len(query.Address) == 0 {

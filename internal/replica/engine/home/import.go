@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
+// PrefetchImport prepares for ImportTransaction.
 func (s *State) PrefetchImport(rows []*exportpb.Transaction) {
 	for _, row := range rows {
 		s.Prefetches.Add(s.transactions.Cells.GetKeyRegion(row.Number))
@@ -23,6 +24,7 @@ func (s *State) PrefetchImport(rows []*exportpb.Transaction) {
 	s.PrefetchRecords()
 }
 
+// ImportTransaction adds a transaction from an export of formatVersion, with its holds and timers.
 func (s *State) ImportTransaction(row *exportpb.Transaction, formatVersion uint32) {
 	if s.catalog.GetDeployment(row.Deployment) == nil {
 		s.FailAssertion("transaction %q has the unknown deployment %d", row.Id, row.Deployment)
@@ -91,6 +93,7 @@ func (s *State) importAbortState(t *Transaction, row *exportpb.Transaction) {
 	}
 }
 
+// RepeatCancellation is called when a timers.ImportedCancellation has fired.
 func (s *State) RepeatCancellation(number uint64, isRequested bool) {
 	if t := s.transactions.FindRecord(number); t != nil && isRequested {
 		s.requestCancellation(t.Id, func(*Transaction) {}) // The annotations already have its subjects.

@@ -66,7 +66,7 @@ func (s *State) checkTransaction(c *core.Checker, t *Transaction) {
 		"transaction %q is aborted, but has %d holds", t.Id, len(t.local.Holds))
 }
 
-// visitTimers is an iterator over the items that t has in State.timers, apart from the monotonic ones.
+// visitTimers is an iterator over the timers of t, apart from the monotonic ones.
 func (t *Transaction) visitTimers(yield func(timers.Timer) bool) {
 	for _, pending := range t.Pending {
 		isRunning := pending.TimeoutTime != 0 && len(pending.Groups) == 0

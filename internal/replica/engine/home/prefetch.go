@@ -36,6 +36,7 @@ func (s *State) PrefetchIDs(ids []string) {
 	s.Prefetches.Flush()
 }
 
+// PrefetchFetchReplies prepares for RecordFetchReply.
 func (s *State) PrefetchFetchReplies(replies []*enginepb.FetchReply) {
 	for _, reply := range replies {
 		s.transactions.AddPrefetch(&s.Prefetches, reply.Transaction)
@@ -43,6 +44,7 @@ func (s *State) PrefetchFetchReplies(replies []*enginepb.FetchReply) {
 	s.PrefetchRecords()
 }
 
+// PrefetchDecisions prepares for ApplyDecision.
 func (s *State) PrefetchDecisions(decisions []*enginepb.Decision) {
 	for _, decision := range decisions {
 		s.transactions.AddPrefetch(&s.Prefetches, decision.Transaction)

@@ -22,6 +22,7 @@ const (
 
 func (t *Transaction) isQuarantined() bool { return t.Ending.GetIsQuarantined() }
 
+// HandleQuarantined stores a request that its owner has returned.
 func (s *State) HandleQuarantined(message *exchange.Message) {
 	requested := message.Request
 	if t, pending := s.expireOrModifyPending(message.Transaction, requested.ID); pending != nil {
@@ -49,6 +50,7 @@ func (t *Transaction) awaitsQuarantinedKey(pending *enginepb.PendingOperation) b
 	return exists
 }
 
+// RepeatQuarantinedRequest is called when a timers.QuarantinedRequest has fired.
 func (s *State) RepeatQuarantinedRequest(number uint64, operationID uint32) {
 	t, pending := s.expireOrModifyPending(number, operationID)
 	if t == nil {

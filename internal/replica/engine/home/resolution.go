@@ -41,6 +41,7 @@ func (s ResolutionStatus) DescribeRefusal() string {
 	}[s]
 }
 
+// ApplyResolution applies an operator's answer to a request, and reports its status.
 func (s *State) ApplyResolution(resolution *enginepb.FetchResolution) {
 	status := ResolutionNotOpen
 	if t := s.expireOrModifyByID(resolution.TransactionId); t != nil {

@@ -53,9 +53,8 @@ type State struct {
 
 	// The remaining fields mean nothing between entries.
 	randomSeed []byte
-	// reviews has the numbers from scheduleReview, of which reviewedCount are done. They wait while defersReviews is set.
+	// reviews has the numbers from scheduleReview. They wait while defersReviews is set.
 	reviews           []uint64
-	reviewedCount     int
 	defersReviews     bool
 	acceptedStepCount int
 	requestsHash      uint64

@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
+// ApplyStarts opens transactions, each with its first step.
 func (s *State) ApplyStarts(starts []*enginepb.Start) {
 	s.startedNumbers = append(s.startedNumbers[:0], 0)
 	for batch := range slices.Chunk(starts, tables.PrefetchBatchSize) {
@@ -68,6 +69,7 @@ func (s *State) openTransaction(start *enginepb.Start) *Transaction {
 	return t
 }
 
+// ApplySteps applies the steps that are not void.
 func (s *State) ApplySteps(steps []*enginepb.Step) {
 	for batch := range slices.Chunk(steps, tables.PrefetchBatchSize) {
 		for i, step := range batch {

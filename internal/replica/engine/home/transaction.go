@@ -47,12 +47,14 @@ type Transaction struct {
 	endingStorage enginepb.Ending
 }
 
+// ClearFields lets a tables.RecordTable store the record.
 func (t *Transaction) ClearFields() {
 	t.Transaction, t.recordBuffer, t.stored = enginepb.Transaction{}, nil, transactionSummary{}
 	t.runnableIndex, t.pendingStorage.Kind = 0, 0
 	t.local.ClearFields()
 }
 
+// InitializeFields lets a tables.RecordTable store the record.
 func (t *Transaction) InitializeFields() {
 	t.Pending, t.Participants = t.pendingPointers[:0], t.participantStorage[:0]
 	t.local.Transaction, t.local.Number = &t.Transaction, t.Number
@@ -119,6 +121,7 @@ func (t *Transaction) NewTask(record []byte) *programpb.Task {
 	}
 }
 
+// GetDeadline returns a time of the timer clock.
 func (t *Transaction) GetDeadline() int64 { return t.StartTime + t.Duration }
 
 // IsHeld reports whether the transaction waits for a migration after a panic.
@@ -178,6 +181,7 @@ func HashTransaction(execution Digest, completion []byte) Digest {
 	return sha256.Sum256(append(append(storage[:0], execution[:]...), completion...))
 }
 
+// HashExecution is the function HashExecution for the present record of t.
 func (s *State) HashExecution(t *Transaction) Digest {
 	return HashExecution(s.catalog.GetDeployment(t.Deployment).GetDigest(), t.Id, t.Program, t.Input, t.Record)
 }

@@ -46,7 +46,7 @@ func (s *State) stopWithdrawalTimer(t *Transaction) {
 	}
 }
 
-// WithdrawPositions is called when the Withdrawal of a transaction has fired.
+// WithdrawPositions is called when the timers.Withdrawal of a transaction has fired.
 func (s *State) WithdrawPositions(number uint64) {
 	t := s.transactions.ModifyRecord(number)
 	t.Ending.WithdrawalTime = 0

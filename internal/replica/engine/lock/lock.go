@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
+// RequestLock grants the new hold h, or makes it a waiter.
 func (s *State) RequestLock(p *holds.Participation, h *holds.Hold) {
 	isHolder, hasWaiters := p.SumGrants(h.Address).LockCount > 0, s.waiters.HasKey(s.HashAddress(h.Address))
 	if isHolder && hasWaiters {
@@ -161,6 +162,7 @@ func (s *State) tryLock(p *holds.Participation, h *holds.Hold) bool {
 	return true
 }
 
+// AddLockHold counts the granted hold h in its lock.
 func (s *State) AddLockHold(p *holds.Participation, h *holds.Hold) {
 	s.holders.Insert(s.newHolderItem(p, h))
 	s.updateWaitingHolder(p, h, tables.Insert)

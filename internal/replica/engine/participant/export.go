@@ -55,6 +55,7 @@ func (s *State) ImportParticipation(row *exportpb.Participation) {
 	s.holds.EvictParticipation(p)
 }
 
+// ImportHolds adds grants and waiters to p. IndexHolds must follow.
 func (s *State) ImportHolds(p *holds.Participation, rows []*exportpb.Hold) {
 	for _, row := range rows {
 		if row.Position != 0 && s.IsKeyQuarantined(row.Address) {

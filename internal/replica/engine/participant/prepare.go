@@ -136,6 +136,7 @@ func (s *State) HandleOutcome(source int, message *exchange.Message) {
 	}
 }
 
+// HandleUnprepare revokes a prepare, and keeps the holds.
 func (s *State) HandleUnprepare(transaction core.Reference) {
 	if p := s.holds.ModifyParticipation(transaction); p != nil && p.PrepareTimestamp != 0 {
 		s.UsedWork += len(p.Effects)

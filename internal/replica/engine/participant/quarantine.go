@@ -83,6 +83,7 @@ func (s *State) CheckReleasedValue(release *enginepb.QuarantineRelease) error {
 	return nil
 }
 
+// ReleaseQuarantinedKey ends the quarantine of a key, and sets its value.
 func (s *State) ReleaseQuarantinedKey(release *enginepb.QuarantineRelease) {
 	number, initialAmount, _ := s.findQuarantinedKey(release.Address)
 	s.quarantinedKeys.Delete(release.Address)

@@ -7,7 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
-// ExpireWait is called when a Wait has fired.
+// ExpireWait is called when a timers.Wait has fired.
 func (s *State) ExpireWait(transaction core.Reference, operationID uint32) {
 	if p, h := s.holds.ModifyWait(transaction, operationID); h != nil {
 		h.TimeoutTime = min(h.TimeoutTime, s.GetTimerTime()) // A monotonic timer fires before the margin has passed.
@@ -45,7 +45,7 @@ func (s *State) ConfirmTopicTimeout(owner int, number uint64, operationID uint32
 	}
 }
 
-// ExpireWaitDeadline is called when a WaitDeadline has fired.
+// ExpireWaitDeadline is called when a timers.WaitDeadline has fired.
 func (s *State) ExpireWaitDeadline(transaction core.Reference, operationID uint32) {
 	if p, h := s.holds.ModifyWait(transaction, operationID); h != nil && h.IsPastDeadline(s.GetTimerTime()) {
 		s.holds.AnswerEndedWait(p, h)

@@ -90,7 +90,7 @@ func (s *State) VisitPrepares() {
 // HasPrepares reports whether a transaction of another group is prepared here.
 func (s *State) HasPrepares() bool { return s.prepares.GetCount() > 0 }
 
-// The operation IDs of a Positions.
+// The arguments of a tasks.Positions.
 const (
 	positionsWithdrawal uint32 = iota
 	positionsRenewal

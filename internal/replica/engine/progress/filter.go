@@ -22,6 +22,7 @@ type TermStorage [limits.MaxAttributes + 2]uint64
 // addresses and the filters.
 type AddressHasher struct{ Shift uint8 }
 
+// HashAddress returns the key of address in the indexes.
 func (a AddressHasher) HashAddress(address []byte) uint64 { return xxh3.Hash(address) >> a.Shift }
 
 // GetCaseKey returns the result of HashAddress for the address of c.
@@ -31,6 +32,7 @@ func (a AddressHasher) hashAttribute(addressHash uint64, attribute *programpb.At
 	return xxh3.HashStringSeed(attribute.Value, xxh3.HashStringSeed(attribute.Name, ^addressHash)) >> a.Shift
 }
 
+// AppendMessageTerms appends the terms that m has.
 func (a AddressHasher) AppendMessageTerms(terms []uint64, addressHash uint64, m *enginepb.MessageContent) []uint64 {
 	if m.Sender != "" {
 		terms = append(terms, xxh3.HashStringSeed(m.Sender, addressHash)>>a.Shift)
@@ -41,6 +43,7 @@ func (a AddressHasher) AppendMessageTerms(terms []uint64, addressHash uint64, m 
 	return terms
 }
 
+// AppendCaseTerms appends the terms that c requires.
 func (a AddressHasher) AppendCaseTerms(terms []uint64, addressHash uint64, c *SelectCase) []uint64 {
 	if len(c.sender) > 0 {
 		terms = append(terms, xxh3.HashSeed(c.sender, addressHash)>>a.Shift)
@@ -72,4 +75,5 @@ func hasAttributes(content *enginepb.MessageContent, c SelectCase) bool {
 	return true
 }
 
+// IsTopic reports whether address is a topic key.
 func IsTopic(address []byte) bool { return keyspace.GetKind(address) == keyspace.Topic }

@@ -111,6 +111,7 @@ func (o *Operation) decodeFields(encoded []byte) bool {
 	return !reader.IsMalformed
 }
 
+// DecodeRequest decodes a request that Apply has stored or sent.
 func DecodeRequest(encoded []byte) Request {
 	var decoded Operation
 	tables.RequireWellFormed(decoded.decodeFields(encoded))
@@ -169,8 +170,10 @@ func (r *Request) AppendCases(decoded []SelectCase) []SelectCase {
 	return decoded
 }
 
+// IsWait reports whether r can have a timeout.
 func (r *Request) IsWait() bool { return r.Kind == OperationSelect || r.Kind == OperationLock }
 
+// IsWithdrawable reports whether r is a SELECT that a later step may cancel.
 func (r *Request) IsWithdrawable() bool {
 	return r.Kind == OperationSelect && r.Amount >= WithdrawableAmount
 }
@@ -260,6 +263,7 @@ func (e *Effect) DecodeFilterFields() *enginepb.MessageContent {
 	return &enginepb.MessageContent{Address: e.Address, Sender: details.Sender, Attributes: details.Attributes}
 }
 
+// DecodeDetails returns all fields of e, which share its memory.
 func (e *Effect) DecodeDetails() *programpb.Effect {
 	details := &programpb.Effect{}
 	tables.DecodeMessage(e.Encoded, details)
@@ -291,7 +295,7 @@ const (
 const PollTimeout = 1
 
 // WithdrawableAmount is the amount of a SELECT that a step may cancel, until the confirmation of its grant. While the
-// grant defers timeouts, the amount is the due time of its Deferral instead.
+// grant defers timeouts, the amount is the due time of its timers.Deferral instead.
 const WithdrawableAmount = 1
 
 const (

@@ -13,6 +13,7 @@ func (s *State) searchHeldEndpoints(name string) (index int, exists bool) {
 		func(endpoint *enginepb.HeldEndpoint, name string) int { return cmp.Compare(endpoint.Name, name) })
 }
 
+// HoldEndpoint makes IsEndpointHeld true for name.
 func (s *State) HoldEndpoint(name string) {
 	if index, exists := s.searchHeldEndpoints(name); !exists {
 		restoration := s.Root.Restoration
@@ -21,6 +22,7 @@ func (s *State) HoldEndpoint(name string) {
 	}
 }
 
+// ReleaseEndpoint reverses HoldEndpoint. The requests that are held already stay so.
 func (s *State) ReleaseEndpoint(name string) {
 	if index, exists := s.searchHeldEndpoints(name); exists {
 		s.Root.Restoration.HeldEndpoints = slices.Delete(s.Root.Restoration.HeldEndpoints, index, index+1)

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
+// ExportRestorations returns the rows of all restores, oldest first.
 func (s *State) ExportRestorations() (rows []*exportpb.Restoration) {
 	latest := s.Root.Restoration
 	if latest == nil {
@@ -32,6 +33,7 @@ func (s *State) listRestoreSets() [3]*tables.Set[hashedText] {
 	return [...]*tables.Set[hashedText]{&s.sourceRequests, &s.orphans, &s.heldIDs}
 }
 
+// ExportRestoreItems adds the source requests, orphans and held IDs.
 func (s *State) ExportRestoreItems(e *core.Exporter) {
 	for kind, set := range s.listRestoreSets() {
 		set.Scan(func(item hashedText) bool {
@@ -42,6 +44,7 @@ func (s *State) ExportRestoreItems(e *core.Exporter) {
 	}
 }
 
+// ImportRestorations must follow the import of the configuration.
 func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
 	for _, row := range rows {
 		s.Root.Restoration = &enginepb.Restoration{
@@ -61,6 +64,7 @@ func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
 	}
 }
 
+// ImportRestoreItem adds a row of ExportRestoreItems.
 func (s *State) ImportRestoreItem(row *exportpb.RestoreItem) {
 	s.listRestoreSets()[row.Kind].Insert(hashedText{highHash: row.HighHash, lowHash: row.LowHash, bodyHash: row.BodyHash})
 }

@@ -40,6 +40,7 @@ func (s *State) RecordAnsweredKeys(keys []string) {
 	}
 }
 
+// UpdateSourceRequests records the orphans and held IDs of update.
 func (s *State) UpdateSourceRequests(update *enginepb.RestoreUpdate) {
 	for _, orphan := range update.Orphans {
 		s.orphans.Insert(newTextItem(orphan.IdempotencyKey, orphan.BodyHash))

@@ -12,6 +12,7 @@ type Arena[T any] struct {
 	usedCount int
 }
 
+// AllocateElement returns a zero value.
 func (a *Arena[T]) AllocateElement() *T {
 	if a.usedCount == len(a.blocks)*arenaBlockLength {
 		a.blocks = append(a.blocks, new([arenaBlockLength]T))
@@ -23,6 +24,7 @@ func (a *Arena[T]) AllocateElement() *T {
 	return value
 }
 
+// ReleaseElements invalidates all elements.
 func (a *Arena[T]) ReleaseElements() {
 	a.usedCount = 0
 	if len(a.blocks) > maxArenaBlocks {

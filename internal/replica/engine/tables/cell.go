@@ -14,18 +14,22 @@ import (
 // length. A flags byte tells which optional parts follow; the rare ones are protobuf messages.
 // TestCellsKeepEveryField ties the cells to state.proto.
 
+// AppendWord appends 8 bytes.
 func AppendWord[N int64 | uint64](buffer []byte, word N) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, uint64(word))
 }
 
+// AppendNumber appends a uvarint.
 func AppendNumber[N int | int64 | uint64 | ~int32 | uint32](buffer []byte, number N) []byte {
 	return binary.AppendUvarint(buffer, uint64(number))
 }
 
+// AppendBytes appends a length and content.
 func AppendBytes[B []byte | string](buffer []byte, content B) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(content))), content...)
 }
 
+// AppendNumbers appends a count and the numbers.
 func AppendNumbers(buffer []byte, numbers []uint32) []byte {
 	buffer = AppendNumber(buffer, len(numbers))
 	for _, number := range numbers {
@@ -34,10 +38,12 @@ func AppendNumbers(buffer []byte, numbers []uint32) []byte {
 	return buffer
 }
 
+// AppendMessage appends a length and the encoding of message.
 func AppendMessage(buffer []byte, message wire.Message) []byte {
 	return wire.Append(AppendNumber(buffer, message.SizeVT()), message)
 }
 
+// EncodeFlag returns flag or zero.
 func EncodeFlag(flag byte, isSet bool) byte {
 	if isSet {
 		return flag
@@ -51,16 +57,19 @@ type CellReader struct {
 	Offset  int
 }
 
+// ReadUint8 reads one byte.
 func (r *CellReader) ReadUint8() byte {
 	r.Offset++
 	return r.Content[r.Offset-1]
 }
 
+// ReadWord reverses AppendWord.
 func (r *CellReader) ReadWord() uint64 {
 	r.Offset += 8
 	return binary.LittleEndian.Uint64(r.Content[r.Offset-8:])
 }
 
+// ReadNumber reverses AppendNumber.
 func (r *CellReader) ReadNumber() (number uint64) {
 	for shift := uint(0); ; shift += 7 {
 		next := r.ReadUint8()
@@ -71,8 +80,10 @@ func (r *CellReader) ReadNumber() (number uint64) {
 	}
 }
 
+// ReadInt64 is ReadNumber for an int64.
 func (r *CellReader) ReadInt64() int64 { return int64(r.ReadNumber()) }
 
+// ReadUint32 is ReadNumber for a uint32.
 func (r *CellReader) ReadUint32() uint32 { return uint32(r.ReadNumber()) }
 
 // ReadBytes returns nil for an empty byte string.
@@ -85,6 +96,7 @@ func (r *CellReader) ReadBytes() []byte {
 	return r.Content[r.Offset-length : r.Offset : r.Offset]
 }
 
+// ReadString is ReadBytes for a string.
 func (r *CellReader) ReadString() string {
 	content := r.ReadBytes()
 	return unsafe.String(unsafe.SliceData(content), len(content))
@@ -98,6 +110,7 @@ func (r *CellReader) ReadNumbers(numbers []uint32) []uint32 {
 	return numbers
 }
 
+// ReadMessage reverses AppendMessage.
 func ReadMessage[T any, P interface {
 	*T
 	wire.Message
@@ -118,6 +131,7 @@ func requireDecoded(err error) {
 	}
 }
 
+// RequireWellFormed panics unless bytes that Apply has written are well-formed.
 func RequireWellFormed(isWellFormed bool) {
 	if !isWellFormed {
 		requireDecoded(errors.New("a field is malformed"))

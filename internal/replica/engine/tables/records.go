@@ -278,6 +278,7 @@ func (t *RecordTable[T, P]) ScanShard(shard int, visit func(P)) {
 	}
 }
 
+// EvictRecord writes record to its cell, and removes it from the cache.
 func (t *RecordTable[T, P]) EvictRecord(record P) {
 	t.writeRecord(record)
 	header := record.getHeader()

@@ -111,8 +111,10 @@ func (r *Registry) GetLiveByteCount() (byteCount int) {
 	return byteCount
 }
 
+// BytesView is a memory.View of encoded content.
 type BytesView []byte
 
+// Dump writes the length, in 8 little-endian bytes, and the content.
 func (v BytesView) Dump(writer *bufio.Writer) error {
 	if err := binary.Write(writer, binary.LittleEndian, int64(len(v))); err != nil {
 		return err

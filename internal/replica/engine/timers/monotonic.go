@@ -12,7 +12,7 @@ import (
 //   - The monotonic timer runs on Root.monotonic_time, which no wall clock affects. It is exact while the group has a
 //     leader.
 //
-// Neither is early. A monotonic timer is two items of State.timers behind all ordinary ones, and both have the
+// Neither is early. A monotonic timer is two items of State.items behind all ordinary ones, and both have the
 // ordinary timer's Rank plus monotonicRankFlag. These values are part of the snapshot format.
 const (
 	// The item {MonotonicKeyBase + due time, Rank, subject} orders the timers.
@@ -74,6 +74,7 @@ func (s *State) FindMonotonicTimer(timer Timer) (monotonicTime uint64, exists bo
 	return found.Subject, true
 }
 
+// DeleteMonotonicTimer leaves the ordinary timer.
 func (s *State) DeleteMonotonicTimer(timer Timer) {
 	if dueTime, exists := s.FindMonotonicTimer(timer); exists {
 		byDueTime, bySubject := newMonotonicItems(timer, dueTime)
@@ -114,6 +115,7 @@ func (s *State) fireMonotonicTimer() {
 	s.Fire(New(s.removeMargin(timer), timer.GetKind(), timer.GetOperationID(), timer.Subject))
 }
 
+// GetMonotonicTime returns the due time of a monotonic timer, or zero if there is none.
 func (s *State) GetMonotonicTime(kind Kind, operationID uint32, subject uint64) int64 {
 	if dueTime, exists := s.FindMonotonicTimer(New(0, kind, operationID, subject)); exists {
 		return max(1, int64(dueTime))

@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// timerQueue is a range of the keys of State.timers. The timers of one queue fire in order, and the queues take turns, so
+// timerQueue is a range of the keys of State.items. The timers of one queue fire in order, and the queues take turns, so
 // that a burst in one does not delay the others. No rule may rest on the order of timers in different queues.
 type timerQueue uint64
 
 const (
-	// queueDeadlines is stored in recordIndexes.deadlines.
+	// queueDeadlines is stored in State.deadlines.
 	queueDeadlines timerQueue = iota
 	// queueTimeouts has all timers that can race within one transaction.
 	queueTimeouts
@@ -82,6 +82,7 @@ func (s *State) GetNextTimerTime() int64 {
 	return nextTime
 }
 
+// FireTimers fires up to allowance due timers, within the budget.
 func (s *State) FireTimers(allowance int) {
 	s.UsedWork = 0
 	for ; allowance > 0 && s.HasWork() && s.GetMonotonicTimerDelay() <= 0; allowance-- {
