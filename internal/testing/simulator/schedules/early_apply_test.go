@@ -45,7 +45,7 @@ func TestTwoFollowersWithTheSameDamageStopNoOtherReplica(t *testing.T) {
 		// The hashes of all followers then precede the leader's, and the wrong ones come first.
 		s.setLogDelays(20 * time.Millisecond)
 		for index := range 2 {
-			followers[index].AlterState(account)
+			followers[index].AlterStateBy(1)
 			s.World.SetLinkDelay(followers[2+index].ID, leader.ID, 5*time.Millisecond)
 		}
 		s.commitTransactions(0, 3)

@@ -21,7 +21,13 @@ func TestReplayCheckCoversADefectInTheEntryOfADecision(t *testing.T) {
 	runSchedule(t, "", rareSnapshots, func(s *scenario) {
 		accounts := []string{s.createAccount(0, 100), s.newName("payee", 0), s.createAccount(0, 5)}
 		s.writeSnapshots(s.ListNodes()...)
-		// An answer that does not wait for the hash's sync then arrives long before it.
+		// Each hash then follows its entry's commit, and an answer that does not wait for its sync arrives long before that.
+		commitTime := time.Duration(0)
+		s.Hooks.OnProposal = func(*simulator.Node, *enginepb.Entry) { commitTime = time.Hour }
+		s.Hooks.OnCommit = func(*simulator.Node, *enginepb.Entry) { commitTime = s.World.Now() }
+		s.World.SetMessageFilter(func(message simulation.Message) bool {
+			return decodeFrame(message).Confirmation == nil || s.World.Now() > commitTime
+		})
 		s.setLogDelays(50 * time.Millisecond)
 		s.requireOutcome(s.startScript(0, newTransfer(accounts[0], accounts[1], 30)), committed)
 		s.plantDefect(simulator.StorageDefect{AccountLostAtDecision: accounts[2]})

@@ -51,7 +51,7 @@ var scriptedTests = map[string]scriptedTest{
 	"deadline-in-quarantine":            {"replica/engine", "TestQuarantinedTransactionSendsNothingAndOutlastsItsDeadline"},
 	"step-while-draining":               {"replica/engine", "TestDrainStopsStepsAndTimersUntilItsTimeout"},
 	"export-without-requests":           {"replica/engine", "TestRandomStatesSurviveExportAndImport"},
-	"unlogged-confirmation":             {schedules, "TestReplayCheckCoversTheLastAcknowledgment"},
+	"unlogged-confirmation":             {schedules, "TestReplayCheckCoversADefectInTheEntryOfADecision"},
 	"discard-without-peers":             {schedules, "TestReplicasKeepSnapshotsThatNoneCanLoad"},
 	"discard-without-snapshots":         {schedules, "TestReplicasKeepSnapshotsThatNoneCanLoad"},
 	"discard-needed-voter":              {"consensus", "TestDamagedReplicaKeepsVotingWhileTwoPeersAreDown"},
