@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 )
 
@@ -41,49 +40,54 @@ func (item Item) getHash() uint64 {
 
 // Set is an ordered set of items. The zero value is empty.
 type Set struct {
-	tree *btree.BTreeG[Item]
-	hash uint64
-	// The hints speed up insertions and deletions near the previous one, as of timers with equal durations.
-	insertHint, deleteHint btree.PathHint
-}
-
-func (s *Set) getTree() *btree.BTreeG[Item] {
-	if s.tree == nil {
-		s.tree = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
-	}
-	return s.tree
+	// root is nil until the first insertion. Only the root can be empty.
+	root  *setNode
+	count int
+	hash  uint64
+	// generation is that of the nodes that no view shares.
+	generation uint64
 }
 
 // Insert adds item if it is absent.
 func (s *Set) Insert(item Item) {
-	if _, existed := s.getTree().SetHint(item, &s.insertHint); !existed {
-		s.hash += item.getHash()
+	if s.root == nil {
+		s.root = &setNode{generation: s.generation}
+	}
+	isAdded, sibling := ownNode(&s.root, s.generation).insertItem(item, true)
+	if sibling != nil {
+		s.root = &setNode{generation: s.generation, count: 2, children: &[setNodeCapacity]*setNode{s.root, sibling}}
+		s.root.items[1] = sibling.items[0]
+	}
+	if isAdded {
+		s.count, s.hash = s.count+1, s.hash+item.getHash()
 	}
 }
 
 // Delete removes item if it is present.
 func (s *Set) Delete(item Item) {
-	if _, existed := s.getTree().DeleteHint(item, &s.deleteHint); existed {
-		s.hash -= item.getHash()
+	if s.count == 0 || !ownNode(&s.root, s.generation).deleteItem(item) {
+		return
+	}
+	s.count, s.hash = s.count-1, s.hash-item.getHash()
+	for s.root.children != nil && s.root.count == 1 {
+		s.root = s.root.children[0]
 	}
 }
 
 // Seek returns the first item that is not less than pivot.
 func (s *Set) Seek(pivot Item) (first Item, exists bool) {
-	s.getTree().Ascend(pivot, func(item Item) bool {
-		first, exists = item, true
-		return false
-	})
-	return first, exists
+	if s.count == 0 {
+		return Item{}, false
+	}
+	return s.root.seekItem(pivot)
 }
 
 // SeekBefore returns the last item that is less than pivot.
 func (s *Set) SeekBefore(pivot Item) (last Item, exists bool) {
-	s.getTree().Descend(pivot, func(item Item) bool {
-		last, exists = item, item != pivot
-		return !exists
-	})
-	return last, exists
+	if s.count == 0 {
+		return Item{}, false
+	}
+	return s.root.seekItemBefore(pivot)
 }
 
 // SeekKey returns the first item with the given key and a rank of at least minimumRank.
@@ -94,21 +98,30 @@ func (s *Set) SeekKey(key, minimumRank uint64) (Item, bool) {
 
 // GetLast returns the highest item, or the zero Item for an empty set.
 func (s *Set) GetLast() Item {
-	last, _ := s.getTree().Max()
-	return last
+	if s.count == 0 {
+		return Item{}
+	}
+	node := s.root
+	for node.children != nil {
+		node = node.children[node.count-1]
+	}
+	return node.items[node.count-1]
 }
 
 // Scan calls visit for each item in order until it returns false. visit must not modify the set.
-func (s *Set) Scan(visit func(Item) bool) { s.getTree().Scan(visit) }
+func (s *Set) Scan(visit func(Item) bool) { s.root.scanItems(visit) }
 
 // GetCount returns the number of items.
-func (s *Set) GetCount() int { return s.getTree().Len() }
+func (s *Set) GetCount() int { return s.count }
 
 // GetHash returns a hash of the content that does not depend on the order of writes.
 func (s *Set) GetHash() uint64 { return s.hash }
 
 // FreezeContent implements Container.
-func (s *Set) FreezeContent() View { return setView{s.getTree().Copy()} }
+func (s *Set) FreezeContent() View {
+	s.generation++
+	return setView{s.root, s.count}
+}
 
 // Load implements Container.
 func (s *Set) Load(reader *bufio.Reader) error {
@@ -122,21 +135,25 @@ func (s *Set) Load(reader *bufio.Reader) error {
 				Rank:  binary.LittleEndian.Uint64(buffer[8:]),
 				Value: binary.LittleEndian.Uint64(buffer[16:]),
 			}
-			if _, existed := s.getTree().Load(item); existed {
+			previousCount := s.count
+			s.Insert(item)
+			if s.count == previousCount {
 				return fmt.Errorf("%w: the item %v occurs twice", ErrMalformed, item)
 			}
-			s.hash += xxh3.Hash(buffer[:])
 		}
 	}
 	return err
 }
 
-type setView struct{ tree *btree.BTreeG[Item] }
+type setView struct {
+	root  *setNode
+	count int
+}
 
 func (v setView) Dump(writer *bufio.Writer) error {
-	_, err := writer.Write(binary.AppendUvarint(nil, uint64(v.tree.Len())))
+	_, err := writer.Write(binary.AppendUvarint(nil, uint64(v.count)))
 	var buffer [itemBytes]byte
-	v.tree.Scan(func(item Item) bool {
+	v.root.scanItems(func(item Item) bool {
 		_, err = writer.Write(item.encodeInto(&buffer))
 		return err == nil
 	})
