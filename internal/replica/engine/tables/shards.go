@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // AllShards selects every row, including those that belong to no shard.
@@ -17,9 +18,18 @@ const AllShards = -1
 // ShardIndex lists the numbers of the rows of each shard. It is derived, and has no dump. The zero value is empty.
 type ShardIndex struct {
 	lists *[keyspace.ShardCount]numberList
+	// pending has the calls of Toggle that lists lacks. The cache misses of a batch overlap.
+	pending []shardNumber
 }
 
-// numberList has the numbers that occur an odd number of times. A write only appends, so it waits for no cache miss.
+type shardNumber struct {
+	shard  int
+	number uint64
+}
+
+const maxPendingToggles = 64
+
+// numberList has the numbers that occur an odd number of times. A write only appends.
 type numberList struct {
 	numbers []uint64
 	// The first sortedCount numbers are ascending and distinct.
@@ -31,18 +41,37 @@ const minUnsortedCount = 16
 
 // Toggle adds number to shard if it is absent, and otherwise removes it.
 func (x *ShardIndex) Toggle(shard int, number uint64) {
-	if x.lists == nil {
+	x.pending = append(x.pending, shardNumber{shard, number})
+	if len(x.pending) == maxPendingToggles {
+		x.flushToggles()
+	}
+}
+
+func (x *ShardIndex) flushToggles() {
+	if x.lists == nil && len(x.pending) > 0 {
 		x.lists = new([keyspace.ShardCount]numberList)
 	}
-	list := &x.lists[shard]
-	list.numbers = append(list.numbers, number)
-	if len(list.numbers) >= list.sortedCount*3/2+minUnsortedCount {
-		list.mergeChanges()
+	for _, toggle := range x.pending {
+		memory.Prefetch(&x.lists[toggle.shard])
 	}
+	for _, toggle := range x.pending {
+		if numbers := x.lists[toggle.shard].numbers; len(numbers) < cap(numbers) {
+			memory.PrefetchSlice(numbers[len(numbers) : len(numbers)+1])
+		}
+	}
+	for _, toggle := range x.pending {
+		list := &x.lists[toggle.shard]
+		list.numbers = append(list.numbers, toggle.number)
+		if len(list.numbers) >= list.sortedCount*3/2+minUnsortedCount {
+			list.mergeChanges()
+		}
+	}
+	x.pending = x.pending[:0]
 }
 
 // ListNumbers returns those of shard in ascending order.
 func (x *ShardIndex) ListNumbers(shard int) []uint64 {
+	x.flushToggles()
 	if x.lists == nil {
 		return nil
 	}
