@@ -9,10 +9,12 @@ const (
 	// maxRetainedBufferBytes bounds the buffer that a writer keeps between records.
 	maxRetainedBufferBytes = 8 << 20
 	pageBytes              = 4 << 10
-	// A record of up to maxPaddedRecordBytes that extends the file is followed by as many zeros as the
-	// file already has bytes, up to maxGrowthBytes. See journal/log-segments.md.
-	maxPaddedRecordBytes = 64 << 10
+	// While the mean record has at most maxPaddedRecordBytes, one that extends the file is followed by as many zeros as
+	// the file already has bytes, up to maxGrowthBytes. That doubles the written bytes. See journal/log-segments.md.
+	maxPaddedRecordBytes = 32 << 10
 	maxGrowthBytes       = 512 << 10
+	// averagedRecordCount is the inverse weight of a record in segmentWriter.meanRecordBytes.
+	averagedRecordCount = 16
 )
 
 // segmentWriter appends records to the last segment.
@@ -26,6 +28,8 @@ type segmentWriter struct {
 	alignsToPages bool
 	fileBytes     int64
 	sectorCount   int64
+	// meanRecordBytes is an exponential moving average.
+	meanRecordBytes int64
 	// unsynced holds the last sectors of the segment, which may not be durable.
 	unsynced []byte
 	// needsRepair means that the file may lack unsynced, and may have valid sectors after it.
@@ -68,6 +72,7 @@ func (w *segmentWriter) appendRecord(state hardState, entries []*raftpb.Entry, m
 	}
 	end := len(buffer)
 	writeSectorHeaders(buffer[start:], w.segment.sequence, firstSector, w.getSyncedCount())
+	w.meanRecordBytes += (int64(end-start) - w.meanRecordBytes) / averagedRecordCount
 	writeEnd := w.computeWriteEnd(offset, offset+int64(end-start))
 	buffer = padBuffer(buffer, int64(start)+writeEnd-offset)
 
@@ -94,7 +99,7 @@ func (w *segmentWriter) appendRecord(state hardState, entries []*raftpb.Entry, m
 // computeWriteEnd returns the offset up to which zeros follow the record at [start, end).
 func (w *segmentWriter) computeWriteEnd(start, end int64) int64 {
 	paddedEnd := end
-	if end > w.fileBytes && end-start <= maxPaddedRecordBytes {
+	if end > w.fileBytes && w.meanRecordBytes <= maxPaddedRecordBytes {
 		// The following records overwrite allocated blocks, so their syncs write no metadata.
 		paddedEnd = roundUpToPage(end + min(end, maxGrowthBytes))
 	} else if roundUpToPage(end) > roundUpToPage(start) {
