@@ -250,7 +250,7 @@ func (s *State) extendRecord(t *Transaction, encoded []byte) {
 func (s *State) appendToRecord(t *Transaction, encoded []byte) {
 	// The capacity grows geometrically, so that many choices take linear time.
 	if size := len(t.Record) + len(encoded); size > cap(t.recordBuffer) {
-		t.recordBuffer = append(s.recordBytes.New(size+len(t.Record)/4), t.Record...)
+		t.recordBuffer = append(s.recordBytes.New(size+size/4), t.Record...)
 	}
 	t.recordBuffer = append(t.recordBuffer, encoded...)
 	t.Record = slices.Clip(t.recordBuffer)

@@ -167,11 +167,23 @@ type Digest = [sha256.Size]byte
 // the transaction's ID, program and input, and its choice record.
 func HashExecution(deploymentDigest []byte, id, program string, input, record []byte) Digest {
 	var storage [1024]byte
-	buffer := storage[:0]
-	for _, field := range [...][]byte{deploymentDigest, []byte(id), []byte(program), input, record} {
+	buffer, hash := storage[:0], sha256.New()
+	for _, field := range [...][]byte{deploymentDigest, []byte(id), []byte(program)} {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 	}
-	return sha256.Sum256(buffer)
+	for _, field := range [...][]byte{input, record} {
+		buffer = binary.AppendUvarint(buffer, uint64(len(field)))
+		// Short fields share one call of Write, and long ones are not copied.
+		if len(buffer)+len(field) <= len(storage) {
+			buffer = append(buffer, field...)
+			continue
+		}
+		hash.Write(buffer)
+		hash.Write(field)
+		buffer = buffer[:0]
+	}
+	hash.Write(buffer)
+	return Digest(hash.Sum(storage[:0]))
 }
 
 // HashTransaction returns the hash that a replica attests: the execution's hash together with its
