@@ -277,7 +277,7 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	d.admission.HandleApplied(entry, applied)
 	d.steps.HandleApplied(entry)
 	// Any order of the remaining calls is correct. It affects only which commands are queued first.
-	d.startWork(&applied.Work)
+	d.startWork(entry, &applied.Work)
 	d.resumer.handleApplied(entry)
 	d.chunks.HandleApplied(entry)
 	d.fetches.HandleApplied(entry, applied)

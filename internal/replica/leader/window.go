@@ -11,9 +11,6 @@ import (
 
 // This file tells the scheduler what is active and what waits.
 
-// chunkMessagesPerSlot relates the limit of unapplied messages of other groups to the window.
-const chunkMessagesPerSlot = 2
-
 // countActiveItems omits what waits for an endpoint or another group, and what is slow by itself: tasks with a worker of
 // their own, and transactions whose replay had to be requested again. A fetch whose replay fails stays in the gate, so
 // the gate gets only half of the window.
@@ -24,7 +21,7 @@ func (d *dispatcher) countActiveItems() int {
 }
 
 func (d *dispatcher) beginWaitingWork() {
-	d.chunks.ProposeChunks(chunkMessagesPerSlot * d.scheduler.GetWindow())
+	d.chunks.ProposeChunks(d.scheduler.GetWindow())
 	d.allowances.UpdateDemand(d.state, d.fetches.DefersTimers())
 	d.resumer.slots.SetDemand(d.resumer.scan != nil && d.fetches.GetGate().GetHeldCount() < d.scheduler.GetWindow())
 	d.fetchBacklog.SetLength(d.fetches.CountBacklog())
@@ -45,9 +42,9 @@ func (d *dispatcher) adaptWindow(entry *enginepb.Entry, commitDelay time.Duratio
 
 // startWork passes all of work except the fetches to the components. The steps that a backlog of chunks enables are a
 // backlog too, and so refuse no start.
-func (d *dispatcher) startWork(work *stateview.Work) {
+func (d *dispatcher) startWork(entry *enginepb.Entry, work *stateview.Work) {
 	class := scheduler.ClassStep
-	if d.chunks.IsCatchingUp() {
+	if len(entry.Chunks) > 0 && d.chunks.IsCatchingUp() {
 		class = scheduler.ClassBacklog
 	}
 	d.admission.AddChildStarts(work.StartChecks, work.ScheduledStarts)

@@ -7,7 +7,8 @@
 //
 // Invariants:
 //
-//  1. After Dispatch, the window is full, or every flow is empty or has declined a slot.
+//  1. After Dispatch, the window is full, or every flow is empty or has declined a slot. For background work, a third
+//     of the window counts as full.
 //  2. Classes that keep waiting begin items in proportion to their weights, within one turn. So do the flows of a class,
 //     with equal weights.
 //  3. Some waiting item is offered a slot within stallTimeout, even if no active item ever ends.

@@ -12,6 +12,8 @@ type Flow struct {
 	begin     func(limit int) (begunCount int)
 	length    int
 	isListed  bool
+	// isBackground is set for ClassBacklog and for each Allowance.
+	isBackground bool
 	// usedCount is the number of items that the flow has begun in its present turn.
 	usedCount int
 	// declinedRound is the last round in which begin has left a slot unused.
@@ -24,7 +26,7 @@ type Flow struct {
 // NewFlow returns an empty Flow. Dispatch calls begin, which begins up to limit of the oldest items. It may decline
 // some, for example while their program has too many tasks.
 func (s *Scheduler) NewFlow(class Class, begin func(limit int) (begunCount int)) *Flow {
-	return &Flow{scheduler: s, class: class, begin: begin}
+	return &Flow{scheduler: s, class: class, begin: begin, isBackground: class == ClassBacklog}
 }
 
 // SetLength reports the number of waiting items. Dispatch subtracts those that it begins.
@@ -45,7 +47,13 @@ func (f *Flow) beginItems(limit int) int {
 	if limit == 0 {
 		return 0
 	}
-	count := f.begin(limit)
+	var count int
+	if s := f.scheduler; !f.isBackground {
+		count = f.begin(limit)
+	} else if s.backgroundLimit > 0 {
+		count = f.begin(min(limit, s.backgroundLimit))
+		s.backgroundLimit, s.backgroundCredit = s.backgroundLimit-count, max(0, s.backgroundCredit-float64(count))
+	}
 	if count < limit {
 		f.declinedRound = f.scheduler.round
 	}
@@ -83,6 +91,7 @@ func (s *Scheduler) NewAllowance(class Class) *Allowance {
 		a.grantedCount, a.activeCount = a.grantedCount+limit, a.activeCount+limit
 		return limit
 	})
+	a.flow.isBackground = true
 	return a
 }
 

@@ -40,6 +40,11 @@ const (
 	// The window may be full of items that cannot end. After stallTimeout, 1/stallDivisor of it is granted again.
 	stallTimeout = 100 * time.Millisecond
 	stallDivisor = 16
+	// Background work has no end of demand, and would keep every queue of the group full. It fills only 1/backgroundDivisor
+	// of the window. Beyond that it gets one window per backgroundPeriod, in bursts of up to maxBackgroundCredit.
+	backgroundDivisor   = 3
+	backgroundPeriod    = 500 * time.Millisecond
+	maxBackgroundCredit = 128
 )
 
 // Scheduler divides the window among flows.
@@ -50,6 +55,9 @@ type Scheduler struct {
 	turn Class
 	// now is the time of the last Dispatch, and openTime that of the last one with a free slot.
 	now, openTime time.Duration
+	// backgroundLimit is how many more background items this Dispatch may begin.
+	backgroundLimit  int
+	backgroundCredit float64
 	// round counts the calls of Dispatch.
 	round uint64
 }
@@ -68,6 +76,8 @@ func New(now time.Duration, maxWindow int) *Scheduler {
 
 // Dispatch begins waiting items until the window is full. activeCount is the number of active items.
 func (s *Scheduler) Dispatch(now time.Duration, activeCount int) {
+	s.backgroundCredit = min(maxBackgroundCredit, s.backgroundCredit+float64(s.window.size)*float64(now-s.now)/float64(backgroundPeriod))
+	s.backgroundLimit = max(s.window.size/backgroundDivisor-activeCount, int(s.backgroundCredit))
 	s.now = now
 	s.round++
 	freeCount := s.window.size - activeCount

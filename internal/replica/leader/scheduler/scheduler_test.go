@@ -62,6 +62,9 @@ func TestSharesFollowTheModel(t *testing.T) {
 			length := random.IntN(1 << random.IntN(16))
 			flows = append(flows, addFlow(s, Class(random.IntN(int(ClassCount))), length, min(length, random.IntN(2*length+1))))
 		}
+		for _, f := range flows {
+			f.isBackground = false
+		}
 		for range 200 {
 			freeCount := random.IntN(1 << random.IntN(11))
 			s.Dispatch(0, s.GetWindow()-freeCount)
@@ -137,7 +140,7 @@ func TestAllowanceOccupiesSlotsUntilItsEntryIsApplied(t *testing.T) {
 	s.Dispatch(0, 0)
 	taken := a.TakeSlots()
 	a.SetDemand(true)
-	s.Dispatch(0, minWindow-5)
+	s.Dispatch(0, minWindow/backgroundDivisor-5)
 	if taken != maxAllowance || a.GetActiveCount() != maxAllowance+5 {
 		t.Fatalf("%d slots are taken and %d active, expected %d and 5 more", taken, a.GetActiveCount(), maxAllowance)
 	}
@@ -146,5 +149,21 @@ func TestAllowanceOccupiesSlotsUntilItsEntryIsApplied(t *testing.T) {
 	s.Dispatch(0, 0)
 	if a.GetActiveCount() != 0 {
 		t.Errorf("%d slots are active without demand, expected 0", a.GetActiveCount())
+	}
+}
+
+func TestBacklogLeavesMostOfTheWindowButDoesNotStarve(t *testing.T) {
+	s := New(0, minWindow)
+	f := addFlow(s, ClassBacklog, math.MaxInt, math.MaxInt)
+	s.Dispatch(0, 0)
+	if f.begunCount != minWindow/backgroundDivisor {
+		t.Errorf("%d items have begun in an idle group, expected %d", f.begunCount, minWindow/backgroundDivisor)
+	}
+	f.begunCount = 0
+	for now := time.Millisecond; now <= backgroundPeriod; now += time.Millisecond {
+		s.Dispatch(now, minWindow/2)
+	}
+	if f.begunCount < minWindow-1 || f.begunCount > minWindow {
+		t.Errorf("%d items have begun in a busy group, expected %d", f.begunCount, minWindow)
 	}
 }

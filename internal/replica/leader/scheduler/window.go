@@ -5,7 +5,7 @@ import "time"
 // journal/one-scheduler.md explains these values.
 const (
 	// minWindow keeps batches large on saturated cores, where a smaller window would lower the rate, and so itself.
-	minWindow = 2048
+	minWindow = 4096
 	// An item is active for up to two log rounds, and may spend targetQueueDelay in queues. The third round lets the window grow.
 	roundsPerItem    = 3
 	targetQueueDelay = 10 * time.Millisecond

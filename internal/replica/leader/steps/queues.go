@@ -17,6 +17,9 @@ import (
 // maxQueuedTaskBytes is the size of the unfinished tasks at which no step begins.
 const maxQueuedTaskBytes = 32 << 20
 
+// maxBacklogWait keeps a backlog that new starts feed from growing without bound.
+const maxBacklogWait = 5 * time.Second
+
 // queueKey has only a class for the transactions whose program is not yet known.
 type queueKey struct {
 	class      scheduler.Class
@@ -43,7 +46,7 @@ func (s *Runner) ScheduleSteps(runnable []stateview.Transaction, class scheduler
 	for i := range runnable {
 		switch t := &runnable[i]; {
 		case !s.reconcileRun(t):
-		case !t.IsPartial && s.getFreeDirectCount() > 0 && s.hasCapacity(t):
+		case class == scheduler.ClassStep && !t.IsPartial && s.getFreeDirectCount() > 0 && s.hasCapacity(t):
 			s.markDirect(s.executeStep(t, taskqueue.ClassStep, true), t)
 		default:
 			s.queueStep(queueKey{class, t.Deployment, t.Program}, t.Number)
@@ -142,10 +145,14 @@ func (s *Runner) hasCapacity(t *stateview.Transaction) bool {
 	return freeCount > 0 && s.hasFreeBytes()
 }
 
-// GetExpectedWait returns for how long a new step of program would wait for the scheduler.
-func (s *Runner) GetExpectedWait(deployment uint32, program string) time.Duration {
+// GetExpectedWait returns for how long a new step of program would wait for the scheduler. Such a step overtakes the
+// backlog, which counts only beyond maxBacklogWait.
+func (s *Runner) GetExpectedWait(deployment uint32, program string) (wait time.Duration) {
 	if queue := s.queues[queueKey{scheduler.ClassStep, deployment, program}]; queue != nil {
-		return queue.flow.GetExpectedWait()
+		wait = queue.flow.GetExpectedWait()
 	}
-	return 0
+	if queue := s.queues[queueKey{scheduler.ClassBacklog, deployment, program}]; queue != nil {
+		wait = max(wait, queue.flow.GetExpectedWait()-maxBacklogWait)
+	}
+	return wait
 }

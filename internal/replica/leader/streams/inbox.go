@@ -62,7 +62,12 @@ func (b *Inbox) addChunk(chunk *enginepb.Chunk, now time.Duration) {
 // ProposeChunks proposes chunks until maxMessageCount of their messages are unapplied. That bounds the time for which
 // they delay the other commands.
 func (b *Inbox) ProposeChunks(maxMessageCount int) {
-	for b.queuedCount > 0 && b.unappliedCount < maxMessageCount && b.proposals.GetQueuedBytes() < maxQueuedBytesForChunks {
+	if b.hadQueue && b.hasCapacity(maxMessageCount) {
+		// A backlog gets entries of its own, so that the steps that it enables are known.
+		b.proposals.SealEntry()
+		defer b.proposals.SealEntry()
+	}
+	for b.queuedCount > 0 && b.hasCapacity(maxMessageCount) {
 		queue := &b.queues[b.nextGroup]
 		b.nextGroup = (b.nextGroup + 1) % len(b.queues)
 		if queue.Len() == 0 {
@@ -80,6 +85,10 @@ func (b *Inbox) ProposeChunks(maxMessageCount int) {
 	if b.queuedCount > 0 || b.hadQueue {
 		b.lateCount, b.hadQueue = b.unappliedCount, b.queuedCount > 0
 	}
+}
+
+func (b *Inbox) hasCapacity(maxMessageCount int) bool {
+	return b.unappliedCount < maxMessageCount && b.proposals.GetQueuedBytes() < maxQueuedBytesForChunks
 }
 
 // IsCatchingUp reports whether the next chunks to be applied are part of a backlog.

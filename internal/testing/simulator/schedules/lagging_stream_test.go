@@ -43,6 +43,10 @@ func TestLaggingOutcomeStreamWaitsOnlyForUnconfirmedBlocks(t *testing.T) {
 		s.require(outcomeCount > firstCount, "the second batch waits for the confirmation of a later entry")
 		s.require(outcomeCount <= count, "the stream has delivered an unconfirmed outcome")
 		s.World.SetMessageFilter(nil)
-		s.runUntil("the stream is current", func() bool { return outcomeCount > count })
+		heldCursor := cursor
+		s.runUntil("the waiting batch arrives", func() bool { return cursor > heldCursor })
+		for readBatch() {
+		}
+		s.require(outcomeCount == count+1, "the stream has %d outcomes, expected %d", outcomeCount, count+1)
 	})
 }
