@@ -39,3 +39,5 @@ Paired runs of `BenchmarkApply` on the loaded machine varied by 15%, which hid t
 | With the index by shard and the task queue | 86,131 | 17.3 µs |
 
 Wrong guess: an append to a shard's list would be a store that the processor does not wait for. With 4,096 lists, its cache misses were 5% of `Apply`.
+The writes are now batched and prefetched, and the whole index takes 4.7% of a profile. With that and other savings, a contract took 82,826 instructions,
+but in four paired runs still 5 to 12% more time than before the split. So the limit holds for instructions, and is missed for time.
