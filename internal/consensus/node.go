@@ -178,6 +178,7 @@ func (n *Node) handleReady() {
 	if !n.callRaft(func(r *raft.RawNode) { ready = r.Ready() }) {
 		return
 	}
+	hasNewCommit := ready.HardState.GetCommit() > n.hardState.commit
 	n.updateRaftState(&ready)
 	for _, message := range ready.Messages {
 		switch message.GetType() {
@@ -190,7 +191,9 @@ func (n *Node) handleReady() {
 			// replicate an entry, crash, and win the same term again with a different entry.
 			n.writer.next.responses = append(n.writer.next.responses, message)
 		default:
-			n.coalescer.addMessage(message)
+			if !hasNewCommit || !n.isDeferredCommitNotice(message) {
+				n.coalescer.addMessage(message)
+			}
 		}
 	}
 	n.startWrite()

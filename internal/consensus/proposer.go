@@ -19,6 +19,8 @@ type proposalGate struct {
 	isOpen atomic.Bool
 	// unappliedBytes counts the data that was accepted and not yet passed to Apply.
 	unappliedBytes atomic.Int64
+	// deferredSlots is the last argument of DeferCommitNotices.
+	deferredSlots atomic.Uint32
 }
 
 // proposalBuffers carry proposals to the log stage, which keeps only their compressed form.

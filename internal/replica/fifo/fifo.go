@@ -28,6 +28,11 @@ func (q *Queue[T]) Push(element T) {
 // Peek returns the oldest element. The queue must not be empty.
 func (q *Queue[T]) Peek() T { return q.elements[q.head] }
 
+// GetElement returns the element that position others precede. position must be below Len.
+func (q *Queue[T]) GetElement(position int) T {
+	return q.elements[(q.head+position)&(len(q.elements)-1)]
+}
+
 // Pop removes and returns the oldest element. The queue must not be empty.
 func (q *Queue[T]) Pop() T {
 	element := q.elements[q.head]

@@ -251,6 +251,7 @@ func (d *dispatcher) flushOutputs() {
 	d.tasks.Flush()
 	d.streams.FlushStreams()
 	d.proposer.ProposeEntries()
+	d.log.DeferCommitNotices(d.proposals.GetDeferrableSlots())
 	d.peers.Flush()
 }
 

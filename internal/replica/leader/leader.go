@@ -29,6 +29,8 @@ type Log interface {
 	// Propose appends a copy of data. Accepted entries are applied in order and without gaps, or the term ends.
 	// onCommit, unless nil, runs when the entry has committed.
 	Propose(data []byte, onCommit func(index uint64)) error
+	// DeferCommitNotices is consensus.Proposer.DeferCommitNotices.
+	DeferCommitNotices(slots uint32)
 	// GetLease returns the lease of the term.
 	GetLease() *platform.Lease
 }
