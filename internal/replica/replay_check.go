@@ -43,7 +43,7 @@ func (s confirmedState) encodeRecord() []byte {
 // It stores the latest state hash that a peer has had too. That hash includes a chain over all earlier entries. One
 // that no peer has confirmed may come from damaged memory, which a restart is meant to repair.
 //
-// Those hashes come from the confirmation entries, which cover every output of the group.
+// Those hashes come from the logged confirmations, which cover every output of the group.
 type replayCheck struct {
 	environment
 	fileSystem platform.FileSystem
@@ -124,7 +124,7 @@ func (c *replayCheck) checkEntry(index, hash uint64) error {
 	return nil
 }
 
-// checkLoggedHash takes the content of a confirmation entry. The error matches platform.ErrIrreproducibleState if an
+// checkLoggedHash takes a logged confirmation. The error matches platform.ErrIrreproducibleState if an
 // earlier process has had the logged hash. After any error, isPending is true.
 func (c *replayCheck) checkLoggedHash(logged indexedHash) error {
 	own := c.recentHashes[logged.Index%recentHashCount]

@@ -50,6 +50,6 @@
 // Answers to clients, messages to other groups and fetches come from the leader's applied state, which may be damaged.
 // The OutputGate holds each until a peer has reported the leader's state hash for that entry or a later one. The hash
 // includes a chain over the outputs of all earlier entries, and two damaged replicas would have different hashes.
-// The leader then commits that hash in a confirmation entry before it releases the outputs.
+// The next entry carries that hash, and only read-only requests leave before it has committed.
 // Every later leader has applied that entry, so none serves a state from which other outputs would have followed.
 package attestation
