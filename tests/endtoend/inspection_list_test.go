@@ -163,7 +163,7 @@ func TestTransactionCommandsKeepIntegersAndTextExact(t *testing.T) {
 	h.requireOutput(0, []string{"tx", "watch", "--limit=1", "--cursor", strings.TrimPrefix(watchLines.Text(), "Continue with --cursor ")}, "d-2  aborted")
 
 	h.requireOutput(0, []string{"__complete", "tx", "describe", "d-"}, "d-1\nd-2\n:4")
-	h.requireOutput(0, []string{"__complete", "tx", "list", "--program", "s"}, "settle\nsleep\n:4")
+	h.requireOutput(0, []string{"__complete", "tx", "list", "--program", "s"}, "settle\nsleep\nstore\n:4")
 	h.requireOutput(0, []string{"__complete", "tx", "list", "--status", "held,a"}, "held,aborted\n:4")
 	if output := h.requireOutput(0, []string{"__complete", "tx", "get", "x"}); output != ":4\n" {
 		t.Errorf("the completion offers %q, expected no ID with control characters", output)
