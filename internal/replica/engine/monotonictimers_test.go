@@ -104,3 +104,28 @@ func TestDueMonotonicTimersPrecedeCommands(t *testing.T) {
 		c.requireNoLeak()
 	})
 }
+
+func TestTopicWaitOutlastsTheEndOfItsOwnersMargin(t *testing.T) {
+	const timeout, margin = 1000, 1_000_000
+	for _, isMonotonic := range []bool{false, true} {
+		c := newCluster(t, 2)
+		c.completeWith()
+		id, address := findIDWithHome("waiter", 0), keyspace.NewAddress(keyspace.Topic, "events", findIDWithHome("key", 1))
+		c.startWithOperations(id, &programpb.Operation{Kind: progress.OperationSelect, Timeout: timeout, Cases: []*programpb.SelectCase{{Address: address}}})
+		c.runRound()
+		c.next[1].LatestTime = c.time + margin
+		c.runUntilIdle()
+		for _, step := range []int64{timeout, margin - 1} {
+			c.time += step
+			c.runUntilIdle()
+		}
+		c.requireOutcome(id, "")
+		if isMonotonic {
+			c.next[1].ElapsedTime = timeout
+		} else {
+			c.time++
+		}
+		c.runUntilIdle()
+		c.requireOutcome(id, "committed")
+	}
+}

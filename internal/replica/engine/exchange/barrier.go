@@ -76,8 +76,9 @@ func (s *State) MayCommitBy(home int, timestamp int64) bool {
 
 // HandleExpire also answers a barrier, which has no timeout.
 func (s *State) HandleExpire(transaction core.Reference, expiry *Message) {
-	if delay := s.GetDelay(core.DueTime{Time: expiry.Timestamp, MonotonicTime: expiry.MonotonicTime}); delay > 0 {
-		s.timers.Insert(timers.New(s.GetDueTime(delay), timers.TopicTimeout, expiry.OperationID, transaction))
+	if due := (core.DueTime{Time: expiry.Timestamp, MonotonicTime: expiry.MonotonicTime}); s.GetDelay(due) > 0 {
+		// If the monotonic timer fires first, the ordinary one repeats the answer.
+		s.timers.InsertTimer(due, timers.TopicTimeout, expiry.OperationID, transaction)
 	} else {
 		s.ConfirmExpiry(transaction, expiry.OperationID)
 	}
