@@ -140,7 +140,7 @@ func (s *State) handleTimer(timer timers.Timer) {
 	case timers.Confirmation:
 		s.participant.ConfirmTimeout(subject, operationID)
 	case timers.Prepares:
-		s.participant.VisitPrepares()
+		s.participant.VisitPrepares(subject)
 	case timers.OverflowCheck:
 		if group, number := core.SplitReference(subject); group == s.shared.Group {
 			s.home.RepeatCommit(number)
@@ -220,7 +220,7 @@ func (s *State) runTurn(turn tasks.Turn) (waiterCount int) {
 	case tasks.Positions:
 		s.participant.UpdatePositions(subject, uint32(turn.Argument))
 	case tasks.Prepares:
-		s.participant.VisitPrepares()
+		s.participant.VisitPrepares(subject)
 	case tasks.BlockedWaiters:
 		s.counter.ResumeBlockedWaiters(s.tasks.TakeContinuation(turn))
 	case tasks.AllBlockedWaiters:

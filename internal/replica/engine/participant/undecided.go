@@ -37,15 +37,15 @@ func (s *State) findFirstPrepare(queue int) (item prepareRow, exists bool) {
 // addPrepare is called when p has prepared.
 func (s *State) addPrepare(p *holds.Participation) {
 	if s.prepares.GetCount() == 0 {
-		s.startPrepareTimer()
+		s.startPrepareTimer(0)
 	}
 	s.prepares.Insert(prepareRow{queueAndNumber: getPrepareKey(p.Home, p.Number), markSequence: s.TakeSequence(), transaction: p.GetReference()})
 }
 
-// startPrepareTimer rounds the due time, so that repeated calls set one timer.
-func (s *State) startPrepareTimer() {
+// startPrepareTimer rounds the due time, so that repeated calls set one timer. Its subject is for VisitPrepares.
+func (s *State) startPrepareTimer(lastingSequence uint64) {
 	interval := PrepareBarrierInterval.Microseconds()
-	s.timers.Insert(timers.New((s.Root.Time/interval+1)*interval, timers.Prepares, 0, 0))
+	s.timers.Insert(timers.New((s.Root.Time/interval+1)*interval, timers.Prepares, 0, lastingSequence))
 }
 
 func (s *State) findMarkedPrepare(p *holds.Participation) (item prepareRow, exists bool) {
@@ -62,14 +62,28 @@ func (s *State) removePrepare(p *holds.Participation) {
 	}
 }
 
-// VisitPrepares marks the prepared transactions, and sends a barrier to each home that had a marked one already.
-func (s *State) VisitPrepares() {
+// hasLastingPrepare reads no record, and only the rows that have been added since lastingSequence.
+func (s *State) hasLastingPrepare(home int, lastingSequence uint64) bool {
+	_, isLasting := s.findFirstPrepare(home + markedQueueOffset)
+	item, exists := s.findFirstPrepare(home)
+	for !isLasting && exists && item.queueAndNumber < getPrepareKey(home+1, 0) {
+		isLasting = item.markSequence <= lastingSequence
+		item, exists = s.prepares.Seek(prepareRow{queueAndNumber: item.queueAndNumber + 1})
+	}
+	return isLasting
+}
+
+// VisitPrepares marks the prepared transactions of each home that has a lasting one, and sends it a barrier.
+// lastingSequence is Root.Sequence as of the previous visit, or zero.
+func (s *State) VisitPrepares(lastingSequence uint64) {
 	for home := range s.GroupCount {
-		_, isLasting := s.findFirstPrepare(home + markedQueueOffset)
+		if !s.hasLastingPrepare(home, lastingSequence) {
+			continue
+		}
 		for item, exists := s.findFirstPrepare(home); exists; item, exists = s.findFirstPrepare(home) {
 			p := s.holds.FindParticipation(item.transaction)
 			if !s.TakeWork(1 + len(p.Holds) + len(p.Effects)) {
-				s.tasks.Add(tasks.New(tasks.Prepares, 0, 0))
+				s.tasks.Add(tasks.New(tasks.Prepares, lastingSequence, 0))
 				return
 			}
 			s.prepares.Delete(item)
@@ -78,12 +92,10 @@ func (s *State) VisitPrepares() {
 			s.counter.InsertMarks(p, item.markSequence)
 			s.ReleaseRecords()
 		}
-		if isLasting {
-			s.exchange.SendBarrier(home)
-		}
+		s.exchange.SendBarrier(home)
 	}
 	if s.prepares.GetCount() > 0 {
-		s.startPrepareTimer()
+		s.startPrepareTimer(s.Root.Sequence)
 	}
 }
 

@@ -34,7 +34,7 @@ const (
 	Outcome             Kind = iota // The local part of a commit or an abort, by transaction number.
 	RemoteOutcome                   // A continuation with the COMMIT or ABORT of another group's transaction.
 	Positions                       // The withdrawal or renewal of the positions of prepared messages, by reference.
-	Prepares                        // The marks of the remaining prepared transactions.
+	Prepares                        // The rest of a timers.Prepares, by its subject.
 	BlockedWaiters                  // A continuation that answers the reservations and reads of an address.
 	AllBlockedWaiters               // The same for all addresses after a barrier, from the subject's address hash on.
 	Publications                    // A continuation that sends the retained publications to a new subscriber.

@@ -52,7 +52,7 @@ const (
 	Retention    Kind = 22 // The next check of an expired message.
 	Sweep        Kind = 24 // The next sweep of a key, by address hash.
 	Withdrawal   Kind = 25 // The withdrawal of the positions of an undecided transaction's messages.
-	Prepares     Kind = 27 // The next barriers to the homes of prepared transactions.
+	Prepares     Kind = 27 // The next barriers to the homes of transactions that had prepared by a sequence.
 
 	UndecidedWait Kind = 60 // The end of a reservation's wait for undecided transactions, by reference.
 	HeldMessage   Kind = 61 // The next renewal of the receipt of a granted message, by reference.
