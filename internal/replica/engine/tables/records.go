@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
@@ -29,7 +31,7 @@ const (
 	MaxColdCellBytes = 16 << 10
 )
 
-// RecordHeader is embedded in each record of a RecordTable.
+// RecordHeader is embedded as the first field of each record of a RecordTable.
 type RecordHeader struct {
 	// Number is the record's key.
 	Number uint64
@@ -44,6 +46,10 @@ type RecordHeader struct {
 }
 
 func (h *RecordHeader) getHeader() *RecordHeader { return h }
+
+// castToHeader replaces getHeader, which generic code calls indirectly, and whose nil check waits for a cache miss.
+// CreateRecord checks that both agree.
+func castToHeader[T any](record *T) *RecordHeader { return (*RecordHeader)(unsafe.Pointer(record)) }
 
 type decodedRecord[T any] interface {
 	*T
@@ -98,12 +104,15 @@ func (t *RecordTable[T, P]) CreateRecord(number uint64) (record P) {
 	header := RecordHeader{Number: number, Modified: true, isCached: true, isTouched: true}
 	if last := len(t.freeList) - 1; last >= 0 {
 		record, t.freeList = t.freeList[last], t.freeList[:last]
-		header.isUnflushed = record.getHeader().isUnflushed
+		header.isUnflushed = castToHeader(record).isUnflushed
 		record.ClearFields()
 	} else {
 		record = new(T)
+		if record.getHeader() != castToHeader(record) {
+			panic(fmt.Sprintf("tables: the first field of %T is not its RecordHeader", record))
+		}
 	}
-	*record.getHeader() = header
+	*castToHeader(record) = header
 	record.InitializeFields()
 	t.Cached.Insert(number, record)
 	t.CreatedCount++
@@ -122,7 +131,7 @@ func (t *RecordTable[T, P]) RecreateRecord(number uint64) P {
 // FindRecord returns the record for reading, or nil.
 func (t *RecordTable[T, P]) FindRecord(number uint64) P {
 	if record := P(t.Cached.Get(number)); record != nil {
-		if header := record.getHeader(); header.Deleted {
+		if header := castToHeader(record); header.Deleted {
 			return nil
 		} else if !header.isTouched {
 			header.isTouched, t.touched = true, append(t.touched, record)
@@ -134,7 +143,7 @@ func (t *RecordTable[T, P]) FindRecord(number uint64) P {
 		return nil
 	}
 	record := t.CreateRecord(number)
-	header := record.getHeader()
+	header := castToHeader(record)
 	header.cell, header.Modified = cell, false
 	// Parts of the record may outlive its cell.
 	header.shards, content = SplitCell(t.copies.Clone(content))
@@ -146,7 +155,7 @@ func (t *RecordTable[T, P]) FindRecord(number uint64) P {
 func (t *RecordTable[T, P]) ModifyRecord(number uint64) P {
 	record := t.FindRecord(number)
 	if record != nil {
-		record.getHeader().Modified = true
+		castToHeader(record).Modified = true
 	}
 	return record
 }
@@ -192,7 +201,7 @@ func (t *RecordTable[T, P]) ScanPrefetched(prefetch func(*memory.PrefetchQueue, 
 func decodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content []byte) P {
 	var zero T
 	*storage = zero
-	storage.getHeader().Number = number
+	castToHeader(storage).Number = number
 	storage.InitializeFields()
 	_, content = SplitCell(content)
 	storage.DecodeCell(content)
@@ -201,7 +210,7 @@ func decodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content [
 
 // DeleteRecord removes a record that this command has found or created.
 func (t *RecordTable[T, P]) DeleteRecord(record P) {
-	header := record.getHeader()
+	header := castToHeader(record)
 	header.Deleted, header.Modified = true, false
 	if t.HandleWrite != nil {
 		t.HandleWrite(record)
@@ -211,13 +220,13 @@ func (t *RecordTable[T, P]) DeleteRecord(record P) {
 }
 
 func (t *RecordTable[T, P]) releaseRecord(record P) {
-	header := record.getHeader()
+	header := castToHeader(record)
 	header.isCached, t.released = false, append(t.released, record)
 	t.Cached.Delete(header.Number)
 }
 
 func (t *RecordTable[T, P]) writeRecord(record P) {
-	header := record.getHeader()
+	header := castToHeader(record)
 	if !header.Modified || !header.isCached {
 		return
 	}
@@ -281,7 +290,7 @@ func (t *RecordTable[T, P]) ScanShard(shard int, visit func(P)) {
 // EvictRecord writes record to its cell, and removes it from the cache.
 func (t *RecordTable[T, P]) EvictRecord(record P) {
 	t.writeRecord(record)
-	header := record.getHeader()
+	header := castToHeader(record)
 	t.Cells.Return(header.Number, header.cell)
 	t.releaseRecord(record)
 }
@@ -295,7 +304,7 @@ func (t *RecordTable[T, P]) ReuseRecords() {
 // EndCommand evicts the cold records while they are still in the processor's cache.
 func (t *RecordTable[T, P]) EndCommand() {
 	for _, record := range t.touched {
-		header := record.getHeader()
+		header := castToHeader(record)
 		header.isTouched, header.LastUseTime = false, t.Time
 		switch {
 		case !header.isCached:
@@ -324,10 +333,10 @@ func (t *RecordTable[T, P]) EndEntry(entryTime int64) {
 func (t *RecordTable[T, P]) evictIdleRecords(recordCount int) {
 	t.swept = t.Cached.Sweep(TruncateSlice(t.swept), recordCount)
 	for _, record := range t.swept {
-		memory.Prefetch(P(record).getHeader())
+		memory.Prefetch(castToHeader(record))
 	}
 	for _, record := range t.swept {
-		if t.Time-P(record).getHeader().LastUseTime > maxIdleMilliseconds {
+		if t.Time-castToHeader(record).LastUseTime > maxIdleMilliseconds {
 			t.EvictRecord(record)
 		}
 	}
@@ -339,7 +348,7 @@ func (t *RecordTable[T, P]) FlushRecords() {
 		t.writeRecord(record)
 	}
 	for _, record := range t.unflushed {
-		record.getHeader().isUnflushed = false
+		castToHeader(record).isUnflushed = false
 		t.writeRecord(record)
 	}
 	t.unflushed = TruncateSlice(t.unflushed)
