@@ -62,6 +62,7 @@ func (s *State) prefetchRecords() {
 	queue.Flush()
 	s.home.PrefetchOutcomes()
 	s.holds.PrefetchOutcomes()
+	s.counter.PrefetchMarks(s.accounts.GetAnnouncedAddresses())
 	s.accounts.Prefetch()
 	s.home.PrefetchFreeRecords(storedCount)
 }

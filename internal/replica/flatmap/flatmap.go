@@ -58,6 +58,15 @@ func (m *Map[K, V]) Get(hash uint64, key K) *V {
 	return m.slots[m.findIndex(hash, key)].value
 }
 
+// GuessValue returns the probable value of a key with hash, for a prefetch. No branch depends on its load, so the cache
+// misses of successive calls overlap.
+func (m *Map[K, V]) GuessValue(hash uint64) *V {
+	if m.count == 0 {
+		return nil
+	}
+	return m.slots[m.getFirstIndex(hash)].value
+}
+
 // Put sets the value of key, which must not be nil, and returns the previous one or nil.
 func (m *Map[K, V]) Put(hash uint64, key K, value *V) (previous *V) {
 	if m.count*minSlotsPerKey >= len(m.slots) {

@@ -310,6 +310,9 @@ func (t *Table) AddPrefetch(address []byte) {
 	t.prefetchAddresses = append(t.prefetchAddresses, key)
 }
 
+// GetAnnouncedAddresses returns the arguments of AddPrefetch since the last Prefetch, which invalidates the result.
+func (t *Table) GetAnnouncedAddresses() []memory.HashedKey { return t.prefetchAddresses }
+
 // Prefetch loads the announced accounts, or else their stored values, into the processor's cache.
 func (t *Table) Prefetch() {
 	queue := &t.prefetches

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // A reservation that would fail first waits for the transactions that are prepared on its counter. The home group does
@@ -44,6 +45,21 @@ func (s *State) InsertMarks(p *holds.Participation, sequence uint64) {
 }
 
 // DeleteMarks reverses InsertMarks.
+// PrefetchMarks prepares for InsertMarks and DeleteMarks on addresses.
+func (s *State) PrefetchMarks(addresses []memory.HashedKey) {
+	var counters [2 * tables.PrefetchBatchSize]*counterMarks
+	addresses = addresses[:min(len(addresses), len(counters))]
+	for i := range addresses {
+		counters[i] = s.marks.counters.GuessValue(addresses[i].Hash)
+	}
+	for _, c := range counters[:len(addresses)] {
+		if c != nil {
+			s.Prefetches.Add(memory.GetRegion(c))
+		}
+	}
+	s.Prefetches.Flush()
+}
+
 func (s *State) DeleteMarks(p *holds.Participation, sequence uint64) {
 	for address := range p.VisitAffectedAddresses {
 		if keyspace.GetKind(address) == keyspace.Counter {
