@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"container/heap"
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -67,6 +68,8 @@ type batcher struct {
 	lastSequence uint64
 	// pendingCount and pendingBytes cover the unfinished writes, queued or in flight.
 	pendingCount, pendingBytes int
+	// sharedContext is nil unless the contexts of all unfinished writes end with it.
+	sharedContext context.Context
 	// capacityFreed, if not nil, is closed when a write finishes.
 	capacityFreed chan struct{}
 }
@@ -144,6 +147,11 @@ func (b *batcher) enqueueWrite(write *pendingWrite) error {
 			return b.newQueueFullError(cause)
 		}
 	}
+	if b.pendingCount == 0 {
+		b.sharedContext = write.ctx
+	} else if b.sharedContext != nil && write.ctx.Done() != b.sharedContext.Done() {
+		b.sharedContext = nil
+	}
 	b.lastSequence++
 	write.sequence, b.pendingCount, b.pendingBytes = b.lastSequence, b.pendingCount+1, b.pendingBytes+write.size
 	queue := b.selectQueueLocked(write)
@@ -196,7 +204,18 @@ func (b *batcher) expireLocked(finished []*pendingWrite, write *pendingWrite) []
 	return append(finished, write)
 }
 
+// sweepLocked blocks new writes, so it skips a backlog whose only context has not ended.
 func (b *batcher) sweepLocked(now time.Time) (finished []*pendingWrite) {
+	if b.pendingCount == 0 || b.sharedContext == nil || b.sharedContext.Err() != nil || b.client.lifetime.Err() != nil {
+		finished = b.expireAllLocked()
+	}
+	b.queues = slices.DeleteFunc(b.queues, func(queue *scopeQueue) bool {
+		return len(queue.writes)+len(queue.batchesInFlight) == 0 && !queue.window.resumeTime.After(now)
+	})
+	return finished
+}
+
+func (b *batcher) expireAllLocked() (finished []*pendingWrite) {
 	for _, queue := range b.queues {
 		previousCount := len(queue.writes)
 		queue.writes = slices.DeleteFunc(queue.writes, func(write *pendingWrite) bool {
@@ -212,9 +231,6 @@ func (b *batcher) sweepLocked(now time.Time) (finished []*pendingWrite) {
 			}
 		}
 	}
-	b.queues = slices.DeleteFunc(b.queues, func(queue *scopeQueue) bool {
-		return len(queue.writes)+len(queue.batchesInFlight) == 0 && !queue.window.resumeTime.After(now)
-	})
 	return finished
 }
 
