@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
+	"github.com/gendry-freight/reprise/internal/platform/timerslack"
 )
 
 const (
@@ -73,6 +74,8 @@ func newFeedCommand() *cobra.Command {
 			return err
 		}
 		servers, ctx := errgroup.WithContext(command.Context())
+		// The runtime's monitor thread would take 6% of the feed's CPU time. A failure only costs that.
+		go func() { _ = timerslack.RelaxMonitorThread(ctx) }()
 		if httpsAddress != "" {
 			serve, err := listenForHTTPS(server, httpsAddress)
 			if err != nil {
