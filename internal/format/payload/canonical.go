@@ -1,7 +1,6 @@
 package payload
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,13 +68,20 @@ func appendCanonicalValue(output []byte, value item) []byte {
 }
 
 func appendCanonicalObject(output []byte, keysAndValues []item) []byte {
-	members := make(map[string]*item, len(keysAndValues)/2)
-	for pair := range slices.Chunk(keysAndValues, 2) {
-		members[formatKey(pair[0])] = &pair[1]
+	type member struct {
+		key   string
+		value *item
 	}
+	members := make([]member, 0, 16)
+	// The last of several members with one key counts.
+	for index := len(keysAndValues) - 2; index >= 0; index -= 2 {
+		members = append(members, member{formatKey(keysAndValues[index]), &keysAndValues[index+1]})
+	}
+	slices.SortStableFunc(members, func(a, b member) int { return strings.Compare(a.key, b.key) })
+	members = slices.CompactFunc(members, func(a, b member) bool { return a.key == b.key })
 	output = appendHead(output, majorMap, uint64(len(members)))
-	for _, key := range slices.Sorted(maps.Keys(members)) {
-		output = appendCanonicalValue(appendString(output, majorText, key), *members[key])
+	for _, m := range members {
+		output = appendCanonicalValue(appendString(output, majorText, m.key), *m.value)
 	}
 	return output
 }
