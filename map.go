@@ -3,6 +3,7 @@ package reprise
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"time"
 
@@ -71,12 +72,24 @@ func (m Map[Key, Value]) GetForUpdate(tx *Tx, key Key) (value Value, found bool,
 	return m.getLocked(tx, key, true)
 }
 
+// GetMany is like [Map.Get] for several keys, but requests their locks together, so it waits only for the slowest.
+// The result has the keys that exist. After an error, the locks that were granted remain.
+func (m Map[Key, Value]) GetMany(tx *Tx, keys ...Key) (map[Key]Value, error) {
+	return m.getManyLocked(tx, keys, false)
+}
+
+// GetManyForUpdate is like [Map.GetMany], but takes exclusive locks, so that [Map.Set] and [Map.Delete] of these keys
+// do not wait. Calls that share several keys can deadlock; lock such keys one at a time, in a fixed order.
+func (m Map[Key, Value]) GetManyForUpdate(tx *Tx, keys ...Key) (map[Key]Value, error) {
+	return m.getManyLocked(tx, keys, true)
+}
+
 // GetUnlocked returns the committed value at key, without this transaction's own writes. It takes no
 // lock, so the value may change before the commit. It returns [ErrUndecodableValue].
 func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, err error) {
 	address := m.buildAddress(tx, key)
 	choice := tx.execution.AwaitChoice(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_READ, Address: address})
-	return m.decodeValue(tx, key, address, choice.Value)
+	return m.decodeValue(tx, key, choice.Value)
 }
 
 // Set takes an exclusive lock and stores exactly value at key at commit.
@@ -89,11 +102,10 @@ func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, 
 func (m Map[Key, Value]) Set(tx *Tx, key Key, value Value) error {
 	data := m.codec.EncodeMapValue(tx.execution, &value)
 	address := m.buildAddress(tx, key)
-	stored, err := m.lockEntry(tx, key, address, true)
-	if err != nil {
+	if err := m.lockEntries(tx, true, address); err != nil {
 		return err
 	}
-	path, err := m.codec.FindDroppedField(stored)
+	path, err := m.codec.FindDroppedField(tx.execution.GetLockedValue(address))
 	if err != nil {
 		return m.newUndecodableError(key, err)
 	}
@@ -108,7 +120,7 @@ func (m Map[Key, Value]) Set(tx *Tx, key Key, value Value) error {
 // Delete takes an exclusive lock and removes key at commit. It returns [ErrLockTimeout].
 func (m Map[Key, Value]) Delete(tx *Tx, key Key) error {
 	address := m.buildAddress(tx, key)
-	_, err := m.lockEntry(tx, key, address, true)
+	err := m.lockEntries(tx, true, address)
 	if err == nil {
 		tx.execution.Write(address, nil)
 	}
@@ -117,25 +129,47 @@ func (m Map[Key, Value]) Delete(tx *Tx, key Key) error {
 
 func (m Map[Key, Value]) getLocked(tx *Tx, key Key, exclusive bool) (value Value, found bool, err error) {
 	address := m.buildAddress(tx, key)
-	data, err := m.lockEntry(tx, key, address, exclusive)
-	if err != nil {
+	if err := m.lockEntries(tx, exclusive, address); err != nil {
 		return value, false, err
 	}
-	return m.decodeValue(tx, key, address, data)
+	return m.decodeValue(tx, key, tx.execution.GetLockedValue(address))
 }
 
-func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, address []byte, exclusive bool) ([]byte, error) {
-	data, granted, detail := tx.execution.LockEntry(address, exclusive, tx.convertDuration("lock timeout", m.lockTimeout))
+func (m Map[Key, Value]) getManyLocked(tx *Tx, keys []Key, exclusive bool) (map[Key]Value, error) {
+	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+	addresses := make([][]byte, len(keys))
+	for index, key := range keys {
+		addresses[index] = m.buildAddress(tx, key)
+	}
+	if err := m.lockEntries(tx, exclusive, addresses...); err != nil {
+		return nil, err
+	}
+	values := make(map[Key]Value, len(keys))
+	for index, key := range keys {
+		value, found, err := m.decodeValue(tx, key, tx.execution.GetLockedValue(addresses[index]))
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			values[key] = value
+		}
+	}
+	return values, nil
+}
+
+func (m Map[Key, Value]) lockEntries(tx *Tx, exclusive bool, addresses ...[]byte) error {
+	refusedAddress, detail := tx.execution.LockEntries(addresses, exclusive, tx.convertDuration("lock timeout", m.lockTimeout))
+	if refusedAddress == nil {
+		return nil
+	}
+	_, key := keyspace.SplitAddress(refusedAddress)
 	if detail != "" {
-		return nil, fmt.Errorf("%s: key %q: %w: %s", m.name, formatMapKey(key), ErrLockTimeout, detail)
+		return fmt.Errorf("%s: key %q: %w: %s", m.name, key[0], ErrLockTimeout, detail)
 	}
-	if !granted {
-		return nil, fmt.Errorf("%s: key %q: %w after %v", m.name, formatMapKey(key), ErrLockTimeout, m.lockTimeout)
-	}
-	return data, nil
+	return fmt.Errorf("%s: key %q: %w after %v", m.name, key[0], ErrLockTimeout, m.lockTimeout)
 }
 
-func (m Map[Key, Value]) decodeValue(tx *Tx, key Key, address, data []byte) (value Value, found bool, err error) {
+func (m Map[Key, Value]) decodeValue(tx *Tx, key Key, data []byte) (value Value, found bool, err error) {
 	if len(data) == 0 {
 		return value, false, nil
 	}

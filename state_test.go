@@ -107,6 +107,52 @@ func TestMapReportsLockTimeoutAndUndecodableValue(t *testing.T) {
 	requireEqual(t, listEffects(x), nil)
 }
 
+func TestGetManyRequestsItsMissingLocksTogether(t *testing.T) {
+	x := startProgram(t, func(tx *reprise.Tx) (any, error) {
+		setErr := stock.Set(tx, "own", 1)
+		values, err := stock.GetManyForUpdate(tx, "c", "own", "a", "b", "a")
+		return values, errors.Join(setErr, err, stock.Set(tx, "b", 2))
+	})
+	x.Answer(0, newSuccess())
+	requireEqual(t, len(x.Operations), 4)
+	x.Answer(3, newValue(t, 30))
+	x.Answer(1, newValue(t, 10))
+	x.Answer(2, newSuccess())
+	x.RequireCommit(map[string]int{"own": 1, "a": 10, "c": 30})
+	requireEqual(t, len(x.Operations), 4)
+	requireEqual(t, listEffects(x), []string{"stock[b]=2", "stock[own]=1"})
+}
+
+func TestGetManyEndsAtItsFirstRefusalOrWithItsBranch(t *testing.T) {
+	for _, isRefused := range []bool{true, false} {
+		x := startProgram(t, func(tx *reprise.Tx) (any, error) {
+			tx.Go(func() error {
+				_, err := stock.GetMany(tx, "a", "b", "c")
+				return err
+			})
+			tx.Go(func() error {
+				tx.Sleep(time.Second)
+				return errors.New("sibling")
+			})
+			branchErr := tx.Wait()
+			values, err := stock.GetMany(tx, "a", "c")
+			return fmt.Sprint(branchErr, values), err
+		})
+		x.Answer(2, newValue(t, 30))
+		expected := "sibling map[a:10 c:30]"
+		if isRefused {
+			expected = fmt.Sprintf(`stock: key "b": %v after 1m0s map[a:10 c:30]`, reprise.ErrLockTimeout)
+			x.Answer(1, newTimeout())
+		} else {
+			x.Answer(3, newTimeout())
+		}
+		requireEqual(t, len(x.Operations), 5)
+		requireEqual(t, x.CancelledIDs, map[bool][]uint32{true: {0, 3}, false: {0, 1}}[isRefused])
+		x.Answer(4, newValue(t, 10))
+		x.RequireCommit(expected)
+	}
+}
+
 func TestMapKeepsWriteOfBranchThatLockedFirst(t *testing.T) {
 	x := startProgram(t, func(tx *reprise.Tx) (any, error) {
 		for range 2 {

@@ -38,6 +38,7 @@ type branch struct {
 	waitsForChildren  bool
 	waitsForOperation bool
 	operationID       uint32
+	lockRequest       *lockRequest
 	privateWaits      []privateWait
 	// privateDelivery is the value of a private channel that woke the branch.
 	privateDelivery *privateDelivery
@@ -200,8 +201,16 @@ func (e *Execution) stopWaiting(b *branch) {
 		wait.channel.waiters.Remove(wait.element)
 	}
 	b.privateWaits = b.privateWaits[:0]
-	if b.waitsForOperation && e.state == stateRunning {
+	switch {
+	case e.state != stateRunning:
+	case b.lockRequest != nil:
+		for id := b.lockRequest.firstID; id <= b.operationID; id++ {
+			if !e.operations[id].answered {
+				e.cancelOperation(id)
+			}
+		}
+	case b.waitsForOperation:
 		e.cancelOperation(b.operationID)
 	}
-	b.waitsForOperation = false
+	b.waitsForOperation, b.lockRequest = false, nil
 }

@@ -115,6 +115,9 @@ func (e *Execution) deliverChoice() *branch {
 	}
 	waiter := answered.waiter
 	answered.waiter, waiter.waitsForOperation = nil, false
+	if waiter.lockRequest != nil && !e.receiveLock(waiter.lockRequest) {
+		return nil
+	}
 	e.stopWaiting(waiter)
 	return waiter
 }
