@@ -121,9 +121,14 @@ func (c *Cluster) finishWrite() {
 	}
 }
 
-// skipToNextEvent moves the clock to the first timer or delayed reply, but not beyond endTime.
+// skipToNextEvent moves the clock to the first timer or delayed reply, but not beyond endTime. If there are deadlocks,
+// it ends them instead.
 func (c *Cluster) skipToNextEvent(endTime int64) {
 	c.t.Helper()
+	if c.queueDeadlockVictims() {
+		c.runUntilIdle()
+		return
+	}
 	if len(c.delayedReplies) > 0 {
 		endTime = min(endTime, c.delayedReplies[0].dueTime)
 	}

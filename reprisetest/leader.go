@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/deadlock"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
@@ -118,4 +119,17 @@ func (c *Cluster) queueSteps(g *group) {
 		}
 	}
 	g.runnableNumbers = nil
+}
+
+// queueDeadlockVictims runs a round of deadlock detection, and reports whether it has found a victim.
+func (c *Cluster) queueDeadlockVictims() (hasVictims bool) {
+	states := make([]deadlock.Group, len(c.groups))
+	for index, g := range c.groups {
+		states[index] = g.state
+	}
+	for index, victims := range deadlock.FindVictims(states) {
+		c.groups[index].nextEntry.DeadlockVictims = victims
+		hasVictims = hasVictims || len(victims) > 0
+	}
+	return hasVictims
 }

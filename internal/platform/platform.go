@@ -44,6 +44,7 @@ const (
 	QueueLookup                   // History look-ups that writes wait for.
 	QueueMaintenance              // Backfill, retention, scrubbing and file deletion.
 	QueueRead                     // Reads of committed data for clients.
+	QueueDeadlock                 // Searches of the wait-for graph.
 	QueueLoad                     // The first of the queues that read the committed data for which Apply waits.
 
 	// QueueQuery is the first of the queues for reads of history other than those of QueueLookup.

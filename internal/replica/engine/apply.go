@@ -78,6 +78,8 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.FetchResolutions, s.home.ApplyResolution)
 	applyPrefetched(s, entry.FetchReplies, s.home.PrefetchFetchReplies, s.home.RecordFetchReply)
 	s.home.ApplySteps(entry.Steps)
+	// A victim before the steps would void the step of another branch.
+	applyEach(s, entry.DeadlockVictims, s.home.FailDeadlockVictim)
 	// A migration before the steps would void a step that ran on the source deployment.
 	applyEach(s, entry.Migrations, s.home.ApplyMigration)
 	// An update can release a claim, and a claim is void while the previous one exists.

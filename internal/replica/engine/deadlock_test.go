@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,13 +8,33 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/replica/engine/home"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
+	"github.com/gendry-freight/reprise/internal/replica/deadlock"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// The grant of thirdKey changes the victim rank of the first transaction between the visits of two probes.
-func TestGrantDuringProbesAbortsOneTransaction(t *testing.T) {
+// queueDeadlockVictims runs a round of detection on the connected groups, and one on each group that is cut off. It reports
+// whether there is a victim.
+func (c *cluster) queueDeadlockVictims() (hasVictims bool) {
+	sides := [][]deadlock.Group{make([]deadlock.Group, len(c.states))}
+	for group, state := range c.states {
+		side := sides[0]
+		if c.isCutOff[group] {
+			side = make([]deadlock.Group, len(c.states))
+			sides = append(sides, side)
+		}
+		side[group] = state
+	}
+	for _, side := range sides {
+		for group, victims := range deadlock.FindVictims(side) {
+			c.next[group].DeadlockVictims = append(c.next[group].DeadlockVictims, victims...)
+			hasVictims = hasVictims || len(victims) > 0
+		}
+	}
+	return hasVictims
+}
+
+// One detector runs before the grant of thirdKey and one after it, and both log their victims afterwards.
+func TestGrantBetweenTwoDetectorsAbortsOneTransaction(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	firstKey, secondKey := c.findKey("first", 1), c.findKey("second", 1)
 	thirdKey := c.findKey("third", 0)
@@ -24,7 +43,7 @@ func TestGrantDuringProbesAbortsOneTransaction(t *testing.T) {
 		tx.Select(orderChannel.Key(thirdKey))
 		return err
 	})
-	firstID := c.runBody(0, func(tx *reprise.Tx) error {
+	survivor := c.runBody(0, func(tx *reprise.Tx) error {
 		if err := newLockerBody(time.Minute, time.Second, firstKey)(tx); err != nil {
 			return err
 		}
@@ -32,25 +51,23 @@ func TestGrantDuringProbesAbortsOneTransaction(t *testing.T) {
 		tx.Go(func() error { return lockKey(tx, secondKey, 40*time.Second) })
 		return tx.Wait()
 	})
-	secondID := c.runBody(1, newLockerBody(30*time.Second, time.Second, secondKey, firstKey))
+	victim := c.runBody(1, newLockerBody(30*time.Second, time.Second, secondKey, firstKey))
 	c.advanceTime(time.Second)
-	for round := range 10 {
-		if round == 5 {
-			c.time += home.FirstProbeInterval.Microseconds()
-		}
-		if round == 1 {
-			c.sendOrder(keyspace.Channel, thirdKey, "client")
-		}
-		c.runRound()
+	delayedVictims := deadlock.FindVictims([]deadlock.Group{c.states[0], c.states[1]})
+	c.sendOrder(keyspace.Channel, thirdKey, "client")
+	c.runUntilIdle()
+	if len(slices.Concat(delayedVictims...)) != 1 || !c.queueDeadlockVictims() {
+		t.Fatalf("the first detector has the victims %v, expected one for each detector", delayedVictims)
+	}
+	for group, victims := range delayedVictims {
+		c.next[group].DeadlockVictims = append(c.next[group].DeadlockVictims, victims...)
 	}
 	c.advanceTime(5 * time.Second)
-	outcomes := []string{c.outcomes[firstID], c.outcomes[secondID]}
-	if !slices.Contains(outcomes, "committed") || !slices.Contains(outcomes, "lock_timeout") {
-		t.Fatalf("the outcomes are %q, expected one commit and one lock_timeout", outcomes)
-	}
+	c.requireOutcome(victim, "lock_timeout")
+	c.requireOutcome(survivor, "committed")
 }
 
-func TestKnownIssueDeadlockFailsEveryQueuedWriter(t *testing.T) {
+func TestDeadlockFailsNoQueuedWriter(t *testing.T) {
 	const writerCount = 20
 	c := newPlacementCluster(t, 1)
 	c.runBody(0, newLockerBody(time.Minute, time.Second, "shared:first", "shared:second"))
@@ -61,24 +78,16 @@ func TestKnownIssueDeadlockFailsEveryQueuedWriter(t *testing.T) {
 	for range 10 {
 		c.advanceTime(time.Second)
 	}
-	victimCount := 0
-	for _, outcome := range c.outcomes {
-		if outcome == "lock_timeout" {
-			victimCount++
-		}
+	if victimCount, commitCount := c.countOutcomes("lock_timeout"), c.countOutcomes("committed"); victimCount != 1 || commitCount != writerCount+1 {
+		t.Fatalf("%d victims and %d commits, expected 1 and %d", victimCount, commitCount, writerCount+1)
 	}
-	var err error
-	if victimCount > 1 {
-		err = fmt.Errorf("victimCount is %d with writerCount %d, expected 1", victimCount, writerCount)
-	}
-	testkit.ExpectFailure(t, err)
 }
 
 // requireOneVictim expects that, within duration, victim and no other transaction gets lock_timeout.
 func (c placementCluster) requireOneVictim(victim string, duration time.Duration) {
 	c.Helper()
-	for range duration / home.FirstProbeInterval {
-		c.advanceTime(home.FirstProbeInterval)
+	for range duration / (100 * time.Millisecond) {
+		c.advanceTime(100 * time.Millisecond)
 		for _, state := range c.states {
 			testkit.RequireNoError(c, state.CheckInvariants())
 		}
@@ -155,59 +164,12 @@ func TestWaitingBranchesHideNoDeadlock(t *testing.T) {
 	}
 }
 
-func TestLockThatIsGrantedDuringAWaitGetsTheDepth(t *testing.T) {
-	c := newLargeDeadlockCluster(t, 2)
-	key := c.findKey("key", 1)
-	c.runBody(0, newLockerBody(time.Minute, time.Hour, "busy"))
-	c.runBody(0, func(tx *reprise.Tx) error {
-		tx.Go(func() error {
-			tx.Sleep(time.Second)
-			return lockKey(tx, "shared:"+key, time.Minute)
-		})
-		return newLockerBody(time.Minute, 0, c.findKey("first", 1), "busy")(tx)
-	})
-	c.advanceTime(2 * time.Second)
-	if count := countRows(c.states[1], "lock.waitingHolders"); count != 2 {
-		t.Fatalf("%d locks have a depth, expected 2", count)
-	}
-	c.requireNoLeak()
-}
-
-func TestReportsOfDepthsArePaidFromTheWorkBudget(t *testing.T) {
-	const transactionCount, lockCount, workBudget = 20, 10, 15
-	c := newLargeDeadlockCluster(t, 2)
-	c.runBody(0, newLockerBody(time.Minute, 10*time.Second, "busy"))
-	for range transactionCount {
-		c.runBody(0, func(tx *reprise.Tx) (err error) {
-			for index := range lockCount {
-				err = errors.Join(err, lockKey(tx, "shared:"+c.findKey(index, 1), time.Minute))
-			}
-			err = errors.Join(err, lockKey(tx, "shared:busy", time.Minute))
-			tx.Sleep(time.Hour)
-			return err
-		})
-	}
-	c.setWorkLimit(workBudget)
-	c.applyEntry = func(state *State, encoded []byte) *Result {
-		previousCount := countRows(state, "lock.waitingHolders")
-		result := applyEncoded(state, encoded)
-		if change := countRows(state, "lock.waitingHolders") - previousCount; max(change, -change) > 2*(workBudget+lockCount) {
-			t.Fatalf("one entry has changed %d items, with a work budget of %d", change, workBudget)
-		}
-		return result
-	}
-	for _, expectedCount := range []int{transactionCount * lockCount, 0} {
-		c.advanceTime(6 * time.Second)
-		if count := countRows(c.states[1], "lock.waitingHolders"); count != expectedCount {
-			t.Fatalf("%d locks have a depth, expected %d", count, expectedCount)
-		}
-	}
-	c.requireNoLeak()
-}
-
 // runWithLatency runs rounds of 1 ms for duration, and returns the size of their log entries.
 func (c *cluster) runWithLatency(duration time.Duration) (logBytes int) {
-	for range duration.Milliseconds() {
+	for elapsed := range duration.Milliseconds() {
+		if elapsed%100 == 0 {
+			c.queueDeadlockVictims()
+		}
 		c.time += time.Millisecond.Microseconds()
 		c.runRound()
 		for _, log := range c.logs {
@@ -290,42 +252,18 @@ func TestLongCycleEndsOnlyItsEarliestTimeout(t *testing.T) {
 	}
 }
 
-func TestProbesOfALongChainHaveBoundedCost(t *testing.T) {
-	const count, maxBytesPerSecond = 500, 5000
+func TestLongChainHasNoVictimAndLogsNothing(t *testing.T) {
+	const count = 500
 	c := newLargeDeadlockCluster(t, 3)
+	c.runUntilIdle()
+	idleBytes := c.runWithLatency(time.Second)
 	c.queueBody(0, newLockerBody(time.Minute, time.Hour, fmt.Sprint(count)))
 	for index := range count {
 		c.queueLockPair(index, fmt.Sprint(index), fmt.Sprint(index+1), time.Minute)
 	}
 	c.runWithLatency(4 * time.Second)
-	if logBytes := c.runWithLatency(time.Second); logBytes/count > maxBytesPerSecond || len(c.outcomes) > 0 {
-		t.Fatalf("%d log bytes per waiter and second and %d outcomes, expected at most %d and none",
-			logBytes/count, len(c.outcomes), maxBytesPerSecond)
-	}
-}
-
-func TestLongCycleInOneGroupIsTraversedInSeveralEntries(t *testing.T) {
-	const count, workBudget = 100, 10
-	c := newPlacementCluster(t, 1)
-	for index := range count {
-		c.queueLockPair(index, fmt.Sprint(index), fmt.Sprint((index+1)%count), time.Minute)
-	}
-	c.advanceTime(time.Second)
-	c.setWorkLimit(workBudget)
-	c.time += home.FirstProbeInterval.Microseconds()
-	entryCount := 0
-	for ; (c.states[0].HasDueTimer(c.time) || c.states[0].HasBacklog()) && len(c.outcomes) == 0; entryCount++ {
-		c.runRound()
-		if c.states[0].tasks.HasTasks(tasks.Control) {
-			t.Fatal("a control task is queued, expected deferred probes to delay no timeout or barrier")
-		}
-	}
-	if entryCount < 2*count/workBudget {
-		t.Fatalf("two laps took %d entries, expected at least %d", entryCount, 2*count/workBudget)
-	}
-	c.runUntilIdle()
-	if commitCount := c.countOutcomes("committed"); commitCount != count-1 {
-		t.Fatalf("%d commits, expected %d", commitCount, count-1)
+	if logBytes := c.runWithLatency(time.Second); logBytes != idleBytes || len(c.outcomes) > 0 {
+		t.Fatalf("%d log bytes and %d outcomes, expected the %d bytes of empty entries and none", logBytes, len(c.outcomes), idleBytes)
 	}
 }
 
@@ -341,18 +279,14 @@ func TestQueuedWaiterIsNoVictimWithoutACycle(t *testing.T) {
 }
 
 // Even after a timely detection, the transactions commit one by one, and most of their timeouts pass meanwhile.
-func TestKnownIssueLongCycleTimesOutBeforeItsDetection(t *testing.T) {
+func TestLongCycleHasOneVictimBeforeItsFirstTimeout(t *testing.T) {
 	const count = 1000
 	c := newLargeDeadlockCluster(t, 3)
 	for index := range count {
 		c.queueLockPair(index, fmt.Sprint(index), fmt.Sprint((index+1)%count), time.Second)
 	}
 	c.runWithLatency(2*time.Second - time.Millisecond)
-	victimCount := c.countOutcomes("lock_timeout")
-	c.runWithLatency(time.Second)
-	var err error
-	if timeoutCount := c.countOutcomes("lock_timeout"); victimCount == 0 && timeoutCount > count/2 {
-		err = fmt.Errorf("the cycle had no victim before the first timeout, and %d of %d transactions got lock_timeout", timeoutCount, count)
+	if victimCount := c.countOutcomes("lock_timeout"); victimCount != 1 {
+		t.Fatalf("%d victims before the first timeout, expected 1", victimCount)
 	}
-	testkit.ExpectFailure(t, err)
 }

@@ -49,12 +49,6 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 		s.home.RepeatRequest(source, message)
 	case exchange.KindQueryRecipient:
 		s.home.HandleRecipientQuery(source, message.Recipient)
-	case exchange.KindProbeHolder:
-		s.home.HandleHolderProbe(number, operationID, message.Probe)
-	case exchange.KindCheckCycle:
-		s.home.CheckCycle(message.Probe)
-	case exchange.KindWaitDepth:
-		s.home.HandleWaitDepth(number, operationID, message.Timestamp)
 
 	case exchange.KindRequest:
 		s.participant.HandleRemoteRequest(source, message)
@@ -74,13 +68,6 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 		s.participant.HandleOutcome(source, message)
 	case exchange.KindCheck:
 		s.participant.HandleCheck(source, message)
-
-	case exchange.KindProbeLock:
-		s.lock.HandleLockProbe(transaction, operationID, message.Probe)
-	case exchange.KindQueryWaitDepth:
-		s.lock.HandleWaitDepthQuery(transaction, operationID, message.Timestamp)
-	case exchange.KindHolderDepth:
-		s.lock.HandleHolderDepth(source, message)
 
 	case exchange.KindConfirmReceipt:
 		s.channel.ConfirmReceipt(s.holds.FindParticipation(transaction), message)
@@ -124,8 +111,6 @@ func (s *State) handleTimer(timer timers.Timer) {
 		s.home.RepeatCheck(subject, operationID)
 	case timers.Release:
 		s.home.ExpireRelease(subject)
-	case timers.Deadlock:
-		s.home.StartDeadlockProbe(subject)
 	case timers.Withdrawal:
 		s.home.WithdrawPositions(subject)
 	case timers.QuarantinedRequest:
@@ -252,12 +237,6 @@ func (s *State) runTurn(turn tasks.Turn) (waiterCount int) {
 		return s.holds.DeliverAnswers(int(subject))
 	case tasks.Copies:
 		s.channel.DeleteCopies(s.tasks.TakeContinuation(turn))
-	case tasks.DeadlockWalk:
-		if source, message := s.exchange.TakeDeadlockMessage(turn); message.Kind == exchange.KindHolderDepth {
-			s.lock.StoreHolderDepth(source, message)
-		} else {
-			s.handleGroupMessage(source, message)
-		}
 	}
 	return 0
 }

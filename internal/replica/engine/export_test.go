@@ -77,7 +77,7 @@ func describeDurableState(s *State) (lines []string) {
 	addLine := func(values ...any) { lines = append(lines, fmt.Sprintln(values...)) }
 	root := proto.CloneOf(s.shared.Root)
 	root.Upgrade, root.Streams, root.OutputHash, root.FirstAwaitedMark = nil, nil, 0, 0
-	root.CancellationCount, root.NextTimerQueue, root.DeferredWalkCount, root.MonotonicTimerCount = 0, 0, 0, 0
+	root.CancellationCount, root.NextTimerQueue, root.MonotonicTimerCount = 0, 0, 0
 	addLine(root)
 	describeMessage := func(m *channel.StoredMessage) {
 		stored := proto.CloneOf(&m.StoredMessage)
@@ -105,9 +105,9 @@ func describeDurableState(s *State) (lines []string) {
 	}
 	getTransactions(s).ScanShard(tables.AllShards, func(t *home.Transaction) {
 		stored := proto.CloneOf(&t.Transaction)
-		stored.Cancellation, stored.DeadlockCheck, stored.DeadlineExtensions = nil, nil, nil
+		stored.Cancellation, stored.DeadlineExtensions = nil, nil
 		isCancelling := t.Cancellation.GetIsRequested() || s.timers.Contains(timers.New(0, timers.ImportedCancellation, 1, t.Number))
-		addLine(t.Number, stored, isCancelling, t.DeadlockCheck != nil, s.timers.FindDueTime(timers.New(0, timers.Deadline, 0, t.Number)))
+		addLine(t.Number, stored, isCancelling, s.timers.FindDueTime(timers.New(0, timers.Deadline, 0, t.Number)))
 		describeHolds(s.home.PeekParticipation(t.Number))
 	})
 	s.registry.Find("holds.participations").(*tables.RecordTable[holds.RemoteParticipation, *holds.RemoteParticipation]).ScanShard(tables.AllShards, func(p *holds.RemoteParticipation) { describeHolds(&p.Participation) })
@@ -206,11 +206,11 @@ func TestRowsCoverEveryField(t *testing.T) {
 		exceptions  string
 	}{
 		{&enginepb.Root{}, &exportpb.Header{}, "backup_cut restoration upgrade output_hash first_awaited_mark next_timer_queue " +
-			"monotonic_timer_count deferred_walk_count overdue_transaction_count cancellation_count"},
+			"monotonic_timer_count overdue_transaction_count cancellation_count"},
 		{&enginepb.Deployment{}, &exportpb.Deployment{}, "paused open_transaction_count held_transaction_count"},
 		{&enginepb.Restoration{}, &exportpb.Restoration{}, "predecessors"},
 		{&enginepb.HeldEndpoint{}, &exportpb.HeldEndpoint{}, ""},
-		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending cancellation deadlock_check deadline_extensions"},
+		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending cancellation deadline_extensions"},
 		{&enginepb.PendingOperation{}, &exportpb.PendingOperation{}, "claimed monotonic_timeout_time"},
 		{&enginepb.StoredMessage{}, &exportpb.Message{}, "content listed origin_sequence sequence_offset waking is_prepared awaits_owner retention"},
 	} {

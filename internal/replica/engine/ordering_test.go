@@ -102,6 +102,9 @@ func (c *cluster) sendOrder(kind keyspace.Kind, key, sender string) {
 func (c *cluster) advanceTime(duration time.Duration) {
 	c.runUntilIdle()
 	for range 20 {
+		for c.queueDeadlockVictims() {
+			c.runUntilIdle()
+		}
 		c.time += duration.Microseconds() / 20
 		c.runUntilIdle()
 	}

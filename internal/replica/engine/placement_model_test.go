@@ -57,6 +57,7 @@ func (c *delayedCluster) runDelayedRound() {
 		c.isCutOff[group] = c.random.IntN(4) == 0
 	}
 	c.time += 100 * time.Millisecond.Microseconds()
+	c.queueDeadlockVictims()
 	c.runRound()
 	// A reduced work budget needs several entries per round.
 	for group, state := range c.states {

@@ -229,15 +229,15 @@ func TestBranchesShareALockDespiteAWaiterBetweenThem(t *testing.T) {
 	})
 }
 
-func TestDeadlockThroughAQueueEndsTheEarliestTimeout(t *testing.T) {
+func TestDeadlockThroughAQueueFailsAHolder(t *testing.T) {
 	runForEachGroup(t, func(c placementCluster, owner int) {
 		a, b := c.findKey("a", owner), c.findKey("b", 0)
-		first := c.runBody(0, newLockerBody(time.Minute, time.Second, "shared:"+a, b))
-		victim := c.runBody(owner, newLockerBody(30*time.Second, 0, a))
+		victim := c.runBody(0, newLockerBody(50*time.Second, time.Second, "shared:"+a, b))
+		writer := c.runBody(owner, newLockerBody(30*time.Second, 0, a))
 		last := c.runBody(0, newLockerBody(time.Minute, time.Second, b, "shared:"+a))
 		c.advanceTime(10 * time.Second)
 		c.requireOutcome(victim, "lock_timeout")
-		c.requireOutcome(first, "committed")
+		c.requireOutcome(writer, "committed")
 		c.requireOutcome(last, "committed")
 	})
 }
@@ -263,8 +263,8 @@ func TestDeadlockOfBranchesAbortsOneTransaction(t *testing.T) {
 	})
 }
 
-// The probe passes first -> middle -> last. It is delayed while the wait of middle ends and that of last begins.
-func TestStaleProbeAbortsNoTransaction(t *testing.T) {
+// The wait of the second transaction ends before the delayed request of the first arrives.
+func TestWaitsAtDifferentTimesAreNoDeadlock(t *testing.T) {
 	c := newPlacementCluster(t, 2)
 	a, b, d := c.findKey("a", 0), c.findKey("b", 0), c.findKey("d", 0)
 	c.runBody(1, newLockerBody(time.Minute, 3*time.Second, d, a))

@@ -66,7 +66,7 @@ func TestExpiredRemoteWaitsDelayNoMessage(t *testing.T) {
 }
 
 // checkDeadlineBesideLockWaiters returns an error if a deadline is over 500 ms late while 2,000 transactions wait for
-// one lock. With holdsLocks each of them also holds a lock, and therefore has a deadlock probe.
+// one lock. With holdsLocks each of them also holds a lock.
 func checkDeadlineBesideLockWaiters(t *testing.T, holdsLocks bool) error {
 	const deadline = 3 * time.Second
 	c := newOrderingCluster(t, 1)
@@ -91,7 +91,7 @@ func checkDeadlineBesideLockWaiters(t *testing.T, holdsLocks bool) error {
 	return nil
 }
 
-func TestDeadlockProbesDelayNoDeadline(t *testing.T) {
+func TestLockWaitersDelayNoDeadline(t *testing.T) {
 	testkit.RequireNoError(t, checkDeadlineBesideLockWaiters(t, false))
 	testkit.RequireNoError(t, checkDeadlineBesideLockWaiters(t, true))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
+	"github.com/gendry-freight/reprise/internal/replica/deadlock"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/history"
@@ -95,9 +96,10 @@ type Leader struct {
 	link   term.StateLink
 	// outputs gets its confirmations from the dispatcher. No answer therefore reveals an entry before the dispatcher has
 	// revoked the fetches that the entry has ended.
-	outputs  *attestation.OutputGate
-	reads    *read.Server
-	migrator *migration.Migrator
+	outputs   *attestation.OutputGate
+	reads     *read.Server
+	migrator  *migration.Migrator
+	deadlocks *deadlock.Detector
 
 	// report is the dispatcher's answer to the last call of UpdateGroupStatus.
 	report                               Report
@@ -120,6 +122,7 @@ func New(c Config) *Leader {
 		Group: c.Self.Group, State: c.State, Tasks: c.Tasks, ProposeMigration: l.proposeMigration,
 	})
 	l.startScheduler()
+	l.deadlocks = l.newDeadlockDetector()
 	return l
 }
 
@@ -200,6 +203,7 @@ func (l *Leader) HandleApplied(
 	// The gate precedes the reads, so that their replies wait for the confirmation of this entry.
 	l.outputs.HandleApplied(index, stateHash)
 	l.reads.HandleApplied(result.Changes)
+	l.deadlocks.HandleApplied()
 	l.logHeldTransaction(result)
 }
 
@@ -211,13 +215,14 @@ func (l *Leader) getStoreBacklog() int {
 // leader of the sender's group.
 func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
 	// The streams need the probes of other groups, and the answers to their own.
-	hasReads := len(frame.ReadRequests)+len(frame.ReadReplies) > 0
-	if from.Group != l.config.Self.Group && (leaderChanged || !hasReads) {
+	hasQueries := len(frame.ReadRequests)+len(frame.ReadReplies)+len(frame.DeadlockQueries)+len(frame.DeadlockReplies) > 0
+	if from.Group != l.config.Self.Group && (leaderChanged || frame.Probe || !hasQueries) {
 		l.postToDispatcher(func(d *dispatcher) { d.receiveFrame(from, frame) })
 	}
 	for _, received := range frame.ReadRequests {
 		l.reads.ReceiveRequest(from, received)
 	}
+	l.receiveDeadlockMessages(from, frame)
 }
 
 // UpdateGroupStatus passes Config.DescribeGroup and the clock's samples to the dispatcher, and requests a new Report.
@@ -255,6 +260,7 @@ func (l *Leader) Close() {
 	l.config.Tasks.Close()
 	l.migrator.FailRequests()
 	l.reads.Close()
+	l.deadlocks.Close()
 	// Until here, an answer from confirmed state still passes the gate. A query that is still running may see later
 	// entries, which nobody confirms to this Leader.
 	l.outputs.StopTracking()

@@ -106,11 +106,6 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_UPDATE_WAIT GroupMessageKind = 92
 	// To the home group: the owner has dropped a wait at the transaction's deadline.
 	GroupMessageKind_GROUP_MESSAGE_KIND_RETURN_REQUEST GroupMessageKind = 93
-	// A deadlock probe alternates between the owner of a lock and the home group of one of its holders.
-	GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_LOCK   GroupMessageKind = 14
-	GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_HOLDER GroupMessageKind = 15
-	// To the home group of the wait that ends a deadlock.
-	GroupMessageKind_GROUP_MESSAGE_KIND_DEADLOCK GroupMessageKind = 16
 	// Between a group with an expiring message and the home group of one of its key parts.
 	GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_RECIPIENT  GroupMessageKind = 17
 	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT GroupMessageKind = 18
@@ -125,13 +120,6 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARED GroupMessageKind = 83
 	// To the owner whose answer has won a SELECT with cases in several groups.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT GroupMessageKind = 30
-	// To the home group of the last wait of probe: it checks that the cycle still exists.
-	GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE GroupMessageKind = 31
-	// To the owner of a lock, and its answer. timestamp is the known and the present depth of a wait.
-	GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH GroupMessageKind = 60
-	GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_DEPTH       GroupMessageKind = 61
-	// To each participant. timestamp is DeadlockCheck.depth.
-	GroupMessageKind_GROUP_MESSAGE_KIND_HOLDER_DEPTH GroupMessageKind = 62
 	// To the owner of a granted message whose wait can no longer be cancelled. A timestamp of 1 means that it still
 	// can be, after a pause or a hold, and only ends the deferral of timeouts.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_RECEIPT GroupMessageKind = 63
@@ -162,9 +150,6 @@ var (
 		91:  "GROUP_MESSAGE_KIND_STARTED",
 		92:  "GROUP_MESSAGE_KIND_UPDATE_WAIT",
 		93:  "GROUP_MESSAGE_KIND_RETURN_REQUEST",
-		14:  "GROUP_MESSAGE_KIND_PROBE_LOCK",
-		15:  "GROUP_MESSAGE_KIND_PROBE_HOLDER",
-		16:  "GROUP_MESSAGE_KIND_DEADLOCK",
 		17:  "GROUP_MESSAGE_KIND_QUERY_RECIPIENT",
 		18:  "GROUP_MESSAGE_KIND_REPORT_RECIPIENT",
 		19:  "GROUP_MESSAGE_KIND_REJECT",
@@ -173,10 +158,6 @@ var (
 		82:  "GROUP_MESSAGE_KIND_UNPREPARE",
 		83:  "GROUP_MESSAGE_KIND_UNPREPARED",
 		30:  "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
-		31:  "GROUP_MESSAGE_KIND_CHECK_CYCLE",
-		60:  "GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH",
-		61:  "GROUP_MESSAGE_KIND_WAIT_DEPTH",
-		62:  "GROUP_MESSAGE_KIND_HOLDER_DEPTH",
 		63:  "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
 		120: "GROUP_MESSAGE_KIND_QUARANTINED",
 		71:  "GROUP_MESSAGE_KIND_RESUME",
@@ -200,9 +181,6 @@ var (
 		"GROUP_MESSAGE_KIND_STARTED":          91,
 		"GROUP_MESSAGE_KIND_UPDATE_WAIT":      92,
 		"GROUP_MESSAGE_KIND_RETURN_REQUEST":   93,
-		"GROUP_MESSAGE_KIND_PROBE_LOCK":       14,
-		"GROUP_MESSAGE_KIND_PROBE_HOLDER":     15,
-		"GROUP_MESSAGE_KIND_DEADLOCK":         16,
 		"GROUP_MESSAGE_KIND_QUERY_RECIPIENT":  17,
 		"GROUP_MESSAGE_KIND_REPORT_RECIPIENT": 18,
 		"GROUP_MESSAGE_KIND_REJECT":           19,
@@ -211,10 +189,6 @@ var (
 		"GROUP_MESSAGE_KIND_UNPREPARE":        82,
 		"GROUP_MESSAGE_KIND_UNPREPARED":       83,
 		"GROUP_MESSAGE_KIND_CONFIRM_GRANT":    30,
-		"GROUP_MESSAGE_KIND_CHECK_CYCLE":      31,
-		"GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH": 60,
-		"GROUP_MESSAGE_KIND_WAIT_DEPTH":       61,
-		"GROUP_MESSAGE_KIND_HOLDER_DEPTH":     62,
 		"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT":  63,
 		"GROUP_MESSAGE_KIND_QUARANTINED":      120,
 		"GROUP_MESSAGE_KIND_RESUME":           71,
@@ -308,9 +282,10 @@ type Entry struct {
 	// Bit i is set if the replica in slot i attests the fetches of this entry without being asked.
 	FetchAttesters uint32 `protobuf:"varint,35,opt,name=fetch_attesters,json=fetchAttesters,proto3" json:"fetch_attesters,omitempty"`
 	// The groups that are sent a barrier, unless one is unanswered.
-	BarrierGroups []uint32 `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BarrierGroups   []uint32          `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
+	DeadlockVictims []*DeadlockVictim `protobuf:"bytes,135,rep,name=deadlock_victims,json=deadlockVictims,proto3" json:"deadlock_victims,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -626,6 +601,13 @@ func (x *Entry) GetFetchAttesters() uint32 {
 func (x *Entry) GetBarrierGroups() []uint32 {
 	if x != nil {
 		return x.BarrierGroups
+	}
+	return nil
+}
+
+func (x *Entry) GetDeadlockVictims() []*DeadlockVictim {
+	if x != nil {
+		return x.DeadlockVictims
 	}
 	return nil
 }
@@ -1357,8 +1339,7 @@ type GroupMessage struct {
 	// REQUEST and RETURN_REQUEST. exclusive marks a SELECT that has further cases in another group, and an amount of 1
 	// one that a step may cancel. CHECK has the cases of a wait on topics.
 	Operation *programpb.Operation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	// RELEASE, REJECT, EXPIRE, EXPIRED, CONFIRM_GRANT, PROBE_LOCK and DEADLOCK. PROBE_HOLDER: zero, or 1 plus the wait
-	// that the probe must follow. ANSWER: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
+	// RELEASE, REJECT, EXPIRE, EXPIRED and CONFIRM_GRANT. ANSWER: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
 	// awaits CONFIRM_RECEIPT; 4 for a lock that is granted without a wait.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// PREPARE.
@@ -1383,8 +1364,6 @@ type GroupMessage struct {
 	Failure *Failure `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
 	// SUBSCRIBE, UNSUBSCRIBE and PUBLICATION.
 	Topic *TopicMessage `protobuf:"bytes,9,opt,name=topic,proto3" json:"topic,omitempty"`
-	// PROBE_LOCK and PROBE_HOLDER.
-	Probe *DeadlockProbe `protobuf:"bytes,10,opt,name=probe,proto3" json:"probe,omitempty"`
 	// QUERY_RECIPIENT and REPORT_RECIPIENT.
 	Recipient *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// STARTED: the start of the wait. COMMIT of a sender: the start of the TTLs.
@@ -1521,13 +1500,6 @@ func (x *GroupMessage) GetTopic() *TopicMessage {
 	return nil
 }
 
-func (x *GroupMessage) GetProbe() *DeadlockProbe {
-	if x != nil {
-		return x.Probe
-	}
-	return nil
-}
-
 func (x *GroupMessage) GetRecipient() *RecipientQuery {
 	if x != nil {
 		return x.Recipient
@@ -1542,34 +1514,29 @@ func (x *GroupMessage) GetStartTime() int64 {
 	return 0
 }
 
-type DeadlockProbe struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each waits for a lock that the transaction of the next one holds.
-	Waits []*LockWait `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
-	// The DeadlockCheck.interval that preceded the probe. Zero if it must not become a walk.
-	Interval int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
-	// It replaces a long list of waits.
-	Walk *DeadlockWalk `protobuf:"bytes,3,opt,name=walk,proto3" json:"walk,omitempty"`
-	// The probe prefers the deepest waits and holders.
-	FollowsDepth  bool `protobuf:"varint,4,opt,name=follows_depth,json=followsDepth,proto3" json:"follows_depth,omitempty"`
+// DeadlockVictim ends a lock wait with a timeout. It is void if the wait has ended.
+type DeadlockVictim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Operation     uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DeadlockProbe) Reset() {
-	*x = DeadlockProbe{}
+func (x *DeadlockVictim) Reset() {
+	*x = DeadlockVictim{}
 	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DeadlockProbe) String() string {
+func (x *DeadlockVictim) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DeadlockProbe) ProtoMessage() {}
+func (*DeadlockVictim) ProtoMessage() {}
 
-func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
+func (x *DeadlockVictim) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1581,227 +1548,21 @@ func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DeadlockProbe.ProtoReflect.Descriptor instead.
-func (*DeadlockProbe) Descriptor() ([]byte, []int) {
+// Deprecated: Use DeadlockVictim.ProtoReflect.Descriptor instead.
+func (*DeadlockVictim) Descriptor() ([]byte, []int) {
 	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *DeadlockProbe) GetWaits() []*LockWait {
-	if x != nil {
-		return x.Waits
-	}
-	return nil
-}
-
-func (x *DeadlockProbe) GetInterval() int64 {
-	if x != nil {
-		return x.Interval
-	}
-	return 0
-}
-
-func (x *DeadlockProbe) GetWalk() *DeadlockWalk {
-	if x != nil {
-		return x.Walk
-	}
-	return nil
-}
-
-func (x *DeadlockProbe) GetFollowsDepth() bool {
-	if x != nil {
-		return x.FollowsDepth
-	}
-	return false
-}
-
-// DeadlockWalk summarizes the path of a probe in constant size.
-type DeadlockWalk struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Seed  uint64                 `protobuf:"fixed64,1,opt,name=seed,proto3" json:"seed,omitempty"`
-	// Of the transaction that has started the probe.
-	Priority uint64 `protobuf:"fixed64,2,opt,name=priority,proto3" json:"priority,omitempty"`
-	// The reference of the transaction at which each lap begins.
-	Start uint64 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	// The reference of the transaction at which length was last a power of two in the first lap.
-	Checkpoint uint64 `protobuf:"varint,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// The number and the hash of the waits in the current lap.
-	Length  uint64 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
-	LapHash uint64 `protobuf:"fixed64,6,opt,name=lap_hash,json=lapHash,proto3" json:"lap_hash,omitempty"`
-	// Zero during the first lap.
-	FirstLapLength uint64 `protobuf:"varint,7,opt,name=first_lap_length,json=firstLapLength,proto3" json:"first_lap_length,omitempty"`
-	FirstLapHash   uint64 `protobuf:"fixed64,8,opt,name=first_lap_hash,json=firstLapHash,proto3" json:"first_lap_hash,omitempty"`
-	// The wait of the current lap with the earliest timeout, and the highest timeout_time with which it precedes the others.
-	Victim        *LockWait `protobuf:"bytes,9,opt,name=victim,proto3" json:"victim,omitempty"`
-	MaxVictimRank int64     `protobuf:"varint,10,opt,name=max_victim_rank,json=maxVictimRank,proto3" json:"max_victim_rank,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeadlockWalk) Reset() {
-	*x = DeadlockWalk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeadlockWalk) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeadlockWalk) ProtoMessage() {}
-
-func (x *DeadlockWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeadlockWalk.ProtoReflect.Descriptor instead.
-func (*DeadlockWalk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *DeadlockWalk) GetSeed() uint64 {
-	if x != nil {
-		return x.Seed
-	}
-	return 0
-}
-
-func (x *DeadlockWalk) GetPriority() uint64 {
-	if x != nil {
-		return x.Priority
-	}
-	return 0
-}
-
-func (x *DeadlockWalk) GetStart() uint64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *DeadlockWalk) GetCheckpoint() uint64 {
-	if x != nil {
-		return x.Checkpoint
-	}
-	return 0
-}
-
-func (x *DeadlockWalk) GetLength() uint64 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
-}
-
-func (x *DeadlockWalk) GetLapHash() uint64 {
-	if x != nil {
-		return x.LapHash
-	}
-	return 0
-}
-
-func (x *DeadlockWalk) GetFirstLapLength() uint64 {
-	if x != nil {
-		return x.FirstLapLength
-	}
-	return 0
-}
-
-func (x *DeadlockWalk) GetFirstLapHash() uint64 {
-	if x != nil {
-		return x.FirstLapHash
-	}
-	return 0
-}
-
-func (x *DeadlockWalk) GetVictim() *LockWait {
-	if x != nil {
-		return x.Victim
-	}
-	return nil
-}
-
-func (x *DeadlockWalk) GetMaxVictimRank() int64 {
-	if x != nil {
-		return x.MaxVictimRank
-	}
-	return 0
-}
-
-type LockWait struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Home        uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
-	Transaction uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Operation   uint32                 `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	// The earliest among the lock waits of the transaction.
-	TimeoutTime   int64 `protobuf:"varint,4,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LockWait) Reset() {
-	*x = LockWait{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LockWait) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LockWait) ProtoMessage() {}
-
-func (x *LockWait) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
-func (*LockWait) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *LockWait) GetHome() uint32 {
-	if x != nil {
-		return x.Home
-	}
-	return 0
-}
-
-func (x *LockWait) GetTransaction() uint64 {
+func (x *DeadlockVictim) GetTransaction() uint64 {
 	if x != nil {
 		return x.Transaction
 	}
 	return 0
 }
 
-func (x *LockWait) GetOperation() uint32 {
+func (x *DeadlockVictim) GetOperation() uint32 {
 	if x != nil {
 		return x.Operation
-	}
-	return 0
-}
-
-func (x *LockWait) GetTimeoutTime() int64 {
-	if x != nil {
-		return x.TimeoutTime
 	}
 	return 0
 }
@@ -1826,7 +1587,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1599,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1612,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecipientQuery) GetMessage() uint64 {
@@ -1927,7 +1688,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +1700,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +1713,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -2036,7 +1797,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +1809,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +1822,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Failure) GetCode() string {
@@ -2088,7 +1849,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +1861,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +1874,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -2143,7 +1904,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +1916,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +1929,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -2213,7 +1974,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +1986,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +1999,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -2306,7 +2067,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2079,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2092,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Decision) GetTransaction() uint64 {
@@ -2366,7 +2127,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xe3\x10\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xb2\x11\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2416,7 +2177,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\vaudited_ids\x18\x1c \x03(\tR\n" +
 	"auditedIds\x12'\n" +
 	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\x12%\n" +
-	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\"5\n" +
+	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x12M\n" +
+	"\x10deadlock_victims\x18\x87\x01 \x03(\v2!.reprise.engine.v1.DeadlockVictimR\x0fdeadlockVictims\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xbd\x01\n" +
@@ -2474,7 +2236,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x91\x06\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xd9\x05\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2489,36 +2251,13 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\bsequence\x18\x0e \x01(\x04R\bsequence\x122\n" +
 	"\x05check\x18P \x01(\v2\x1c.reprise.engine.v1.WaitCheckR\x05check\x124\n" +
 	"\afailure\x18\b \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x125\n" +
-	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\x126\n" +
-	"\x05probe\x18\n" +
-	" \x01(\v2 .reprise.engine.v1.DeadlockProbeR\x05probe\x12?\n" +
+	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\x12?\n" +
 	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\r \x01(\x03R\tstartTime\"\xb8\x01\n" +
-	"\rDeadlockProbe\x121\n" +
-	"\x05waits\x18\x01 \x03(\v2\x1b.reprise.engine.v1.LockWaitR\x05waits\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\x03R\binterval\x123\n" +
-	"\x04walk\x18\x03 \x01(\v2\x1f.reprise.engine.v1.DeadlockWalkR\x04walk\x12#\n" +
-	"\rfollows_depth\x18\x04 \x01(\bR\ffollowsDepth\"\xd4\x02\n" +
-	"\fDeadlockWalk\x12\x12\n" +
-	"\x04seed\x18\x01 \x01(\x06R\x04seed\x12\x1a\n" +
-	"\bpriority\x18\x02 \x01(\x06R\bpriority\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x1e\n" +
-	"\n" +
-	"checkpoint\x18\x04 \x01(\x04R\n" +
-	"checkpoint\x12\x16\n" +
-	"\x06length\x18\x05 \x01(\x04R\x06length\x12\x19\n" +
-	"\blap_hash\x18\x06 \x01(\x06R\alapHash\x12(\n" +
-	"\x10first_lap_length\x18\a \x01(\x04R\x0efirstLapLength\x12$\n" +
-	"\x0efirst_lap_hash\x18\b \x01(\x06R\ffirstLapHash\x123\n" +
-	"\x06victim\x18\t \x01(\v2\x1b.reprise.engine.v1.LockWaitR\x06victim\x12&\n" +
-	"\x0fmax_victim_rank\x18\n" +
-	" \x01(\x03R\rmaxVictimRank\"\x81\x01\n" +
-	"\bLockWait\x12\x12\n" +
-	"\x04home\x18\x01 \x01(\rR\x04home\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12\x1c\n" +
-	"\toperation\x18\x03 \x01(\rR\toperation\x12!\n" +
-	"\ftimeout_time\x18\x04 \x01(\x03R\vtimeoutTime\"\xdd\x01\n" +
+	"start_time\x18\r \x01(\x03R\tstartTime\"P\n" +
+	"\x0eDeadlockVictim\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
+	"\toperation\x18\x02 \x01(\rR\toperation\"\xdd\x01\n" +
 	"\x0eRecipientQuery\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x04R\amessage\x12$\n" +
 	"\x0ekey_part_index\x18\x02 \x01(\rR\fkeyPartIndex\x12\x19\n" +
@@ -2581,7 +2320,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe7\t\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe9\a\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2601,10 +2340,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x18GROUP_MESSAGE_KIND_START\x10Z\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_STARTED\x10[\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UPDATE_WAIT\x10\\\x12%\n" +
-	"!GROUP_MESSAGE_KIND_RETURN_REQUEST\x10]\x12!\n" +
-	"\x1dGROUP_MESSAGE_KIND_PROBE_LOCK\x10\x0e\x12#\n" +
-	"\x1fGROUP_MESSAGE_KIND_PROBE_HOLDER\x10\x0f\x12\x1f\n" +
-	"\x1bGROUP_MESSAGE_KIND_DEADLOCK\x10\x10\x12&\n" +
+	"!GROUP_MESSAGE_KIND_RETURN_REQUEST\x10]\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_QUERY_RECIPIENT\x10\x11\x12'\n" +
 	"#GROUP_MESSAGE_KIND_REPORT_RECIPIENT\x10\x12\x12\x1d\n" +
 	"\x19GROUP_MESSAGE_KIND_REJECT\x10\x13\x12\x1c\n" +
@@ -2612,11 +2348,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aGROUP_MESSAGE_KIND_CHECKED\x10Q\x12 \n" +
 	"\x1cGROUP_MESSAGE_KIND_UNPREPARE\x10R\x12!\n" +
 	"\x1dGROUP_MESSAGE_KIND_UNPREPARED\x10S\x12$\n" +
-	" GROUP_MESSAGE_KIND_CONFIRM_GRANT\x10\x1e\x12\"\n" +
-	"\x1eGROUP_MESSAGE_KIND_CHECK_CYCLE\x10\x1f\x12'\n" +
-	"#GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH\x10<\x12!\n" +
-	"\x1dGROUP_MESSAGE_KIND_WAIT_DEPTH\x10=\x12#\n" +
-	"\x1fGROUP_MESSAGE_KIND_HOLDER_DEPTH\x10>\x12&\n" +
+	" GROUP_MESSAGE_KIND_CONFIRM_GRANT\x10\x1e\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_QUARANTINED\x10x\x12\x1d\n" +
 	"\x19GROUP_MESSAGE_KIND_RESUME\x10GB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
@@ -2634,7 +2366,7 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(DeploymentAction)(0),       // 0: reprise.engine.v1.DeploymentAction
 	(GroupMessageKind)(0),       // 1: reprise.engine.v1.GroupMessageKind
@@ -2650,78 +2382,73 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*Chunk)(nil),               // 11: reprise.engine.v1.Chunk
 	(*ChunkContent)(nil),        // 12: reprise.engine.v1.ChunkContent
 	(*GroupMessage)(nil),        // 13: reprise.engine.v1.GroupMessage
-	(*DeadlockProbe)(nil),       // 14: reprise.engine.v1.DeadlockProbe
-	(*DeadlockWalk)(nil),        // 15: reprise.engine.v1.DeadlockWalk
-	(*LockWait)(nil),            // 16: reprise.engine.v1.LockWait
-	(*RecipientQuery)(nil),      // 17: reprise.engine.v1.RecipientQuery
-	(*TopicMessage)(nil),        // 18: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 19: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 20: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 21: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 22: reprise.engine.v1.Step
-	(*Decision)(nil),            // 23: reprise.engine.v1.Decision
-	(*QuarantineRelease)(nil),   // 24: reprise.engine.v1.QuarantineRelease
-	(*PhaseChange)(nil),         // 25: reprise.engine.v1.PhaseChange
-	(*FetchResolution)(nil),     // 26: reprise.engine.v1.FetchResolution
-	(*RestoreUpdate)(nil),       // 27: reprise.engine.v1.RestoreUpdate
-	(*ShardMap)(nil),            // 28: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 29: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 30: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 31: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 32: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 33: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 34: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 35: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 36: reprise.program.v1.Choice
-	(*WaitCheck)(nil),           // 37: reprise.engine.v1.WaitCheck
+	(*DeadlockVictim)(nil),      // 14: reprise.engine.v1.DeadlockVictim
+	(*RecipientQuery)(nil),      // 15: reprise.engine.v1.RecipientQuery
+	(*TopicMessage)(nil),        // 16: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 17: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 18: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 19: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 20: reprise.engine.v1.Step
+	(*Decision)(nil),            // 21: reprise.engine.v1.Decision
+	(*QuarantineRelease)(nil),   // 22: reprise.engine.v1.QuarantineRelease
+	(*PhaseChange)(nil),         // 23: reprise.engine.v1.PhaseChange
+	(*FetchResolution)(nil),     // 24: reprise.engine.v1.FetchResolution
+	(*RestoreUpdate)(nil),       // 25: reprise.engine.v1.RestoreUpdate
+	(*ShardMap)(nil),            // 26: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 27: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 28: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 29: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 30: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 31: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 32: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 33: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 34: reprise.program.v1.Choice
+	(*WaitCheck)(nil),           // 35: reprise.engine.v1.WaitCheck
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	24, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
-	25, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
+	22, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
+	23, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
 	4,  // 2: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
 	6,  // 3: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
 	7,  // 4: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
 	8,  // 5: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
 	9,  // 6: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
 	11, // 7: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	26, // 8: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
-	20, // 9: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	22, // 10: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	24, // 8: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
+	18, // 9: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	20, // 10: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
 	5,  // 11: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	21, // 12: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	23, // 13: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	19, // 12: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	21, // 13: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
 	3,  // 14: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	27, // 15: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
-	28, // 16: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	29, // 17: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	30, // 18: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	31, // 19: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	32, // 20: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 21: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	22, // 22: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	10, // 23: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	33, // 24: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	13, // 25: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 26: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	34, // 27: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	35, // 28: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	36, // 29: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	37, // 30: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	19, // 31: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	18, // 32: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	14, // 33: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
-	17, // 34: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	16, // 35: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
-	15, // 36: reprise.engine.v1.DeadlockProbe.walk:type_name -> reprise.engine.v1.DeadlockWalk
-	16, // 37: reprise.engine.v1.DeadlockWalk.victim:type_name -> reprise.engine.v1.LockWait
-	10, // 38: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	36, // 39: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	19, // 40: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 15: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
+	26, // 16: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	27, // 17: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	28, // 18: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	29, // 19: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	14, // 20: reprise.engine.v1.Entry.deadlock_victims:type_name -> reprise.engine.v1.DeadlockVictim
+	30, // 21: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 22: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	20, // 23: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	10, // 24: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	31, // 25: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	13, // 26: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 27: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	32, // 28: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	33, // 29: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	34, // 30: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	35, // 31: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	17, // 32: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	16, // 33: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	15, // 34: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	10, // 35: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	34, // 36: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	17, // 37: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2736,14 +2463,14 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_start_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()
 	file_reprise_engine_v1_upgrade_proto_init()
-	file_reprise_engine_v1_log_proto_msgTypes[21].OneofWrappers = []any{}
+	file_reprise_engine_v1_log_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

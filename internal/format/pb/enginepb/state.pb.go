@@ -149,8 +149,6 @@ type Root struct {
 	// The sum of Entry.elapsed_time, and the number of timers that run on it.
 	MonotonicTime       int64  `protobuf:"varint,40,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
 	MonotonicTimerCount uint64 `protobuf:"varint,41,opt,name=monotonic_timer_count,json=monotonicTimerCount,proto3" json:"monotonic_timer_count,omitempty"`
-	// The continuations that hold a deadlock probe.
-	DeferredWalkCount uint64 `protobuf:"varint,45,opt,name=deferred_walk_count,json=deferredWalkCount,proto3" json:"deferred_walk_count,omitempty"`
 	// The open transactions with a missed_deadline.
 	OverdueTransactionCount uint64 `protobuf:"varint,100,opt,name=overdue_transaction_count,json=overdueTransactionCount,proto3" json:"overdue_transaction_count,omitempty"`
 	// The transactions with a cancellation.
@@ -242,13 +240,6 @@ func (x *Root) GetMonotonicTime() int64 {
 func (x *Root) GetMonotonicTimerCount() uint64 {
 	if x != nil {
 		return x.MonotonicTimerCount
-	}
-	return 0
-}
-
-func (x *Root) GetDeferredWalkCount() uint64 {
-	if x != nil {
-		return x.DeferredWalkCount
 	}
 	return 0
 }
@@ -765,8 +756,6 @@ type Transaction struct {
 	RecentRejections []*programpb.Choice `protobuf:"bytes,141,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
 	// 1 plus Root.sequence at each migration that may have given its children another fallback, in ascending order.
 	MigrationSequences []uint64 `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
-	// Set once the transaction has been granted a lock.
-	DeadlockCheck *DeadlockCheck `protobuf:"bytes,23,opt,name=deadlock_check,json=deadlockCheck,proto3" json:"deadlock_check,omitempty"`
 	// Its idempotency keys derive from Operation.fetch_id. The first step decides this, so that no later migration or
 	// upgrade changes the keys between a backup and its restore.
 	UsesFetchIds bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
@@ -1012,13 +1001,6 @@ func (x *Transaction) GetMigrationSequences() []uint64 {
 	return nil
 }
 
-func (x *Transaction) GetDeadlockCheck() *DeadlockCheck {
-	if x != nil {
-		return x.DeadlockCheck
-	}
-	return nil
-}
-
 func (x *Transaction) GetUsesFetchIds() bool {
 	if x != nil {
 		return x.UsesFetchIds
@@ -1235,95 +1217,6 @@ func (x *StoppedTimer) GetMonotonicTime() int64 {
 	return 0
 }
 
-type DeadlockCheck struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// When the next probe starts, or zero.
-	DueTime  int64 `protobuf:"varint,1,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
-	Interval int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
-	// A wait has ended as a deadlock since the last step.
-	IsVictim bool `protobuf:"varint,3,opt,name=is_victim,json=isVictim,proto3" json:"is_victim,omitempty"`
-	// The estimated length of the longest path of lock waits from the transaction, as reported to its participants.
-	Depth int64 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
-	// Zero, or 1 plus the operation with which that path begins.
-	DeepestWait uint32 `protobuf:"varint,5,opt,name=deepest_wait,json=deepestWait,proto3" json:"deepest_wait,omitempty"`
-	// A lock has been granted since the report of a positive depth.
-	HasNewLock    bool `protobuf:"varint,6,opt,name=has_new_lock,json=hasNewLock,proto3" json:"has_new_lock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeadlockCheck) Reset() {
-	*x = DeadlockCheck{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeadlockCheck) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeadlockCheck) ProtoMessage() {}
-
-func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeadlockCheck.ProtoReflect.Descriptor instead.
-func (*DeadlockCheck) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *DeadlockCheck) GetDueTime() int64 {
-	if x != nil {
-		return x.DueTime
-	}
-	return 0
-}
-
-func (x *DeadlockCheck) GetInterval() int64 {
-	if x != nil {
-		return x.Interval
-	}
-	return 0
-}
-
-func (x *DeadlockCheck) GetIsVictim() bool {
-	if x != nil {
-		return x.IsVictim
-	}
-	return false
-}
-
-func (x *DeadlockCheck) GetDepth() int64 {
-	if x != nil {
-		return x.Depth
-	}
-	return 0
-}
-
-func (x *DeadlockCheck) GetDeepestWait() uint32 {
-	if x != nil {
-		return x.DeepestWait
-	}
-	return 0
-}
-
-func (x *DeadlockCheck) GetHasNewLock() bool {
-	if x != nil {
-		return x.HasNewLock
-	}
-	return false
-}
-
 type Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded reprise.program.v1.Completion.
@@ -1361,7 +1254,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1266,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1279,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ending) GetCompletion() []byte {
@@ -1531,7 +1424,7 @@ type PendingOperation struct {
 
 func (x *PendingOperation) Reset() {
 	*x = PendingOperation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1436,7 @@ func (x *PendingOperation) String() string {
 func (*PendingOperation) ProtoMessage() {}
 
 func (x *PendingOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1449,7 @@ func (x *PendingOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingOperation.ProtoReflect.Descriptor instead.
 func (*PendingOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingOperation) GetId() uint32 {
@@ -1670,7 +1563,7 @@ type Participation struct {
 
 func (x *Participation) Reset() {
 	*x = Participation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1575,7 @@ func (x *Participation) String() string {
 func (*Participation) ProtoMessage() {}
 
 func (x *Participation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1588,7 @@ func (x *Participation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participation.ProtoReflect.Descriptor instead.
 func (*Participation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Participation) GetHolds() []*Hold {
@@ -1740,7 +1633,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1645,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1658,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hold) GetOperation() *programpb.Operation {
@@ -1827,7 +1720,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1732,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1745,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockState) GetHoldCount() uint32 {
@@ -1936,7 +1829,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +1841,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +1854,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredMessage) GetContent() *MessageContent {
@@ -2097,7 +1990,7 @@ type MessageRetention struct {
 
 func (x *MessageRetention) Reset() {
 	*x = MessageRetention{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2002,7 @@ func (x *MessageRetention) String() string {
 func (*MessageRetention) ProtoMessage() {}
 
 func (x *MessageRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2015,7 @@ func (x *MessageRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageRetention.ProtoReflect.Descriptor instead.
 func (*MessageRetention) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MessageRetention) GetCause() RetentionCause {
@@ -2166,7 +2059,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2071,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2084,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Subscription) GetGeneration() uint64 {
@@ -2225,7 +2118,7 @@ type Subscribers struct {
 
 func (x *Subscribers) Reset() {
 	*x = Subscribers{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2130,7 @@ func (x *Subscribers) String() string {
 func (*Subscribers) ProtoMessage() {}
 
 func (x *Subscribers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2143,7 @@ func (x *Subscribers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribers.ProtoReflect.Descriptor instead.
 func (*Subscribers) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subscribers) GetSubscribers() []*Subscriber {
@@ -2274,7 +2167,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2179,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2192,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscriber) GetGroup() uint32 {
@@ -2334,13 +2227,12 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xe1\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xb1\n" +
 	"\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
-	"\x15monotonic_timer_count\x18) \x01(\x04R\x13monotonicTimerCount\x12.\n" +
-	"\x13deferred_walk_count\x18- \x01(\x04R\x11deferredWalkCount\x12:\n" +
+	"\x15monotonic_timer_count\x18) \x01(\x04R\x13monotonicTimerCount\x12:\n" +
 	"\x19overdue_transaction_count\x18d \x01(\x04R\x17overdueTransactionCount\x12-\n" +
 	"\x12cancellation_count\x18e \x01(\x04R\x11cancellationCount\x12(\n" +
 	"\x10next_timer_queue\x18. \x01(\rR\x0enextTimerQueue\x12\x14\n" +
@@ -2397,7 +2289,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\x8f\x0e\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xc6\r\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2430,8 +2322,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12D\n" +
 	"\rtopic_cursors\x18\x8c\x01 \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12H\n" +
 	"\x11recent_rejections\x18\x8d\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x120\n" +
-	"\x13migration_sequences\x18\x8e\x01 \x03(\x04R\x12migrationSequences\x12G\n" +
-	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x12$\n" +
+	"\x13migration_sequences\x18\x8e\x01 \x03(\x04R\x12migrationSequences\x12$\n" +
 	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x12P\n" +
 	"\x11cancelled_fetches\x18% \x03(\v2#.reprise.engine.v1.PendingOperationR\x10cancelledFetches\x120\n" +
 	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\x12!\n" +
@@ -2448,15 +2339,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xbe\x01\n" +
-	"\rDeadlockCheck\x12\x19\n" +
-	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1b\n" +
-	"\tis_victim\x18\x03 \x01(\bR\bisVictim\x12\x14\n" +
-	"\x05depth\x18\x04 \x01(\x03R\x05depth\x12!\n" +
-	"\fdeepest_wait\x18\x05 \x01(\rR\vdeepestWait\x12 \n" +
-	"\fhas_new_lock\x18\x06 \x01(\bR\n" +
-	"hasNewLock\"\xe8\x04\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xe8\x04\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2589,7 +2472,7 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(Phase)(0),                    // 0: reprise.engine.v1.Phase
 	(RetentionCause)(0),           // 1: reprise.engine.v1.RetentionCause
@@ -2601,80 +2484,78 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*UnconfirmedReceipt)(nil),    // 7: reprise.engine.v1.UnconfirmedReceipt
 	(*DeadlineExtension)(nil),     // 8: reprise.engine.v1.DeadlineExtension
 	(*StoppedTimer)(nil),          // 9: reprise.engine.v1.StoppedTimer
-	(*DeadlockCheck)(nil),         // 10: reprise.engine.v1.DeadlockCheck
-	(*Ending)(nil),                // 11: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),      // 12: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),         // 13: reprise.engine.v1.Participation
-	(*Hold)(nil),                  // 14: reprise.engine.v1.Hold
-	(*LockState)(nil),             // 15: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),         // 16: reprise.engine.v1.StoredMessage
-	(*MessageRetention)(nil),      // 17: reprise.engine.v1.MessageRetention
-	(*Subscription)(nil),          // 18: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),           // 19: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),            // 20: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),             // 21: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),             // 22: reprise.engine.v1.BackupCut
-	(*Restoration)(nil),           // 23: reprise.engine.v1.Restoration
-	(*ShardMap)(nil),              // 24: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),         // 25: reprise.engine.v1.Configuration
-	(*programpb.MapSchema)(nil),   // 26: reprise.program.v1.MapSchema
-	(*UpgradeState)(nil),          // 27: reprise.engine.v1.UpgradeState
-	(*programpb.Manifest)(nil),    // 28: reprise.program.v1.Manifest
-	(*programpb.SentRequest)(nil), // 29: reprise.program.v1.SentRequest
-	(*Cancellation)(nil),          // 30: reprise.engine.v1.Cancellation
-	(*Start)(nil),                 // 31: reprise.engine.v1.Start
-	(*programpb.SelectCase)(nil),  // 32: reprise.program.v1.SelectCase
-	(*programpb.Choice)(nil),      // 33: reprise.program.v1.Choice
-	(*QuarantinedRequest)(nil),    // 34: reprise.engine.v1.QuarantinedRequest
-	(*Failure)(nil),               // 35: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),  // 36: reprise.program.v1.OperationKind
-	(*FetchState)(nil),            // 37: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),      // 38: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),   // 39: reprise.program.v1.Operation
-	(*MessageContent)(nil),        // 40: reprise.engine.v1.MessageContent
+	(*Ending)(nil),                // 10: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),      // 11: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),         // 12: reprise.engine.v1.Participation
+	(*Hold)(nil),                  // 13: reprise.engine.v1.Hold
+	(*LockState)(nil),             // 14: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),         // 15: reprise.engine.v1.StoredMessage
+	(*MessageRetention)(nil),      // 16: reprise.engine.v1.MessageRetention
+	(*Subscription)(nil),          // 17: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),           // 18: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),            // 19: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),             // 20: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),             // 21: reprise.engine.v1.BackupCut
+	(*Restoration)(nil),           // 22: reprise.engine.v1.Restoration
+	(*ShardMap)(nil),              // 23: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),         // 24: reprise.engine.v1.Configuration
+	(*programpb.MapSchema)(nil),   // 25: reprise.program.v1.MapSchema
+	(*UpgradeState)(nil),          // 26: reprise.engine.v1.UpgradeState
+	(*programpb.Manifest)(nil),    // 27: reprise.program.v1.Manifest
+	(*programpb.SentRequest)(nil), // 28: reprise.program.v1.SentRequest
+	(*Cancellation)(nil),          // 29: reprise.engine.v1.Cancellation
+	(*Start)(nil),                 // 30: reprise.engine.v1.Start
+	(*programpb.SelectCase)(nil),  // 31: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),      // 32: reprise.program.v1.Choice
+	(*QuarantinedRequest)(nil),    // 33: reprise.engine.v1.QuarantinedRequest
+	(*Failure)(nil),               // 34: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),  // 35: reprise.program.v1.OperationKind
+	(*FetchState)(nil),            // 36: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),      // 37: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),   // 38: reprise.program.v1.Operation
+	(*MessageContent)(nil),        // 39: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
 	5,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
-	21, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
-	22, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	23, // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
-	24, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
-	25, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
-	26, // 7: reprise.engine.v1.Root.map_fields:type_name -> reprise.program.v1.MapSchema
+	20, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
+	21, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	22, // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
+	23, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
+	24, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
+	25, // 7: reprise.engine.v1.Root.map_fields:type_name -> reprise.program.v1.MapSchema
 	4,  // 8: reprise.engine.v1.Root.past_activations:type_name -> reprise.engine.v1.Activation
-	27, // 9: reprise.engine.v1.Root.upgrade:type_name -> reprise.engine.v1.UpgradeState
-	28, // 10: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	26, // 9: reprise.engine.v1.Root.upgrade:type_name -> reprise.engine.v1.UpgradeState
+	27, // 10: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 11: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	12, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	29, // 13: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
-	30, // 14: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
-	31, // 15: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
-	11, // 16: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	11, // 12: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	28, // 13: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
+	29, // 14: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
+	30, // 15: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
+	10, // 16: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
 	9,  // 17: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	32, // 18: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	33, // 19: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
-	10, // 20: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	12, // 21: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	8,  // 22: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	7,  // 23: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	34, // 24: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
-	35, // 25: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	35, // 26: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
-	36, // 27: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	37, // 28: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	14, // 29: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	38, // 30: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	39, // 31: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	40, // 32: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	17, // 33: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
-	1,  // 34: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
-	20, // 35: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	31, // 18: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	32, // 19: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	11, // 20: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 21: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	7,  // 22: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	33, // 23: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
+	34, // 24: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	34, // 25: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	35, // 26: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	36, // 27: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	13, // 28: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	37, // 29: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	38, // 30: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	39, // 31: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	16, // 32: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
+	1,  // 33: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
+	19, // 34: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2695,7 +2576,7 @@ func file_reprise_engine_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_state_proto_rawDesc), len(file_reprise_engine_v1_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1421,7 +1421,7 @@ type Transaction struct {
 	CancelledFetches []*PendingOperation `protobuf:"bytes,28,rep,name=cancelled_fetches,json=cancelledFetches,proto3" json:"cancelled_fetches,omitempty"`
 	// The withdrawable grants, which the next step cancels or confirms.
 	UnconfirmedReceipts []*UnconfirmedReceipt `protobuf:"bytes,29,rep,name=unconfirmed_receipts,json=unconfirmedReceipts,proto3" json:"unconfirmed_receipts,omitempty"`
-	// It has been granted a lock, so its waits for locks can deadlock.
+	// Only the bridge sets this, if it has been granted a lock. The importer ignores it.
 	HasLocked bool `protobuf:"varint,30,opt,name=has_locked,json=hasLocked,proto3" json:"has_locked,omitempty"`
 	// As in reprise.engine.v1.Transaction.
 	ForbidsAbort        bool                     `protobuf:"varint,100,opt,name=forbids_abort,json=forbidsAbort,proto3" json:"forbids_abort,omitempty"`

@@ -69,6 +69,9 @@ type Frame struct {
 	// Between the coordinator of a read and leaders.
 	ReadRequests []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	ReadReplies  []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
+	// Between a leader that searches for deadlocks and all leaders.
+	DeadlockQueries []*DeadlockQuery `protobuf:"bytes,135,rep,name=deadlock_queries,json=deadlockQueries,proto3" json:"deadlock_queries,omitempty"`
+	DeadlockReplies []*DeadlockReply `protobuf:"bytes,136,rep,name=deadlock_replies,json=deadlockReplies,proto3" json:"deadlock_replies,omitempty"`
 	// Every frame between groups has a packet. The other fields count only if it has a sequence and no fragment.
 	Packet        *Packet `protobuf:"bytes,53,opt,name=packet,proto3" json:"packet,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -262,6 +265,20 @@ func (x *Frame) GetReadRequests() []*ReadRequest {
 func (x *Frame) GetReadReplies() []*ReadReply {
 	if x != nil {
 		return x.ReadReplies
+	}
+	return nil
+}
+
+func (x *Frame) GetDeadlockQueries() []*DeadlockQuery {
+	if x != nil {
+		return x.DeadlockQueries
+	}
+	return nil
+}
+
+func (x *Frame) GetDeadlockReplies() []*DeadlockReply {
+	if x != nil {
+		return x.DeadlockReplies
 	}
 	return nil
 }
@@ -1464,8 +1481,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xe4\n" +
-	"\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xfc\v\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1493,7 +1509,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\vqueue_delay\x18Z \x01(\x04H\x03R\n" +
 	"queueDelay\x88\x01\x01\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
-	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadReplies\x12/\n" +
+	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadReplies\x12J\n" +
+	"\x10deadlock_queries\x18\x87\x01 \x03(\v2\x1e.reprise.peer.v1.DeadlockQueryR\x0fdeadlockQueries\x12J\n" +
+	"\x10deadlock_replies\x18\x88\x01 \x03(\v2\x1e.reprise.peer.v1.DeadlockReplyR\x0fdeadlockReplies\x12/\n" +
 	"\x06packet\x185 \x01(\v2\x17.reprise.peer.v1.PacketR\x06packetB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
@@ -1646,7 +1664,9 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*AttemptReference)(nil),       // 12: reprise.peer.v1.AttemptReference
 	(*AttemptReport)(nil),          // 13: reprise.peer.v1.AttemptReport
 	(*enginepb.Chunk)(nil),         // 14: reprise.engine.v1.Chunk
-	(*enginepb.Configuration)(nil), // 15: reprise.engine.v1.Configuration
+	(*DeadlockQuery)(nil),          // 15: reprise.peer.v1.DeadlockQuery
+	(*DeadlockReply)(nil),          // 16: reprise.peer.v1.DeadlockReply
+	(*enginepb.Configuration)(nil), // 17: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -1661,16 +1681,18 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	14, // 9: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
 	10, // 10: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
 	11, // 11: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	1,  // 12: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	3,  // 13: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	15, // 14: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	9,  // 15: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	12, // 16: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 12: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
+	16, // 13: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
+	1,  // 14: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	3,  // 15: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	17, // 16: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	9,  // 17: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	12, // 18: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1678,6 +1700,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 	if File_reprise_peer_v1_peer_proto != nil {
 		return
 	}
+	file_reprise_peer_v1_deadlock_proto_init()
 	file_reprise_peer_v1_peer_proto_msgTypes[0].OneofWrappers = []any{}
 	file_reprise_peer_v1_peer_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}

@@ -19,7 +19,6 @@ const (
 	messageChoiceTag         = 7*wire.TagStride + wire.BytesTag
 	messageFailureTag        = 8*wire.TagStride + wire.BytesTag
 	messageTopicTag          = 9*wire.TagStride + wire.BytesTag
-	messageProbeTag          = 10*wire.TagStride + wire.BytesTag
 	messageRecipientTag      = 11*wire.TagStride + wire.BytesTag
 	messageStartTimeTag      = 13*wire.TagStride + wire.VarintTag
 	messageMonotonicTimeTag  = 20*wire.TagStride + wire.VarintTag
@@ -49,19 +48,13 @@ const (
 	KindStarted         = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_STARTED
 	KindUpdateWait      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UPDATE_WAIT
 	KindReturnRequest   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RETURN_REQUEST
-	KindProbeLock       = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_LOCK
-	KindProbeHolder     = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_HOLDER
 	KindQueryRecipient  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_RECIPIENT
 	KindReportRecipient = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT
 	KindReject          = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REJECT
 
-	KindQueryWaitDepth = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_WAIT_DEPTH
-	KindWaitDepth      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_WAIT_DEPTH
-	KindHolderDepth    = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_HOLDER_DEPTH
 	KindConfirmReceipt = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_RECEIPT
 
 	KindConfirmGrant = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT
-	KindCheckCycle   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE
 	KindCheck        = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK
 	KindChecked      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECKED
 	KindUnprepare    = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARE
@@ -85,7 +78,6 @@ type Message struct {
 	Choice      *programpb.Choice
 	Failure     *enginepb.Failure
 	Topic       *enginepb.TopicMessage
-	Probe       *enginepb.DeadlockProbe
 	Recipient   *enginepb.RecipientQuery
 
 	MonotonicTime, Timeout, TimeToDeadline int64
@@ -111,9 +103,6 @@ func (m *Message) appendField(buffer []byte, tag uint64) []byte {
 	}
 	if m.Topic != nil {
 		buffer = wire.AppendField(buffer, messageTopicTag/wire.TagStride, m.Topic)
-	}
-	if m.Probe != nil {
-		buffer = wire.AppendField(buffer, messageProbeTag/wire.TagStride, m.Probe)
 	}
 	if m.Recipient != nil {
 		buffer = wire.AppendField(buffer, messageRecipientTag/wire.TagStride, m.Recipient)
@@ -162,9 +151,6 @@ func (m *Message) DecodeFields(encoded []byte, s *State) {
 		case messageTopicTag:
 			m.Topic = &enginepb.TopicMessage{}
 			tables.DecodeMessage(reader.Bytes, m.Topic)
-		case messageProbeTag:
-			m.Probe = &enginepb.DeadlockProbe{}
-			tables.DecodeMessage(reader.Bytes, m.Probe)
 		case messageRecipientTag:
 			m.Recipient = &enginepb.RecipientQuery{}
 			tables.DecodeMessage(reader.Bytes, m.Recipient)

@@ -62,9 +62,6 @@ type Hold struct {
 	ScanRanks []uint64
 }
 
-// GetHolderDepth returns the reported depth of the transaction of a granted LOCK, which has no other use for amount.
-func (h *Hold) GetHolderDepth() int64 { return h.Amount }
-
 // CopyFields returns a copy of h for an operator.
 func (h *Hold) CopyFields() *enginepb.Hold {
 	const operationTag = 1*wire.TagStride + wire.BytesTag

@@ -113,7 +113,7 @@ func (s *State) PeekParticipation(transaction core.Reference) *Participation {
 		if p := s.home.PeekParticipation(number); p != nil {
 			return p
 		}
-	} else if p := s.participations.PeekRecord(transaction, &RemoteParticipation{}); p != nil {
+	} else if p := s.participations.PeekRecord(transaction, nil); p != nil {
 		return &p.Participation
 	}
 	return &Participation{}

@@ -36,7 +36,7 @@ const (
 
 // AppendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
 func (t *Transaction) AppendCell(buffer []byte) []byte {
-	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 || t.DeadlockCheck != nil ||
+	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 ||
 		len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil ||
 		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations) > 0
@@ -66,7 +66,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 	if hasExtension {
 		buffer = tables.AppendMessage(buffer, &enginepb.Transaction{
 			TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections, MigrationSequences: t.MigrationSequences,
-			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
+			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations,
 			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
 			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests,
@@ -108,7 +108,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 		t.TopicCursors, t.RecentRejections, t.Annotations = extension.TopicCursors, extension.RecentRejections, extension.Annotations
 		t.QuarantinedRequests, t.MigrationSequences = extension.QuarantinedRequests, extension.MigrationSequences
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
-		t.DeadlockCheck, t.DeadlineExtensions = extension.DeadlockCheck, extension.DeadlineExtensions
+		t.DeadlineExtensions = extension.DeadlineExtensions
 		t.CancelledFetches, t.UnconfirmedReceipts = extension.CancelledFetches, extension.UnconfirmedReceipts
 	}
 	t.local.Home = int(r.ReadNumber())

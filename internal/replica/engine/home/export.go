@@ -41,7 +41,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		RejectedOperations: t.RejectedOperations, TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
 		MigrationSequences: t.MigrationSequences,
 		ForbidsAbort:       t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
-		FollowUp: core.ExportStart(t.FollowUp), ParentAbort: t.ParentAbort, Annotations: t.Annotations, HasLocked: t.DeadlockCheck != nil,
+		FollowUp: core.ExportStart(t.FollowUp), ParentAbort: t.ParentAbort, Annotations: t.Annotations,
 	}
 	if t.Cancellation.GetIsRequested() {
 		row.CancellationRequestTime = t.Cancellation.StartTime

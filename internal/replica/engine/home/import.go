@@ -126,10 +126,6 @@ func (s *State) importWaits(t *Transaction, row *exportpb.Transaction) {
 	}
 	s.participant.ImportHolds(&t.local, row.Holds)
 	s.updateRemoteWaits(t)
-	if row.HasLocked {
-		t.DeadlockCheck = &enginepb.DeadlockCheck{}
-		s.scheduleDeadlockProbe(t, FirstProbeInterval)
-	}
 }
 
 // importFetch treats a claim like one of a leader that has crashed.

@@ -79,7 +79,5 @@ func (t *Transaction) visitTimers(yield func(timers.Timer) bool) {
 	}
 	if t.Phase == phaseAborting {
 		yield(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
-	} else if dueTime := t.DeadlockCheck.GetDueTime(); dueTime != 0 {
-		yield(timers.New(dueTime, timers.Deadlock, 0, t.Number))
 	}
 }

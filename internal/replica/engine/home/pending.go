@@ -192,9 +192,6 @@ func (s *State) removePending(t *Transaction, pending *enginepb.PendingOperation
 	}
 	first := progress.SearchPending(t.Pending, pending.Id)
 	t.Pending = tables.DeleteElement(t.Pending, first+slices.Index(t.Pending[first:], pending))
-	if len(t.Pending) == 0 {
-		s.cancelDeadlockProbe(t)
-	}
 	if IsFetch(pending) {
 		s.report.EndedFetches = append(s.report.EndedFetches, Fetch{t, pending})
 	}
@@ -267,14 +264,8 @@ func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation,
 	if t.Phase == phaseAborting {
 		return
 	}
-	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK {
-		if choice.Kind == progress.OperationSelect && pending.TimeoutTime != 0 {
-			t.saveTimeout(pending)
-		} else if choice.Kind == progress.OperationLock && t.DeadlockCheck == nil {
-			t.DeadlockCheck = &enginepb.DeadlockCheck{}
-		} else if choice.Kind == progress.OperationLock {
-			t.DeadlockCheck.HasNewLock = t.DeadlockCheck.Depth != 0
-		}
+	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Kind == progress.OperationSelect && pending.TimeoutTime != 0 {
+		t.saveTimeout(pending)
 	}
 	s.removePending(t, pending)
 	t.Runnable = true

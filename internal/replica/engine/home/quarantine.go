@@ -70,7 +70,6 @@ func (s *State) RepeatQuarantinedRequest(number uint64, operationID uint32) {
 	s.sendRequest(t, pending, s.GetOwner(returned.Address), &progress.Request{
 		ID: operationID, Kind: pending.Kind, Address: returned.Address, Amount: returned.Amount, Exclusive: returned.IsExclusive,
 	}, nil)
-	s.scheduleDeadlockProbe(t, FirstProbeInterval)
 }
 
 // GetQuarantinedTransactionCount returns the number of quarantined transactions.

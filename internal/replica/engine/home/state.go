@@ -157,7 +157,7 @@ func (s *State) FindParticipation(number uint64) *holds.Participation {
 
 // PeekParticipation is FindParticipation without an effect on the cache.
 func (s *State) PeekParticipation(number uint64) *holds.Participation {
-	if t := s.transactions.PeekRecord(number, &Transaction{}); t != nil {
+	if t := s.transactions.PeekRecord(number, nil); t != nil {
 		return &t.local
 	}
 	return nil

@@ -109,9 +109,6 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	}
 	t.Runnable = false
 	s.acceptedStepCount++
-	if t.DeadlockCheck != nil {
-		t.DeadlockCheck.IsVictim = false
-	}
 	if s.isReportedRunnable(t) {
 		s.report.Runnable[t.runnableIndex] = nil // endEntry closes the gap.
 	}
@@ -169,7 +166,6 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	t.OperationCount += step.CountNewOperations()
 	t.CancellationCount += uint32(len(step.CancelledOperations))
 	t.CancellationHash = extendCancellationHash(t.CancellationHash, step.CancelledOperations)
-	s.scheduleDeadlockProbe(t, FirstProbeInterval)
 }
 
 // HashInput returns the input_hash of a step of the transaction with the given id. It is not zero.

@@ -8,7 +8,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
@@ -165,7 +164,6 @@ func (s *State) tryLock(p *holds.Participation, h *holds.Hold) bool {
 // AddLockHold counts the granted hold h in its lock.
 func (s *State) AddLockHold(p *holds.Participation, h *holds.Hold) {
 	s.holders.Insert(s.newHolderItem(p, h))
-	s.updateWaitingHolder(p, h, tables.Insert)
 	var lock enginepb.LockState
 	s.locks.Read(h.Address, &lock)
 	lock.HoldCount++
@@ -318,7 +316,6 @@ func (s *State) removeHolder(lock *enginepb.LockState, p *holds.Participation, h
 			core.DescribeAddress(h.Address), lock.HoldCount, lock.ExclusiveHoldCount, h.Exclusive)
 	}
 	s.holders.Delete(s.newHolderItem(p, h))
-	s.updateWaitingHolder(p, h, tables.Delete)
 	lock.HoldCount--
 	if h.Exclusive {
 		lock.ExclusiveHoldCount--

@@ -33,14 +33,22 @@ type State struct {
 	waiters tables.Set[holds.Waiter]
 	// deferredWaiters has those whose timeout or upgrade waits for the continuation of their lock.
 	deferredWaiters tables.Set[holds.Waiter]
-	// waitingHolders has those of the holders whose transactions wait for a lock, ranked by their depth.
-	holders, waitingHolders tables.Set[holderRow]
+	holders         tables.Set[holderRow]
 }
 
 // holderRow is a granted lock. rank is pseudorandom.
 type holderRow struct {
 	addressHash, rank uint64
 	transaction       core.Reference
+}
+
+func (s *State) newHolderItem(p *holds.Participation, h *holds.Hold) holderRow {
+	holder := p.GetReference()
+	return holderRow{addressHash: s.HashAddress(h.Address), rank: tables.HashNumbers(holder, 0) ^ uint64(h.ID), transaction: holder}
+}
+
+func (r holderRow) getOperationID() uint32 {
+	return uint32(r.rank ^ tables.HashNumbers(r.transaction, 0))
 }
 
 // Config has what the role uses.
@@ -63,7 +71,6 @@ func NewState(config Config, registry *tables.Registry) *State {
 	registry.AddStored("lock.waiters", &s.waiters)
 	registry.AddStored("lock.deferredWaiters", &s.deferredWaiters)
 	registry.AddStored("lock.holders", &s.holders)
-	registry.AddStored("lock.waitingHolders", &s.waitingHolders)
 	return s
 }
 
@@ -98,6 +105,5 @@ func (s *State) CheckInvariants(c *core.Checker, participations []*holds.Partici
 	}
 	c.RequireEqual("lock.locks", &holdCounts, &expected.locks)
 	c.RequireEqual("lock.holders", &s.holders, &expected.holders)
-	c.RequireEqual("lock.waitingHolders", &s.waitingHolders, &expected.waitingHolders)
 	c.RequireEqual("lock.waiters", &s.waiters, &expected.waiters)
 }

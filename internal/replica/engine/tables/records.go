@@ -166,6 +166,9 @@ func (t *RecordTable[T, P]) PeekRecord(number uint64, storage P) P {
 		return record
 	}
 	if content := t.Cells.Get(number); content != nil {
+		if storage == nil {
+			storage = new(T)
+		}
 		return decodeRecord(storage, number, content)
 	}
 	return nil

@@ -5,7 +5,7 @@ import "github.com/gendry-freight/reprise/internal/replica/engine/tables"
 // Continuation is work on an address, which begins in a command and becomes a task if the budget ends.
 type Continuation struct {
 	kind Kind
-	// Address is a stored message instead for RemoteOutcome and DeadlockWalk.
+	// Address is a stored message instead for RemoteOutcome.
 	Address []byte
 	// Group is the subscriber of Publications, or the source of a stored message.
 	Group uint32

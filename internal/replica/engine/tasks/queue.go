@@ -47,14 +47,13 @@ const (
 
 // The kinds of class Backlog.
 const (
-	WakeUp       Kind = firstBacklogKind + iota // The offer of a copy, by sequence, from the argument's waiter position on.
-	KeyTurn                                     // The first wake-up and the first blocked waiter of a key, by address hash.
-	Sweep                                       // All of those, from the argument's sequence on.
-	Scans                                       // The unfinished searches for messages.
-	LockWaiters                                 // A continuation that grants a released lock.
-	Answers                                     // The deferred answers to a group.
-	Copies                                      // A continuation that deletes the copies of an ended subscription.
-	DeadlockWalk                                // A continuation with the next message of a deadlock probe.
+	WakeUp      Kind = firstBacklogKind + iota // The offer of a copy, by sequence, from the argument's waiter position on.
+	KeyTurn                                    // The first wake-up and the first blocked waiter of a key, by address hash.
+	Sweep                                      // All of those, from the argument's sequence on.
+	Scans                                      // The unfinished searches for messages.
+	LockWaiters                                // A continuation that grants a released lock.
+	Answers                                    // The deferred answers to a group.
+	Copies                                     // A continuation that deletes the copies of an ended subscription.
 )
 
 const firstBacklogKind = 64

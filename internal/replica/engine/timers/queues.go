@@ -18,7 +18,6 @@ const (
 	queueTTLs
 	// The remaining queues follow the log time instead of the timer clock.
 	queueRetries
-	queueProbes
 	timerQueueCount
 )
 
@@ -44,8 +43,6 @@ func (k Kind) getQueue() timerQueue {
 		return queueSleeps
 	case Message, HeldMessage, Retention:
 		return queueTTLs
-	case Deadlock:
-		return queueProbes
 	}
 	return queueRetries
 }

@@ -48,7 +48,6 @@ const (
 	Release      Kind = 2  // An aborted transaction's wait for its participants.
 	Message      Kind = 3  // A listed message's expiry.
 	Subscription Kind = 4  // The end of an idle subscription, by generation.
-	Deadlock     Kind = 6  // A transaction's next deadlock probe.
 	Retention    Kind = 22 // The next check of an expired message.
 	Sweep        Kind = 24 // The next sweep of a key, by address hash.
 	Withdrawal   Kind = 25 // The withdrawal of the positions of an undecided transaction's messages.

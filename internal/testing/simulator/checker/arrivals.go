@@ -83,7 +83,7 @@ func (c *Checker) noteArrival(home *groupLog, owner int, request *enginepb.Group
 	if _, hasArrived := wait.firstArrivals[owner]; !hasArrived {
 		wait.firstArrivals[owner] = wait.arrivals[owner]
 	}
-	wait.requestEntry, wait.lockWait = c.entryCount, lockWait{}
+	wait.lockWait = lockWait{}
 }
 
 // findRejected returns the operation that o continues after a rejection, or nil.

@@ -101,20 +101,10 @@ func (c *Checker) listBlockingWaits(wait *issuedOperation, firstEntry int) (bloc
 			continue
 		}
 		for _, next := range holder.locks {
-			// A shared request also waits for an exclusive one that is queued before it, even if that times out later.
-			mayBlock := (next != held && held.mayBeGranted()) || (next == held && held.Exclusive && !wait.Exclusive && held.mayPrecedeInQueue(wait))
-			if mayBlock && (next.choice == nil || next.answerEntry >= firstEntry) {
+			if next != held && held.mayBeGranted() && (next.choice == nil || next.answerEntry >= firstEntry) {
 				blocking = append(blocking, next)
 			}
 		}
 	}
 	return blocking
-}
-
-// mayPrecedeInQueue reports whether o has reached the owner no later than wait, or may be an upgrade.
-func (o *issuedOperation) mayPrecedeInQueue(wait *issuedOperation) bool {
-	isUpgrade := slices.ContainsFunc(o.transaction.locks, func(other *issuedOperation) bool {
-		return other != o && slices.Equal(other.Address, o.Address)
-	})
-	return isUpgrade || o.requestEntry <= wait.requestEntry
 }

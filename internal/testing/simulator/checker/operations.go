@@ -28,8 +28,6 @@ type issuedOperation struct {
 	isCancelled, isRejected bool
 	// cancellingHashes holds the RecordHash of each step that has set isCancelled.
 	cancellingHashes []uint64
-	// requestEntry is the Checker.entryCount of the last entry that has issued the operation or delivered its request.
-	requestEntry int
 	// issueTime is the time of the first of those entries, and arrivals is keyed by the other groups that own its keys.
 	issueTime int64
 	arrivals  map[int]arrival
@@ -48,7 +46,7 @@ func (c *Checker) addOperations(t *transaction, step *enginepb.Step, start timer
 			issued = c.addOperation(t, operation, start)
 		}
 		issued.continuedOperation = max(issued.continuedOperation, operation.ContinuedOperation)
-		issued.timerStart, issued.requestEntry = issued.timerStart.mergeWith(start), c.entryCount
+		issued.timerStart = issued.timerStart.mergeWith(start)
 		issued.latestStartTime, issued.lockWait = max(issued.latestStartTime, start.logTime), lockWait{}
 	}
 	for _, issued := range t.operations {

@@ -19,6 +19,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/program/execution"
+	"github.com/gendry-freight/reprise/internal/replica/deadlock"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -151,6 +152,7 @@ func (c *cluster) isDelayed() bool { return c.random != nil && c.random.IntN(3) 
 // runRound reports whether any group had work.
 func (c *cluster) runRound() (hasWork bool) {
 	c.time += roundDuration.Microseconds()
+	c.proposeDeadlockVictims()
 	for index, g := range c.groups {
 		hasChunks, hasTransactions := c.proposeChunks(index), c.proposeLeaderWork(g)
 		hasWork = hasWork || hasChunks || hasTransactions || g.next.SizeVT() > 0 || g.HasBacklog() || g.HasDueTimer(c.time)
@@ -179,6 +181,18 @@ func (c *cluster) advanceTime(duration time.Duration) {
 	}
 	for _, g := range c.groups {
 		testkit.RequireNoError(c, g.CheckInvariants())
+	}
+}
+
+func (c *cluster) proposeDeadlockVictims() {
+	reachable := make([]deadlock.Group, groupCount)
+	for index, g := range c.groups {
+		if !g.isCutOff {
+			reachable[index] = g.State
+		}
+	}
+	for index, victims := range deadlock.FindVictims(reachable) {
+		c.groups[index].next.DeadlockVictims = victims
 	}
 }
 

@@ -157,23 +157,3 @@ func TestLateRequestGetsALockAfterAnEarlierAndALaterHolder(t *testing.T) {
 		s.require(len(s.requireReport(late).LockedReads) == 1, "%s has not got the lock", late)
 	})
 }
-
-// The writer has the earliest timeout, but is on the cycle only if the reader is queued behind it.
-func TestQueuedWriterIsAVictimOnlyBeforeTheReader(t *testing.T) {
-	for name, isWriterFirst := range map[string]bool{"writer first": true, "reader first": false} {
-		runSchedule(t, name, simulator.Options{}, func(s *scenario) {
-			newLock := func(kind script.Kind, key string, timeout time.Duration) script.Instruction {
-				return script.Instruction{Kind: kind, Key: key, Duration: timeout}
-			}
-			holderKind, writerDelay, expectedLockCount := script.KindUpdate, 3*time.Second, 1
-			if isWriterFirst {
-				holderKind, writerDelay, expectedLockCount = script.KindReadLocked, time.Second, 0
-			}
-			s.startScript(0, newLock(holderKind, "x", time.Hour), newSelect(4*time.Second), newLock(script.KindUpdate, "y", time.Hour))
-			s.startScript(0, newLock(script.KindUpdate, "y", time.Hour), newSelect(2*time.Second), newLock(script.KindReadLocked, "x", time.Hour))
-			writer := s.startScript(0, newSelect(writerDelay), newLock(script.KindUpdate, "x", 30*time.Minute))
-			lockCount := len(s.requireReport(writer).LockedReads)
-			s.require(lockCount == expectedLockCount, "%s has got %d locks, expected %d", writer, lockCount, expectedLockCount)
-		})
-	}
-}
