@@ -62,11 +62,14 @@ func (c *Checker) listTimedReceives(r *restoredCluster) (waits []*issuedOperatio
 			if len(wait.Cases) == 0 || wait.Timeout == 0 {
 				continue
 			}
-			owner := c.getOwner(wait.Cases[0].Address)
+			owner, hasRejection := c.getOwner(wait.Cases[0].Address), wait.continuedOperation != 0 || pending.Id != wait.Id
+			if hasRejection {
+				owner = t.home // A repeated request has what remains of the timeout by the clock of its home.
+			}
 			arrival, hasArrived := wait.getFirstArrival(owner)
 			if !hasArrived || arrival.start.getOverdueTime(arrival.timeout, logTime{r.states[owner].GetTime(), c.groups[owner].time.monotonic}) < 0 {
 				waits = append(waits, wait)
-				if wait.continuedOperation != 0 || pending.Id != wait.Id {
+				if hasRejection {
 					c.countEvent("restored wait with a rejection")
 				}
 			}
