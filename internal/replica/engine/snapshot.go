@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/compute"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -102,20 +103,11 @@ func (s *State) loadDump(source io.Reader) error {
 	if err := formatversion.CheckSchema(header.FormatVersion, header.Fingerprint); err != nil {
 		return fmt.Errorf("reading the memory dump: %w", err)
 	}
-	reader := bufio.NewReaderSize(disk.NewDecompressingReader(source), dumpBufferBytes)
-	// The buffer grows with the input, because RootBytes may be damaged.
-	var root bytes.Buffer
-	if _, err := io.CopyN(&root, reader, int64(header.RootBytes)); err != nil {
+	err := compute.ParseWhileReading(disk.NewDecompressingReader(source), dumpBufferBytes, func(content io.Reader) error {
+		return s.loadContainers(bufio.NewReaderSize(content, 2*dumpBufferBytes), header.RootBytes)
+	})
+	if err != nil {
 		return err
-	}
-	s.shared.Root.Reset()
-	if err := s.shared.Root.UnmarshalVT(root.Bytes()); err != nil {
-		return fmt.Errorf("%w: %w", memory.ErrMalformed, err)
-	}
-	for _, container := range s.registry.ListStored() {
-		if err := container.Load(reader); err != nil {
-			return err
-		}
 	}
 	s.home.BuildIndexes()
 	s.participant.BuildIndexes()
@@ -131,5 +123,23 @@ func (s *State) loadDump(source io.Reader) error {
 		return fmt.Errorf("%w: %w", platform.ErrUnsupportedFormat, err)
 	}
 	s.catalog.BuildRoutes()
+	return nil
+}
+
+func (s *State) loadContainers(reader *bufio.Reader, rootBytes uint32) error {
+	// The buffer grows with the input, because rootBytes may be damaged.
+	var root bytes.Buffer
+	if _, err := io.CopyN(&root, reader, int64(rootBytes)); err != nil {
+		return err
+	}
+	s.shared.Root.Reset()
+	if err := s.shared.Root.UnmarshalVT(root.Bytes()); err != nil {
+		return fmt.Errorf("%w: %w", memory.ErrMalformed, err)
+	}
+	for _, container := range s.registry.ListStored() {
+		if err := container.Load(reader); err != nil {
+			return err
+		}
+	}
 	return nil
 }

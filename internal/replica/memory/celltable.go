@@ -224,14 +224,19 @@ func (t *CellTable) ReclaimRecords() {
 }
 
 // Scan calls visit for each cell, in an order that must not affect replicated state. visit must not modify the table.
-func (t *CellTable) Scan(visit func(key uint64, content []byte)) {
+func (t *CellTable) Scan(visit func(key uint64, content []byte)) { t.PrepareScan(visit)() }
+
+// PrepareScan returns a call of Scan that may run concurrently with others, until the table is used otherwise.
+func (t *CellTable) PrepareScan(visit func(key uint64, content []byte)) (scan func()) {
 	t.retireEndedCells()
-	for slot := range visitLiveSlots(t.cells.chunks) {
-		cell, _ := parseCell(slot)
-		if cell == nil {
-			panic(newDamageError(slot))
+	return func() {
+		for slot := range visitLiveSlots(t.cells.chunks) {
+			cell, _ := parseCell(slot)
+			if cell == nil {
+				panic(newDamageError(slot))
+			}
+			visit(getCellKey(cell), cell[cellHeaderBytes:])
 		}
-		visit(getCellKey(cell), cell[cellHeaderBytes:])
 	}
 }
 
@@ -259,7 +264,11 @@ func (t *CellTable) Load(reader *bufio.Reader) error {
 	count, err := readUvarint(reader)
 	// Cells are read in batches, so that their positions in the index can be prefetched.
 	var batch []Cell
-	for ; err == nil && count > 0; count-- {
+	for totalCount := count; err == nil && count > 0; count-- {
+		// A damaged count causes no allocation that is out of proportion to the input.
+		if totalCount-count == totalCount/presizeDivisor {
+			t.index.Reserve(int(totalCount))
+		}
 		var added Cell
 		added, err = t.readCell(reader)
 		batch = append(batch, added)

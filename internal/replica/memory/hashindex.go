@@ -108,6 +108,15 @@ func (x *hashIndex[E]) insertEntry(entry E) {
 	s.storeEntry(keyHash, &entry)
 }
 
+// reserveEntries sizes the segments for count entries, in different sizes as insertEntry does.
+func (x *hashIndex[E]) reserveEntries(count int) {
+	for i := range x.segments {
+		if size := count / segmentCount * (12 + i%8) / 8; size > max(16, len(x.segments[i].entries)) {
+			x.segments[i].resizeEntries(size)
+		}
+	}
+}
+
 func (s *indexSegment[E]) storeEntry(keyHash uint64, entry *E) {
 	position := s.getHome(keyHash)
 	for s.entries[position][1] != 0 {

@@ -13,6 +13,9 @@ type Index struct{ entries hashIndex[[2]uint64] }
 // Insert adds a pair that is absent.
 func (x *Index) Insert(key, value uint64) { x.entries.insertEntry([2]uint64{key, value}) }
 
+// Reserve prepares the index for count pairs.
+func (x *Index) Reserve(count int) { x.entries.reserveEntries(count) }
+
 // Find returns a value of key. If accepts is not nil, it selects the value. It must not modify the index.
 func (x *Index) Find(key uint64, accepts func(value uint64) bool) (value uint64, exists bool) {
 	s, position := x.entries.findEntry(key, accepts)

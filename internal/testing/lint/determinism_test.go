@@ -15,6 +15,7 @@ import (
 
 // exemptions maps a PACKAGE or a PACKAGE/FILE to the reason why it is not checked.
 var exemptions = map[string]string{
+	"platform/compute":     "its tasks do no I/O and write disjoint memory",
 	"topology":             "a replica uses only the type Settings",
 	"disk/os.go":           "it implements disk.OS",
 	"disk/remove_linux.go": "it implements disk.OS",

@@ -182,6 +182,11 @@ func (t *RecordTable[T, P]) ScanRecords(visit func(P)) {
 
 // ScanPrefetched is ScanRecords that passes each record to prefetch some time before it visits it.
 func (t *RecordTable[T, P]) ScanPrefetched(prefetch func(*memory.PrefetchQueue, P), visit func(P)) {
+	t.PrepareScan(prefetch, visit)()
+}
+
+// PrepareScan returns a call of ScanPrefetched that may run concurrently with others, until the table is used otherwise.
+func (t *RecordTable[T, P]) PrepareScan(prefetch func(*memory.PrefetchQueue, P), visit func(P)) (scan func()) {
 	var queue memory.PrefetchQueue
 	batch := make([]T, 0, min(PrefetchBatchSize, t.Cells.GetCount()))
 	visitBatch := func() {
@@ -191,14 +196,17 @@ func (t *RecordTable[T, P]) ScanPrefetched(prefetch func(*memory.PrefetchQueue, 
 		}
 		batch = batch[:0]
 	}
-	t.Cells.Scan(func(number uint64, content []byte) {
+	scanCells := t.Cells.PrepareScan(func(number uint64, content []byte) {
 		batch = batch[:len(batch)+1]
 		prefetch(&queue, decodeRecord(P(&batch[len(batch)-1]), number, content))
 		if len(batch) == cap(batch) {
 			visitBatch()
 		}
 	})
-	visitBatch()
+	return func() {
+		scanCells()
+		visitBatch()
+	}
 }
 
 func decodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content []byte) P {
