@@ -26,6 +26,8 @@ type Client struct {
 
 	applied logPosition
 	early   earlyEntries
+	// applyDuration is the time spent applying entries since the last snapshot was begun or installed.
+	applyDuration time.Duration
 	// membership is the configuration as of applied.
 	membership *consensuspb.Membership
 	// preloadedIndex is the last index that was passed to Config.Preload.
@@ -178,6 +180,7 @@ func (c *Client) notifyRoleChange() {
 // reportReadiness answers the Node's poll.
 func (c *Client) reportReadiness() {
 	report := readinessReport{canLead: c.config.Application.CanLead(), canVote: c.config.Application.CanVote()}
+	report.applyDuration = c.applyDuration
 	report.needsPreload = c.config.NeedsPreload != nil && c.config.NeedsPreload()
 	report.hasValidState, report.appliedIndex = c.config.HasValidState == nil || c.config.HasValidState(), c.applied.index
 	c.postToNode(func() { c.node.receiveReadiness(report) })

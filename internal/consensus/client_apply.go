@@ -76,7 +76,9 @@ func (c *Client) applyEntry(next entry) {
 	if gate := c.view.proposalGate; gate != nil && gate.term == next.term {
 		gate.unappliedBytes.Add(-int64(len(next.data)))
 	}
+	startTime := c.stage.Now()
 	c.config.Application.Apply(next.index, next.term, next.data)
+	c.applyDuration += c.stage.Now() - startTime
 	if isFirstOfTerm {
 		c.notifyRoleChange()
 	}
@@ -90,6 +92,7 @@ func (c *Client) writeSnapshot(directory string, manifest *snapshot.Manifest, do
 			finishSnapshot(err)
 		} else if !c.isHalted {
 			manifest.Index, manifest.Term, manifest.Membership = c.applied.index, c.applied.term, c.membership
+			c.applyDuration = 0
 			c.config.Application.WriteSnapshot(directory, finishSnapshot)
 		}
 	})
@@ -117,6 +120,7 @@ func (c *Client) loadSnapshot(directory string, done func(loadedSnapshot, error)
 
 func (c *Client) installSnapshot(loaded loadedSnapshot, position logPosition, membership *consensuspb.Membership) {
 	c.applied, c.membership, c.early = position, membership, earlyEntries{}
+	c.applyDuration = 0
 	loaded.install()
 	c.reportReadiness()
 }

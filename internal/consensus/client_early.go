@@ -56,7 +56,9 @@ func (c *Client) applyEarlyEntry() {
 		return
 	}
 	c.early.last = next.logPosition
+	startTime := c.stage.Now()
 	c.config.ApplyEarly(next.index, next.term, next.data)
+	c.applyDuration += c.stage.Now() - startTime
 	if len(c.early.waiting) > 1 {
 		c.scheduleWake()
 	}

@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/gendry-freight/reprise/internal/platform"
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
 
 // Raft keeps running while another stage is stalled, so the Node polls the stages. These are the numbers of election
 // timeouts without an answer after which it acts. A follower withdraws well before a leader looks for a successor, so
@@ -24,6 +28,7 @@ var stallReasons = [platform.StageCount]string{
 type readinessReport struct {
 	canLead, canVote, needsPreload, hasValidState bool
 	appliedIndex                                  uint64
+	applyDuration                                 time.Duration
 }
 
 // readinessState is what the Node knows about the other stages.

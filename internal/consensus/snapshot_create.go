@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"go.etcd.io/raft/v3/tracker"
 
@@ -18,6 +19,11 @@ const (
 	// of Config.SnapshotLogBytes and of the snapshot's size.
 	retainedIntervals     = 16
 	retainedSnapshotSizes = 4
+	// A snapshot is due once the entries after the last one have taken minReplayDuration to apply, which is about what a
+	// restart needs to replay them. A large state waits for replayCostFactor times the duration of its last snapshot, which
+	// limits the share of the CPU that snapshots take (journal/restart-time.md).
+	minReplayDuration = 2 * time.Second
+	replayCostFactor  = 1
 )
 
 // snapshotState holds the snapshots of a node.
@@ -31,9 +37,11 @@ type snapshotState struct {
 	// latest is nil if there is no snapshot.
 	latest      *snapshot.Manifest
 	latestBytes int64
-	// triggerBytes is the log volume after latest at which the next snapshot is written.
-	triggerBytes int64
-	// requestedIndex is the index that the application or a peer requires of latest.
+	// jitterPercent lengthens the present interval, so that the replicas do not write their snapshots at the same time.
+	jitterPercent int64
+	// startTime is that of the last attempt to write a snapshot, and writeDuration how long the last successful one took.
+	startTime, writeDuration time.Duration
+	// requestedIndex is the index that the application, a peer or the replay time requires of latest.
 	requestedIndex uint64
 	// termEnds is SnapshotManifest.TermEnds as of the applied entry.
 	termEnds []*consensuspb.LogPosition
@@ -67,9 +75,11 @@ func (n *Node) setLatestSnapshot(manifest *snapshot.Manifest) {
 	}
 	s.latest, s.latestBytes, s.isSuspect, s.fault = manifest, snapshot.GetTotalBytes(manifest), false, ""
 	s.unloadable = unloadableSnapshots{}
-	// The jitter keeps the replicas from writing their snapshots at the same time.
-	intervalBytes := n.getSnapshotIntervalBytes()
-	s.triggerBytes = intervalBytes + n.stage.Random().Int64N(intervalBytes/2+1)
+	s.jitterPercent = n.stage.Random().Int64N(51)
+}
+
+func (s *snapshotState) addJitter(interval int64) int64 {
+	return interval + interval/100*s.jitterPercent
 }
 
 func (n *Node) requestSnapshot(index uint64) {
@@ -104,7 +114,11 @@ func (n *Node) tickSnapshots() {
 		s.fault = "" // The operation would have failed again by now.
 	}
 	appliedBytes := n.log.GetBytesAfter(s.latest.GetIndex()) - n.log.GetBytesAfter(n.applied.index)
-	isDue := appliedBytes >= s.triggerBytes || s.isSuspect || s.latest.GetIndex() < s.requestedIndex
+	maxReplayDuration := max(minReplayDuration, replayCostFactor*s.writeDuration)
+	if !s.isWriting && int64(n.readiness.applyDuration) >= s.addJitter(int64(maxReplayDuration)) {
+		n.requestSnapshot(n.readiness.appliedIndex)
+	}
+	isDue := appliedBytes >= s.addJitter(n.getSnapshotIntervalBytes()) || s.isSuspect || s.latest.GetIndex() < s.requestedIndex
 	if isDue && !s.isWriting && n.damageReason == "" {
 		n.startSnapshot()
 	}
@@ -117,7 +131,7 @@ func (n *Node) generateSnapshotName() string {
 }
 
 func (n *Node) startSnapshot() {
-	n.snapshots.isWriting = true
+	n.snapshots.isWriting, n.snapshots.startTime = true, n.stage.Now()
 	store, manifest := n.snapshots.store, &snapshot.Manifest{Name: n.generateSnapshotName()}
 	n.stage.Submit(platform.QueueSnapshot, func() func() {
 		if err := store.CreateStagingDirectory(manifest.Name); err != nil {
@@ -156,7 +170,8 @@ func (n *Node) finishSnapshot(manifest *snapshot.Manifest, err error) {
 	switch {
 	case err == nil:
 		n.setLatestSnapshot(manifest)
-		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files))
+		s.writeDuration = n.stage.Now() - s.startTime
+		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files), "duration", s.writeDuration)
 	case errors.Is(err, errUnloadableSnapshot):
 		n.handleUnloadableSnapshot(manifest, err)
 	case errors.Is(err, platform.ErrCorrupt):
