@@ -31,8 +31,6 @@ type electionState struct {
 	isExpedited bool
 	// hasKnownLeader is false from the start of the process until its first leader.
 	hasKnownLeader bool
-	// failoverTerm is the term whose leader is unreachable, while this node waits for its turn to campaign.
-	failoverTerm uint64
 	// hasTimedOut means that Raft was stopped only to learn a commit index, after a whole election timeout.
 	hasTimedOut bool
 	// candidateNonce is that of the vote request that raft has handled last.
@@ -147,6 +145,7 @@ func (n *Node) tickElection() {
 	if e.elapsedTicks < e.timeoutTicks {
 		return
 	}
+	n.failover.endYield()
 	n.callRaft(func(r *raft.RawNode) {
 		_ = r.ForgetLeader()
 		if n.shouldCampaign() {

@@ -53,24 +53,42 @@ func TestFailoverTime(t *testing.T) {
 	}
 }
 
+// crashDuringReplication leaves the followers with logs of different lengths.
+func (c *testCluster) crashDuringReplication(leader int) {
+	c.dropMessages(func(simulation.Message) bool { return c.world.Random().IntN(2) == 0 })
+	c.proposeEntries(leader, 1)
+	c.world.RunFor(time.Millisecond)
+	c.crashNodes(leader)
+	c.dropMessages(nil)
+}
+
 func TestClosedConnectionsStartAnElectionAtOnce(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20 * *scriptedSeedCount) {
 		c := newCluster(t, seed, noSnapshots)
 		for range 2 {
-			duration := measureFailover(c, func(leader int) {
-				// The followers' logs differ in length.
-				c.dropMessages(func(simulation.Message) bool { return c.world.Random().IntN(2) == 0 })
-				c.proposeEntries(leader, 1)
-				c.world.RunFor(time.Millisecond)
-				c.crashNodes(leader)
-				c.dropMessages(nil)
-			})
+			duration := measureFailover(c, c.crashDuringReplication)
 			if duration > 150*time.Millisecond {
 				t.Errorf("seed %d: the failover took %v, expected at most 150ms", seed, duration)
 			}
 		}
 	}
+}
+
+func TestClosedConnectionsCauseOneElectionOnSlowLinks(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		for _, milliseconds := range []time.Duration{10, 30, 50, 95, 120} {
+			c, delay := newCluster(t, seed, noSnapshots), milliseconds*time.Millisecond
+			for _, slot := range allSlots {
+				c.setLinkDelays(slot, delay)
+			}
+			term := c.getStatus(c.waitForLeader()).Term
+			duration := measureFailover(c, c.crashDuringReplication)
+			if elections := c.getStatus(c.findLeader()).Term - term; elections != 1 || duration > 150*time.Millisecond+11*delay {
+				t.Errorf("with a delay of %v, the failover took %v and %d elections, expected one", delay, duration, elections)
+			}
+		}
+	})
 }
 
 func TestUnreachableLeaderOfAMinorityCausesNoElection(t *testing.T) {

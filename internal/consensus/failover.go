@@ -8,9 +8,25 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
+
+// failoverState describes the last report of an unreachable leader.
+type failoverState struct {
+	term       uint64
+	leaderSlot int
+	// lastPosition is the end of the log in this node's pre-vote requests. It is zero until the node has sent any.
+	lastPosition logPosition
+	// hasYielded means that another node campaigns which gets every vote that this one would.
+	hasYielded bool
+}
+
+func (f *failoverState) getRank(slot int) int {
+	return (slot + platform.GroupSize - f.leaderSlot - 1) % platform.GroupSize
+}
 
 // ReportUnreachable is called on the log stage when there is no connection to peer, and an attempt to open one has failed.
 func (c *Client) ReportUnreachable(peer platform.NodeID) {
@@ -25,16 +41,47 @@ func (c *Client) ReportUnreachable(peer platform.NodeID) {
 	n.logger.Info("the leader is unreachable", "leader_slot", peer.Slot)
 	n.callRaft(func(r *raft.RawNode) { _ = r.ForgetLeader() })
 	// All followers get the report at the same time, so they take turns to avoid a split vote.
-	rank := (n.config.Self.Slot + platform.GroupSize - peer.Slot - 1) % platform.GroupSize
-	n.election.failoverTerm = status.GetTerm()
+	n.failover = failoverState{term: status.GetTerm(), leaderSlot: peer.Slot}
+	rank := n.failover.getRank(n.config.Self.Slot)
 	n.stage.After(n.config.HeartbeatInterval/20+time.Duration(rank)*n.config.HeartbeatInterval/4, n.campaignAfterFailure)
 }
 
 func (n *Node) campaignAfterFailure() {
 	n.callRaft(func(r *raft.RawNode) {
 		status := r.BasicStatus()
-		if status.GetTerm() == n.election.failoverTerm && status.Lead == raft.None && n.shouldCampaign() {
+		if status.GetTerm() == n.failover.term && !n.failover.hasYielded && status.Lead == raft.None && n.shouldCampaign() {
 			_ = r.Campaign()
 		}
 	})
+}
+
+// trackSentPreVote yields to any candidate that gets this node's pre-vote before its turn.
+func (n *Node) trackSentPreVote(message *consensuspb.RaftMessage) {
+	switch f := &n.failover; {
+	case message.Term != f.term+1 || f.term == 0:
+	case raftpb.MessageType(message.Type) == raftpb.MsgPreVote:
+		f.lastPosition = logPosition{term: message.LogTerm, index: message.Index}
+	case !message.Reject && f.lastPosition == logPosition{}:
+		f.hasYielded = true
+	}
+}
+
+// yieldToEarlierRank orders the pre-candidates whose requests have crossed, as they do if a message takes longer than a
+// turn. The longest log of the lowest rank remains. The others ignore their pre-votes for an election timeout.
+func (n *Node) yieldToEarlierRank(slot int, request *consensuspb.RaftMessage) {
+	f, position := &n.failover, logPosition{term: request.LogTerm, index: request.Index}
+	if request.Term != f.term+1 || f.term != n.hardState.term || f.hasYielded || f.lastPosition == (logPosition{}) {
+		return
+	}
+	if f.lastPosition.isBefore(position) || f.lastPosition == position && f.getRank(slot) < f.getRank(n.config.Self.Slot) {
+		f.hasYielded = true
+		n.election.timeoutTicks += n.electionTicks
+	}
+}
+
+// endYield is called at each election timeout. A node yields once, because the other candidate may reach no majority.
+func (f *failoverState) endYield() {
+	if f.hasYielded {
+		*f = failoverState{}
+	}
 }

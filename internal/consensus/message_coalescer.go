@@ -128,10 +128,8 @@ func (n *Node) sendRaftMessage(message *raftpb.Message, recipientIDs []uint64) {
 			entries[i].Term, entries[i].Type, entries[i].Data = entry.GetTerm(), int32(entry.GetType()), entry.GetData()
 			encoded.Entries[i] = &entries[i]
 		}
-	case raftpb.MsgPreVoteResp:
-		if !encoded.Reject {
-			n.election.failoverTerm = 0 // The candidate gets every vote that this node would.
-		}
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		n.trackSentPreVote(encoded)
 	case raftpb.MsgHeartbeat:
 		encoded.LeaseDuration = int64(n.lease.getRequestedDuration())
 		// Entries beyond the durable ones may be about to replace what the log returns.

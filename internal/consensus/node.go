@@ -71,6 +71,7 @@ type Node struct {
 	usedSlots  usedSlots
 	rebuild    rebuildState
 	election   electionState
+	failover   failoverState
 	reads      readQueue
 	lease      leaseState
 	snapshots  snapshotState

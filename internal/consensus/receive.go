@@ -76,6 +76,13 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 		if n.diskState == diskBelowFloor && (logPosition{term: message.LogTerm, index: message.Index}).isBefore(n.recovery.floor) {
 			return
 		}
+		if messageType == raftpb.MsgPreVote {
+			n.yieldToEarlierRank(slot, message)
+		}
+	case raftpb.MsgPreVoteResp:
+		if n.failover.hasYielded && message.Term == n.failover.term+1 && !message.Reject {
+			return
+		}
 	case raftpb.MsgVoteResp:
 		// A rolled-back node may campaign twice in one term. Votes for its earlier self must not count.
 		if message.CandidateNonce != n.raftNonce || len(message.GrantRemainders) != platform.GroupSize {
@@ -89,7 +96,7 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 		if len(message.Context) != 0 && len(message.Context) != readContextBytes {
 			return
 		}
-	case raftpb.MsgAppResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgAppResp:
 	default:
 		return
 	}
