@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,6 +33,8 @@ type testProcess struct {
 	hasSnapshotWork bool
 	// syncedIndex is the applied index at the last call of Config.SyncApplication.
 	syncedIndex uint64
+	// busyDuration is the sum of the applyDelays so far.
+	busyDuration time.Duration
 	// installCount includes the initial snapshot.
 	installCount int
 	// reportedStatus is the status at the last ChangeRole.
@@ -73,6 +76,7 @@ func (p *testProcess) Apply(index, term uint64, data []byte) {
 	p.state = testState{Index: index, Digest: xxh3.HashSeed(data, p.state.Digest^term)}
 	p.cluster.checkApplied(p.slot, p.state, term, data)
 	if delay := p.cluster.applyDelays[p.slot]; delay > 0 {
+		p.busyDuration += delay
 		p.cluster.getMachine(p.slot).StallStage(platform.StageState, delay)
 	}
 }
@@ -196,3 +200,11 @@ func (p *testProcess) readSnapshot(directory string) (state testState, err error
 	}
 	return state, nil
 }
+
+// busyStage has a clock that advances during Apply, which takes no virtual time.
+type busyStage struct {
+	platform.Stage
+	process *testProcess
+}
+
+func (s busyStage) Now() time.Duration { return s.Stage.Now() + s.process.busyDuration }

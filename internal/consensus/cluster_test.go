@@ -193,6 +193,7 @@ func (c *testCluster) tryStart(slot int) error {
 		config := c.buildConfig(slot)
 		process := &testProcess{cluster: c, slot: slot, loop: loop, fileSystem: config.FileSystem}
 		config.Stages, config.Application = c.getMachine(slot).GetStages(), process
+		config.Stages[platform.StageState] = busyStage{config.Stages[platform.StageState], process}
 		config.SyncApplication = func(done func(error)) {
 			process.syncedIndex = process.state.Index
 			done(nil)

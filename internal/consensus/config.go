@@ -88,7 +88,7 @@ type Config struct {
 	// BootID changes whenever the machine boots.
 	BootID      string
 	Application Application
-	// SnapshotLogBytes is the least log volume between two snapshots.
+	// SnapshotLogBytes is the log volume that causes a snapshot of a small state.
 	SnapshotLogBytes int64
 
 	// The remaining fields are optional.

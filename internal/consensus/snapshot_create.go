@@ -19,11 +19,11 @@ const (
 	// of Config.SnapshotLogBytes and of the snapshot's size.
 	retainedIntervals     = 16
 	retainedSnapshotSizes = 4
-	// A snapshot is due once the entries after the last one have taken minReplayDuration to apply, which is about what a
-	// restart needs to replay them. A large state waits for replayCostFactor times the duration of its last snapshot, which
-	// limits the share of the CPU that snapshots take (journal/restart-time.md).
-	minReplayDuration = 2 * time.Second
-	replayCostFactor  = 1
+	// A snapshot is due once the entries after the last one have taken minApplyDuration to apply. A restart replays them in
+	// about half that time. A large snapshot waits a second for each snapshotBytesPerApplySecond instead, which keeps its cost
+	// near a sixth of that of Apply (journal/restart-time.md).
+	minApplyDuration            = 4 * time.Second
+	snapshotBytesPerApplySecond = 6 << 20
 )
 
 // snapshotState holds the snapshots of a node.
@@ -39,8 +39,6 @@ type snapshotState struct {
 	latestBytes int64
 	// jitterPercent lengthens the present interval, so that the replicas do not write their snapshots at the same time.
 	jitterPercent int64
-	// startTime is that of the last attempt to write a snapshot, and writeDuration how long the last successful one took.
-	startTime, writeDuration time.Duration
 	// requestedIndex is the index that the application, a peer or the replay time requires of latest.
 	requestedIndex uint64
 	// termEnds is SnapshotManifest.TermEnds as of the applied entry.
@@ -114,8 +112,8 @@ func (n *Node) tickSnapshots() {
 		s.fault = "" // The operation would have failed again by now.
 	}
 	appliedBytes := n.log.GetBytesAfter(s.latest.GetIndex()) - n.log.GetBytesAfter(n.applied.index)
-	maxReplayDuration := max(minReplayDuration, replayCostFactor*s.writeDuration)
-	if !s.isWriting && int64(n.readiness.applyDuration) >= s.addJitter(int64(maxReplayDuration)) {
+	maxApplyDuration := max(minApplyDuration, time.Duration(s.latestBytes/snapshotBytesPerApplySecond)*time.Second)
+	if !s.isWriting && int64(n.readiness.applyDuration) >= s.addJitter(int64(maxApplyDuration)) {
 		n.requestSnapshot(n.readiness.appliedIndex)
 	}
 	isDue := appliedBytes >= s.addJitter(n.getSnapshotIntervalBytes()) || s.isSuspect || s.latest.GetIndex() < s.requestedIndex
@@ -131,7 +129,7 @@ func (n *Node) generateSnapshotName() string {
 }
 
 func (n *Node) startSnapshot() {
-	n.snapshots.isWriting, n.snapshots.startTime = true, n.stage.Now()
+	n.snapshots.isWriting = true
 	store, manifest := n.snapshots.store, &snapshot.Manifest{Name: n.generateSnapshotName()}
 	n.stage.Submit(platform.QueueSnapshot, func() func() {
 		if err := store.CreateStagingDirectory(manifest.Name); err != nil {
@@ -170,8 +168,7 @@ func (n *Node) finishSnapshot(manifest *snapshot.Manifest, err error) {
 	switch {
 	case err == nil:
 		n.setLatestSnapshot(manifest)
-		s.writeDuration = n.stage.Now() - s.startTime
-		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files), "duration", s.writeDuration)
+		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files))
 	case errors.Is(err, errUnloadableSnapshot):
 		n.handleUnloadableSnapshot(manifest, err)
 	case errors.Is(err, platform.ErrCorrupt):

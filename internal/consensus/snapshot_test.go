@@ -216,3 +216,25 @@ func TestLoadErrorRestartsWithoutLosingData(t *testing.T) {
 		t.Errorf("the node restarted because of %v, expected the load error", err)
 	}
 }
+
+func TestSnapshotsBoundTheDurationOfAReplay(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		const applyDelay, entryCount = 50 * time.Millisecond, 400
+		c := newCluster(t, seed, noSnapshots)
+		followers := c.listFollowers()
+		c.applyDelays[followers[0]] = applyDelay
+		var longestReplay time.Duration
+		for range entryCount {
+			c.commitEntries(1)
+			c.world.RunFor(applyDelay)
+			status := c.getStatus(followers[0])
+			longestReplay = max(longestReplay, time.Duration(status.AppliedIndex-status.SnapshotIndex)*applyDelay)
+		}
+		if longestReplay < minApplyDuration || longestReplay > minApplyDuration*7/4 {
+			t.Errorf("a replay would have taken up to %v, expected %v and a jitter", longestReplay, minApplyDuration)
+		}
+		if index := c.getStatus(followers[1]).SnapshotIndex; index != 0 {
+			t.Errorf("a replica that applies entries at once has a snapshot at index %d", index)
+		}
+	})
+}
