@@ -54,6 +54,10 @@ func (d *divergenceDetector) recordOwnHash(index, hash uint64) {
 	d.addHash(d.self.Slot, &peerpb.StateHash{Index: index, Hash: hash})
 }
 
+// forgetOwnHashes is called when a snapshot replaces the state. As after a restart, damage in the previous state is then
+// no reason for a rebuild, unless it has reached the history, which checks itself against the new state.
+func (d *divergenceDetector) forgetOwnHashes() { d.hashes[d.self.Slot] = nil }
+
 func (d *divergenceDetector) recordPeerHashes(slot int, hashes []*peerpb.StateHash) {
 	if len(hashes) == 0 {
 		// The peer has restarted, and may have been rebuilt.

@@ -76,6 +76,7 @@ func (r *Replica) installState(loaded stateMachine) {
 		r.loader.closeStore(r.machine.data)
 	}
 	*r.machine = loaded
+	r.divergence.forgetOwnHashes()
 	r.replayCheck.handleSnapshot(r.consensus.GetStatus().AppliedIndex)
 	r.revocations.HandleSnapshot(r.consensus.GetStatus().AppliedIndex)
 	r.announceState()
