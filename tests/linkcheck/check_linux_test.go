@@ -41,13 +41,14 @@ var (
 // check is one run.
 type check struct {
 	*testing.T
-	ctx     context.Context
-	network *network
-	nodes   *localcluster.Cluster
-	client  *client.Client
-	service *mockService
-	clients sync.WaitGroup
-	lastID  atomic.Int64
+	ctx        context.Context
+	executable string
+	network    *network
+	nodes      *localcluster.Cluster
+	client     *client.Client
+	service    *mockService
+	clients    sync.WaitGroup
+	lastID     atomic.Int64
 
 	// mutex guards the remaining fields.
 	mutex                          sync.Mutex
@@ -67,7 +68,10 @@ func TestGuaranteesHoldWhileLinksFail(t *testing.T) {
 		c.clients.Wait()
 	}
 	defer stopClients()
-	workloads := []workload{newIncrements(outcomes), newQueues(outcomes), newRaces(outcomes), newPayments(outcomes), newSingleAttempts(outcomes)}
+	workloads := []workload{
+		newIncrements(outcomes, false), newIncrements(outcomes, true),
+		newQueues(outcomes), newRaces(outcomes), newPayments(outcomes), newSingleAttempts(outcomes),
+	}
 	for _, current := range workloads {
 		for _, runOperation := range current.clients {
 			c.clients.Go(func() {
@@ -116,13 +120,13 @@ func startCheck(t *testing.T) *check {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	c := &check{
-		T: t, ctx: t.Context(), network: createNetwork(t, listNodes()),
+		T: t, ctx: t.Context(), executable: filepath.Join(directory, "reprise"), network: createNetwork(t, listNodes()),
 		checkedCounts: map[string]int{}, violationCounts: map[string]int{}, latencies: map[string]time.Duration{},
 	}
 	c.service = startService(c, directory)
 	started := make(chan error)
 	config := localcluster.Config{
-		Binary: c.network.writeLauncher(filepath.Join(directory, "reprise")), Directory: clusterDirectory, GroupCount: groupCount,
+		Binary: c.network.writeLauncher(c.executable), Directory: clusterDirectory, GroupCount: groupCount,
 		Endpoints: c.service.endpoints, Settings: topology.Settings{SnapshotLogBytes: 1 << 20}, Environment: []string{"GOMAXPROCS=4"},
 	}
 	go func() {

@@ -122,6 +122,17 @@ var faults = []struct {
 		c.startBacklog()
 		c.changeNodes(c.nodes.Kill, c.findTarget(rand.IntN(groupCount)).leader)
 	}},
+	{"release-then-refuse", func(c *check, t target) {
+		readers := c.releaseReaders()
+		c.network.setBothWays(t.group[:2], t.group[2:], refusing)
+		readers.verifyResults(c, c.client)
+	}},
+	{"release-then-kill", func(c *check, t target) {
+		readers := c.releaseReaders()
+		c.changeNodes(c.nodes.Kill, t.leader, t.otherLeader)
+		readers.verifyResults(c, c.client)
+	}},
+	{"release-then-back-up", func(c *check, _ target) { c.verifyBackup(c.releaseReaders()) }},
 	{"overload", func(c *check, _ target) { c.startBurst() }},
 	{"overload-then-refuse", func(c *check, t target) {
 		c.startBurst()

@@ -30,7 +30,9 @@ type snapshot struct {
 // increments checks locks, commits across groups, child starts and reads.
 type increments struct {
 	*outcomeRecorder
-	snapshots record[snapshot]
+	// hasDeadlocks means that the keys are locked in any order.
+	hasDeadlocks bool
+	snapshots    record[snapshot]
 
 	// historyMutex guards the remaining fields.
 	historyMutex sync.Mutex
@@ -41,24 +43,37 @@ type increments struct {
 	childCounts map[string]int64
 }
 
-func newIncrements(o *outcomeRecorder) workload {
-	w := &increments{outcomeRecorder: o, writes: map[string][]versionWrite{}, knownVersions: map[string]int64{}, childCounts: map[string]int64{}}
-	return workload{append(repeatClient(4, w.runIncrement), repeatClient(10, w.readSnapshot)...), w.verifyRecord}
+func newIncrements(o *outcomeRecorder, hasDeadlocks bool) workload {
+	w := &increments{
+		outcomeRecorder: o, hasDeadlocks: hasDeadlocks,
+		writes: map[string][]versionWrite{}, knownVersions: map[string]int64{}, childCounts: map[string]int64{},
+	}
+	return workload{append(repeatClient(5, w.runIncrement), repeatClient(5, w.readSnapshot)...), w.verifyRecord}
 }
 
-func drawKeys(count int) (keys []string) {
+func (w *increments) drawKeys(count int) (keys []string) {
 	for _, index := range rand.Perm(keyCount)[:count] {
-		keys = append(keys, fmt.Sprint("key-", index))
+		keys = append(keys, fmt.Sprintf("key-%t-%d", w.hasDeadlocks, index))
 	}
-	slices.Sort(keys)
+	if !w.hasDeadlocks {
+		slices.Sort(keys)
+	}
 	return keys
 }
 
 func (w *increments) runIncrement() {
-	input := schema.Increment{Keys: drawKeys(drawElement(1, 2, 3)), ChildID: w.newID("child"), Aborts: rand.IntN(5) == 0}
+	input := schema.Increment{Keys: w.drawKeys(drawElement(1, 2, 3)), ChildID: w.newID("child"), Aborts: rand.IntN(5) == 0}
+	if w.hasDeadlocks {
+		input.SharesLocks, input.LocksTogether = rand.IntN(3) == 0, rand.IntN(2) == 0
+	}
 	finished := w.runTransaction(w.newID("increment"), "increment", input)
-	w.recordLatency("increment", finished.start.callTime)
-	w.checkRequestedOutcome(finished, input.Aborts)
+	if w.hasDeadlocks && finished.ErrorCode == "lock_timeout" {
+		w.recordLatency("deadlock", finished.start.callTime)
+		w.checkRule("a deadlock ends within half of the lock timeout", finished.reportTime.Sub(finished.start.answerTime) < 30*time.Second, finished)
+	} else {
+		w.recordLatency("increment", finished.start.callTime)
+		w.checkRequestedOutcome(finished, input.Aborts)
+	}
 	w.historyMutex.Lock()
 	w.childCounts[input.ChildID] = 0
 	for index, version := range decodeResult[[]int64](w.check, finished) {
@@ -73,7 +88,7 @@ func (w *increments) runIncrement() {
 }
 
 func (w *increments) readSnapshot() {
-	read := snapshot{keys: drawKeys(drawElement(1, 1, 2, keyCount))}
+	read := snapshot{keys: w.drawKeys(drawElement(1, 1, 2, keyCount))}
 	var keys []map[string]string
 	var minVersions []int64
 	w.historyMutex.Lock()

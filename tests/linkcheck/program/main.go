@@ -3,6 +3,7 @@ package main
 
 import (
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/gendry-freight/reprise"
@@ -29,7 +30,15 @@ func getFinalError(aborts bool) error {
 	return nil
 }
 
-func incrementKeys(tx *reprise.Tx, input schema.Increment) (written []int64, _ error) {
+func incrementKeys(tx *reprise.Tx, input schema.Increment) (written []int64, err error) {
+	if input.SharesLocks {
+		_, err = versions.GetMany(tx, input.Keys...)
+	} else if input.LocksTogether {
+		_, err = versions.GetManyForUpdate(tx, input.Keys...)
+	}
+	if err != nil {
+		return nil, err
+	}
 	for _, key := range input.Keys {
 		version, _, err := versions.GetForUpdate(tx, key)
 		if err != nil {
@@ -75,6 +84,28 @@ func runRace(tx *reprise.Tx, race schema.Race) (isReceived bool, _ error) {
 	return tx.Select(cases...) == 0, nil
 }
 
+// holdLock commits on a message, and thereby releases its lock and publishes many times.
+func holdLock(tx *reprise.Tx, backlog schema.Backlog) (struct{}, error) {
+	err := versions.Set(tx, backlog.Key, 1)
+	messages.Key(backlog.Key).Receive(tx)
+	for index := range 1000 {
+		events.Key(backlog.Key).Publish(tx, strconv.Itoa(index)+",")
+	}
+	return struct{}{}, err
+}
+
+func readAfterHolder(tx *reprise.Tx, backlog schema.Backlog) (result schema.BacklogResult, _ error) {
+	tx.Go(func() (err error) {
+		result.Version, _, err = versions.Get(tx, backlog.Key)
+		return err
+	})
+	for range 3 {
+		result.Publications += events.Key(backlog.Key).Receive(tx).Value
+	}
+	err := errors.Join(tx.Wait(), counts.Add(tx, schema.GetCounterKey(backlog.Key), 1))
+	return result, err
+}
+
 func sendPayment(tx *reprise.Tx, payment schema.Payment) (schema.Receipt, error) {
 	tx.AllowAbort()
 	endpoint := endpoints[payment.Endpoint].WithMethod(payment.Method).WithPath(tx.ID())
@@ -96,5 +127,6 @@ func main() {
 		reprise.NewProgram("increment", incrementKeys), reprise.NewProgram("count", countCommit),
 		reprise.NewProgram("produce", produceMessage), reprise.NewProgram("consume", consumeMessage),
 		reprise.NewProgram("race", runRace), reprise.NewProgram("pay", sendPayment),
+		reprise.NewProgram("hold", holdLock), reprise.NewProgram("read", readAfterHolder),
 	)
 }

@@ -11,9 +11,11 @@ const (
 	Limited    = "limited"
 )
 
-// Increment adds one to the map entry and to the counter of each key. The keys are sorted.
+// Increment adds one to the map entry and to the counter of each key.
 type Increment struct {
 	Keys []string
+	// SharesLocks and LocksTogether first lock all keys at once, in shared or in exclusive mode.
+	SharesLocks, LocksTogether bool
 	// ChildID, unless empty, is started at the commit.
 	ChildID string
 	Aborts  bool
@@ -34,6 +36,15 @@ type Race struct {
 	IsTopic bool
 	Cutoff  time.Time
 	Timeout time.Duration
+}
+
+// Backlog names the map entry, the channel and the topic on which many transactions wait.
+type Backlog struct{ Key string }
+
+// BacklogResult is what a reader has got. Publications has the first three, in order.
+type BacklogResult struct {
+	Version      int64
+	Publications string
 }
 
 // Payment sends one request.
