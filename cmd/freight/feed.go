@@ -74,7 +74,7 @@ func newFeedCommand() *cobra.Command {
 			return err
 		}
 		servers, ctx := errgroup.WithContext(command.Context())
-		// The runtime's monitor thread would take 6% of the feed's CPU time. A failure only costs that.
+		// The runtime's monitor thread would take a tenth of the feed's CPU time. A failure only costs that.
 		go func() { _ = timerslack.RelaxMonitorThread(ctx) }()
 		if httpsAddress != "" {
 			serve, err := listenForHTTPS(server, httpsAddress)
