@@ -31,6 +31,8 @@ was overloaded, so the cluster missed that rate, and the watermark was up to 0.9
 The first version updated the cursor before its inserts, and needed nothing else against a second exporter. With overlapping transactions that update must come last. Two exporters would then
 wait for each other's rows while each waits for its own predecessor, a cycle that PostgreSQL cannot see. So each attempt claims the schema under an exclusive advisory lock, which writes share.
 A lock for a whole session would let a paused exporter block its standby without limit.
+So did the first version, which relied on `idle_in_transaction_session_timeout`: an independent trial paused the exporter inside a `COPY`, where the session is active, and the watermark stood still for all 90 s.
+A claim now terminates the holders that have received nothing for 2 s. A limit on a statement's age instead would let two exporters on a slow link terminate each other's every `COPY`.
 
 ## Resizing and stages
 

@@ -21,8 +21,6 @@ const (
 	beginFormat = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL search_path = %s, pg_temp;
 		SET LOCAL idle_in_transaction_session_timeout = '60s';
 		SET LOCAL tcp_keepalives_idle = 15; SET LOCAL tcp_keepalives_interval = 5; SET LOCAL tcp_keepalives_count = 3`
-	// lockKeySQL names the advisory lock of the schema $1. A claim holds it exclusively, and each write shares it.
-	lockKeySQL = `hashtext('reprise sync'), hashtext($1)`
 )
 
 var (

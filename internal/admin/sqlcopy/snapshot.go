@@ -70,7 +70,7 @@ func (e *exporter) claimCopy(ctx context.Context, cluster Cluster) (state copySt
 
 // createSchema runs schema.sql unless the copy exists. It first waits for the transactions of other exporters.
 func (d *database) createSchema(ctx context.Context, tx pgx.Tx) (isNew bool, err error) {
-	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(`+lockKeySQL+`)`, d.schema); err != nil {
+	if err := d.lockSchema(ctx, tx); err != nil {
 		return false, err
 	}
 	var hasSchema, hasCopy bool
