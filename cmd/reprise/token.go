@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -29,7 +31,7 @@ func newTokenCommand() *cobra.Command {
 }
 
 func newTokenCreateCommand() *cobra.Command {
-	var directory, outputPath string
+	var directory, outputPath, caFile string
 	var scopeTexts, addresses []string
 	var overwrites bool
 	request := token.Request{Lifetime: token.DefaultLifetime}
@@ -66,7 +68,7 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
 			if command.Flags().Changed("generation") {
 				addresses = nil
 			}
-			text, claims, err := issueToken(command, directory, addresses, request)
+			text, claims, err := issueToken(command, directory, addresses, caFile, request)
 			if errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("%w; --credentials is %q, expected the directory that holds ca.crt and token.key", err, directory)
 			} else if err != nil {
@@ -92,6 +94,7 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
 	flags.StringVar(&directory, "credentials", defaultCredentialsDirectory, "the `DIRECTORY` that holds ca.crt and token.key")
 	flags.StringVarP(&outputPath, "output", "o", "", "write to `FILE`, which only its owner can read (default: standard output)")
 	flags.StringSliceVar(&addresses, "address", credentials.GetEnvironmentAddresses(), "the client `HOST:PORT` of a node that reports the subject's generation; $"+credentials.AddressVariable+" sets the default")
+	flags.StringVar(&caFile, "ca", "", "the CA certificate `FILE` that verifies --address (default: $"+credentials.CAVariable+", or ca.crt in --credentials)")
 	flags.Int64Var(&request.Generation, "generation", 0, "the subject's generation, as 'reprise token revocations' lists it")
 	flags.BoolVar(&overwrites, "overwrite", false, "replace an unexpired token in the --output file; that token stays valid")
 	cobra.CheckErr(command.MarkFlagRequired("scope"))
@@ -100,16 +103,17 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
 
 // issueToken gives request the generation that the cluster at addresses reports. Without an answer, the token is valid
 // only for a subject that has never been revoked.
-func issueToken(command *cobra.Command, directory string, addresses []string, request token.Request) (string, *token.Claims, error) {
+func issueToken(command *cobra.Command, directory string, addresses []string, caFile string, request token.Request) (string, *token.Claims, error) {
 	if len(addresses) > 0 {
 		// The operator's own token may be the revoked one.
 		queryToken, _, err := credentials.IssueToken(directory, token.Request{Subject: rand.Text(), Scopes: token.Scopes{{Action: token.Administer}}, Lifetime: time.Hour})
 		if err != nil {
 			return "", nil, err
 		}
+		caFile = cmp.Or(caFile, os.Getenv(credentials.CAVariable), filepath.Join(directory, credentials.CAFileName))
 		flags := clusterFlags{
 			addresses: addresses, ignoresEnvironment: true, timeout: defaultRevocationTimeout,
-			credentials: credentials.ClientSource{CAFile: filepath.Join(directory, credentials.CAFileName), Token: queryToken},
+			credentials: credentials.ClientSource{CAFile: caFile, Token: queryToken},
 		}
 		if err := flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 			revocations, err := cluster.ListRegistryEntries(ctx, token.RevocationPrefix)

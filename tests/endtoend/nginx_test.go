@@ -102,6 +102,8 @@ func TestOneAddressIsEnoughBehindNginx(t *testing.T) {
 	h.checkAuthorizationOfRelayedCalls(inspectToken)
 	runCommand(adminPath, true, "", "token revoke --subject support")
 	h.requireAnswer(platform.NodeID{}, inspectToken, "/nodes/1/2"+servicePath+"Lookup", `{"ids":["c-1"]}`, http.StatusUnauthorized, "revoked")
+	_, renewedPath := h.createToken("support", "--scope=inspect", "--address", proxy.URL, "--ca", proxy.CAFile)
+	runCommand(renewedPath, true, "c-1", "tx list")
 }
 
 func (h *harness) checkAuthorizationOfRelayedCalls(inspectToken string) {
