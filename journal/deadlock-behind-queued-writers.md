@@ -1,6 +1,6 @@
 # A deadlock behind queued writers fails every writer
 
-Found by an independent check of the core, by a model. It is open.
+Found by an independent check of the core, by a model. [Another rule for victims](deadlock-detection-outside-apply.md) has fixed it.
 
 **Symptom.** Two transactions are deadlocked because the shared request of one is queued behind writers that hold no lock. On real processes, that lasted 16 and 27 s with 300 writers,
 and 59.9 s with 2,000. Every writer got `ErrLockTimeout`, although one of the two as the victim would have ended it.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/replica/deadlock"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -289,4 +291,70 @@ func TestLongCycleHasOneVictimBeforeItsFirstTimeout(t *testing.T) {
 	if victimCount := c.countOutcomes("lock_timeout"); victimCount != 1 {
 		t.Fatalf("%d victims before the first timeout, expected 1", victimCount)
 	}
+}
+
+func TestPagesOfAScanListEachRequestOnce(t *testing.T) {
+	for _, hashBits := range []int{1, 64} {
+		c := newPlacementCluster(t, 1)
+		c.states[0].SetAddressHashBits(hashBits)
+		const keyCount, readerCount, writerCount = 5, 3, 2
+		for index := range keyCount * (readerCount + writerCount) {
+			key := fmt.Sprint(index % keyCount)
+			if index < keyCount*readerCount {
+				key = "shared:" + key
+			}
+			c.runBody(0, newLockerBody(time.Minute, time.Hour, key))
+		}
+		for limit := 1; limit < 30; limit++ {
+			isListed, rowCount := map[uint64]bool{}, 0
+			for cursor := (&peerpb.LockCursor{}); cursor != nil; {
+				var page []*peerpb.LockRequest
+				page, cursor = c.states[0].ScanLockRequests(cursor, limit, 0)
+				for _, r := range page[:min(limit, len(page))] {
+					isListed[r.Transaction], rowCount = true, rowCount+1
+				}
+			}
+			if expected := keyCount * (readerCount + writerCount); rowCount != expected || len(isListed) != expected {
+				t.Fatalf("pages of %d list %d rows of %d transactions, expected %d", limit, rowCount, len(isListed), expected)
+			}
+		}
+	}
+}
+
+// newUpgradeCluster returns a cluster in which count readers of one key wait for its exclusive lock.
+func newUpgradeCluster(t *testing.T, count int) placementCluster {
+	c := newLargeDeadlockCluster(t, 2)
+	for index := range count {
+		c.queueLockPair(index, "shared:key", "key", time.Minute)
+	}
+	c.advanceTime(time.Second)
+	return c
+}
+
+func TestOneRoundEndsADeadlockOfSeveralPages(t *testing.T) {
+	const count = 10_000
+	c := newUpgradeCluster(t, count)
+	c.queueDeadlockVictims()
+	c.runUntilIdle()
+	if victimCount, commitCount := c.countOutcomes("lock_timeout"), c.countOutcomes("committed"); victimCount != count-1 || commitCount != 1 {
+		t.Fatalf("%d victims and %d commits, expected %d and 1", victimCount, commitCount, count-1)
+	}
+}
+
+// The reader is queued only because the timer of the expired writer has not fired yet.
+func TestOverdueWriterClosesNoCycle(t *testing.T) {
+	c := newPlacementCluster(t, 1)
+	c.runBody(0, newLockerBody(time.Minute, time.Second, "shared:a", "b"))
+	writer := c.runBody(0, newLockerBody(2*time.Second, 0, "a"))
+	c.runBody(0, newLockerBody(time.Minute, time.Second, "b", "shared:a"))
+	c.advanceTime(time.Second)
+	c.time += 2 * time.Second.Microseconds()
+	c.states[0].Apply(&enginepb.Entry{Time: c.time})
+	if countRows(c.states[0], "lock.waiters") != 3 || c.queueDeadlockVictims() {
+		t.Fatalf("%d waiters and the victims %v, expected 3 and none", countRows(c.states[0], "lock.waiters"), c.next[0].DeadlockVictims)
+	}
+	c.advanceTime(5 * time.Second)
+	c.requireOutcome(writer, "lock_timeout")
+	delete(c.outcomes, writer)
+	c.requireCommitCount(2)
 }

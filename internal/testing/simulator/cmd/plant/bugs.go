@@ -13,6 +13,11 @@ const testKit = "../reprisetest"
 
 // scriptedTests holds, by the name of a bug, the scenario for one that random schedules almost never reach.
 var scriptedTests = map[string]scriptedTest{
+	"deadlock-with-cancelled-wait":  {schedules, "TestEndedRequestClosesNoCycle"},
+	"deadlock-with-cancelled-grant": {schedules, "TestEndedRequestClosesNoCycle"},
+	"deadlock-with-deposed-leader":  {schedules, "TestEndedRequestClosesNoCycle"},
+	"deadlock-with-stale-scan":      {schedules, "TestStaleScanClosesNoCycle"},
+
 	"cancel-overtakes-step":  {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
 	"cancel-without-checks":  {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
 	"cancel-without-cut":     {schedules, "TestMessageAfterCancellationIsLateForALaterWait"},
@@ -496,6 +501,18 @@ var bugs = []bug{
 	{"ignore-deadlock", "replica/engine/home/deadlock.go",
 		"s.recordTimeout(t, pending, deadlockDetail)",
 		"_ = t"},
+	{"deadlock-with-cancelled-wait", "replica/deadlock/round.go",
+		" && group.ConfirmLockRequestAtHome(r)",
+		""},
+	{"deadlock-with-cancelled-grant", "replica/engine/home/deadlock.go",
+		"t.CancellationCount > 0",
+		"false"},
+	{"deadlock-with-stale-scan", "replica/deadlock/round.go",
+		" && group.ConfirmLockRequestAtOwner(r)",
+		""},
+	{"deadlock-with-deposed-leader", "replica/deadlock/detector.go",
+		"c.ConfirmLeadership(func()",
+		"c.Loop.After(0, func()"},
 	{"deadlock-without-cycle", "replica/deadlock/round.go",
 		"clear(r.queries)",
 		"clear(r.queries)\nif r.phase == phaseConfirmAtHomes {\nr.phase, requests = phaseFailVictims, replies\n}"},
