@@ -17,22 +17,22 @@ import (
 const (
 	// monitorSlack is also the delay that it adds to preemption, and to taking a P from a blocked system call.
 	monitorSlack = 5 * time.Millisecond
-	// threadSlack replaces the default of 50 µs. The runtime sleeps for 3 µs before an idle thread takes a goroutine that a
-	// running one has woken, so each hand-off between busy stages waits for the slack (journal/commit-path.md).
-	threadSlack = time.Microsecond
 	// scanInterval is how long a thread that the monitor thread has started may keep the slack that it inherits.
 	scanInterval = time.Second
 	// slackSignal is a real-time signal that neither the runtime nor the C library uses.
 	slackSignal = 62
 )
 
-// RelaxMonitorThread raises the timer slack of the monitor thread. Until ctx ends, it then gives each other thread
-// threadSlack.
+// RelaxMonitorThread raises the timer slack of the monitor thread. Until ctx ends, it then gives each new thread the
+// slack of the caller.
 func RelaxMonitorThread(ctx context.Context) error {
-	err := installSignalHandler()
+	defaultSlack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	if err == nil {
+		err = installSignalHandler()
+	}
 	var knownIDs []int
 	for err == nil {
-		knownIDs, err = updateNewThreads(knownIDs, threadSlack)
+		knownIDs, err = updateNewThreads(knownIDs, time.Duration(defaultSlack))
 		if err == nil && !contexttime.Sleep(ctx, scanInterval) {
 			return nil
 		}
