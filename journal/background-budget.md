@@ -1,5 +1,7 @@
 # Pacing mass wake-ups, bursts of timers and fetch backlogs
 
+[One scheduler](one-scheduler.md) has replaced this budget.
+
 ## Problem
 
 One arrival that wakes 80,000 contracts must settle them in 5 s while 30,000 other contracts/s keep a p99 of 250 ms.

@@ -17,8 +17,8 @@ import (
 // maxQueuedTaskBytes is the size of the unfinished tasks at which no step begins.
 const maxQueuedTaskBytes = 32 << 20
 
-// maxBacklogWait keeps a backlog that new starts feed from growing without bound.
-const maxBacklogWait = 5 * time.Second
+// maxBacklogWait keeps a backlog that new starts feed from growing without bound. That of a short outage stays below it.
+const maxBacklogWait = 30 * time.Second
 
 // queueKey has only a class for the transactions whose program is not yet known.
 type queueKey struct {
