@@ -20,7 +20,7 @@ type logPosition struct{ index, term uint64 }
 
 // appliedEntry is the part of an entry's result that may take effect only after its commit.
 type appliedEntry struct {
-	index uint64
+	index, stateHash uint64
 	// auditHash is zero unless the entry is an audit of verified state.
 	auditHash            uint64
 	blockSequence        uint64
@@ -167,7 +167,7 @@ func (r *Replica) distributeResult(position logPosition, entry *enginepb.Entry, 
 		return
 	}
 	applied := appliedEntry{
-		index: index, blockSequence: result.Block.Sequence, encodedBlock: result.EncodedBlock,
+		index: index, stateHash: stateHash, blockSequence: result.Block.Sequence, encodedBlock: result.EncodedBlock,
 		entryTime: entry.Time, stateTime: state.GetTime(),
 	}
 	if r.config.Observer != nil {
@@ -231,6 +231,7 @@ func (r *Replica) distributeResult(position logPosition, entry *enginepb.Entry, 
 
 // recordCommit passes on what a restart could not undo.
 func (r *Replica) recordCommit(committed appliedEntry) {
+	r.machine.committedHash = committed.stateHash
 	// The configuration precedes the history, which would otherwise expire results by an outdated retention.
 	r.configuration.propagateSettings()
 	if committed.notifyObserver != nil {

@@ -51,6 +51,9 @@ func (r *Replica) mayApplyEarly(data []byte) bool {
 // applyEarly implements consensus.Config.ApplyEarly.
 func (r *Replica) applyEarly(index, term uint64, data []byte) {
 	if _, commands := attestation.SplitEntry(data); len(commands) > 0 {
+		if r.machine.committedHash == 0 {
+			r.machine.committedHash = r.machine.state.GetAttestedHash()
+		}
 		r.replayTasks.HoldUntilCommit(index)
 		r.applyCommands(logPosition{index, term}, commands)
 	}

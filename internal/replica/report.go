@@ -64,6 +64,9 @@ func (r *Replica) GetReport() *Report {
 	if state := r.machine.state; state != nil {
 		report.IsStateLoaded, report.IsHistoryComplete = true, r.history.IsComplete()
 		report.StateHash, report.Usage = state.GetAttestedHash(), state.GetUsage()
+		if r.machine.uncommitted.Len() > 0 {
+			report.StateHash = r.machine.committedHash // It must belong to Consensus.AppliedIndex.
+		}
 		for _, deployment := range state.GetDeployments() {
 			report.HeldTransactionCount += deployment.HeldTransactionCount
 		}

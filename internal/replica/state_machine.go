@@ -13,6 +13,8 @@ import (
 type stateMachine struct {
 	// uncommitted holds the entries that the state includes before their commit; see apply_early.go.
 	uncommitted fifo.Queue[appliedEntry]
+	// committedHash is the attested hash before those entries. It is zero until an entry follows the loaded state.
+	committedHash uint64
 	// state and data are nil until the first snapshot is loaded.
 	state *engine.State
 	data  *datastore.Store
