@@ -2,6 +2,7 @@ package fetches
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -18,9 +19,12 @@ type fetchAttempt struct {
 	timeout    time.Duration
 	// entry is nil unless the attempt has a claim.
 	entry *ledgerEntry
-	// Only isRevoked and revocationCount are read off the loop. isRevoked is set once the operation has ended.
+	// Only the next four fields are read off the loop. isRevoked is set once the operation has ended.
 	isRevoked       atomic.Bool
 	revocationCount uint64
+	// maxWriteCount is the argument for writes, or zero without a rate limit.
+	writes        *writeLimiter
+	maxWriteCount int
 	// maySend and done are reused with the attempt.
 	maySend func() bool
 	done    func(platform.FetchResult)
@@ -57,6 +61,7 @@ func (f *Scheduler) sendAttempt(job *Job, endpoint *platform.Endpoint) {
 	attempt.job, attempt.publicKeys, attempt.timeout = job, endpoint.PublicKeys, endpoint.Timeout
 	attempt.isRevoked.Store(false)
 	attempt.revocationCount = f.attempts.revocationCount.Load()
+	attempt.writes, attempt.maxWriteCount = &job.queue.writes, int(math.Ceil(endpoint.MaxRequestsPerSecond/float64(len(f.State.Streams))))
 	job.attempt = attempt
 	job.queue.usedSlotCount++
 	attempt.request = f.newRequest(job)
@@ -85,7 +90,8 @@ func (f *Scheduler) newAttempt(lease *platform.Lease) *fetchAttempt {
 	attempt := &fetchAttempt{}
 	attempt.maySend = func() bool {
 		isCurrent := attempt.revocationCount == f.attempts.revocationCount.Load()
-		return isCurrent && !attempt.isRevoked.Load() && lease.IsValid()
+		return isCurrent && !attempt.isRevoked.Load() && lease.IsValid() &&
+			(attempt.maxWriteCount == 0 || attempt.writes.admitWrite(f.Loop.Now(), attempt.maxWriteCount))
 	}
 	attempt.done = func(result platform.FetchResult) {
 		if attempt.entry != nil {

@@ -37,7 +37,7 @@ func (f *Scheduler) handleResult(job *Job, result platform.FetchResult, publicKe
 	case result.Status == platform.FetchReplied && httpstatus.IsSuccess(status):
 		f.proposeReply(job, result)
 	case result.Status == platform.FetchRevoked:
-		result.Detail = "the leader's lease had expired, or the configuration had changed"
+		result.Detail = "the leader's lease had expired, the configuration had changed, or the rate limit was reached"
 		f.retryFetch(job, result, &enginepb.FetchUpdate{})
 	case job.hasUnverifiedReply(), result.Status == platform.FetchNotSent, result.IsTemporaryRefusal():
 		f.retryFetch(job, result, &enginepb.FetchUpdate{})

@@ -89,8 +89,9 @@ type Scheduler struct {
 }
 
 type endpointQueue struct {
-	name string
-	gate endpointGate
+	name   string
+	gate   endpointGate
+	writes writeLimiter
 	// blockingCount counts the jobs that have left the backlog until the update of blockJobs is applied.
 	blockingCount int
 	// fresh holds the requests since the last flush. backlog holds retries, and requests that found no free slot.

@@ -126,3 +126,21 @@ func TestArrivalsAboveTheRateLimitStarveNoEarlierFetch(t *testing.T) {
 		s.FetchFaults.MaxRequestsPerSecond = 0
 	})
 }
+
+func TestAttemptsThatWaitTogetherKeepTheRateLimit(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.WaitForLeader(0)
+		s.FetchFaults.MaxRequestsPerSecond, s.FetchFaults.ConnectDelay = 1, 1200*time.Millisecond
+		var arrivalTimes []time.Duration
+		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+			s.FetchFaults.ConnectDelay = 0
+			if stage == simulator.FetchServed {
+				arrivalTimes = append(arrivalTimes, s.World.Now())
+			}
+		}
+		for _, id := range s.startFetches(script.OneShotEndpoint, 2, 0) {
+			s.requireOutcome(id, committed)
+		}
+		s.require(len(arrivalTimes) == 2 && arrivalTimes[1]-arrivalTimes[0] > 990*time.Millisecond, "the requests arrive at %v", arrivalTimes)
+	})
+}
