@@ -1,14 +1,12 @@
 package fetch
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"log"
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,8 +18,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// startMultiplexedServer returns a client of an unencrypted net/http server with small windows and few streams.
-func startMultiplexedServer(t *testing.T, timeout time.Duration, handler http.HandlerFunc) *Client {
+// startHTTP2Server returns an unencrypted server with small windows and few streams.
+func startHTTP2Server(t *testing.T, handler http.HandlerFunc) *httptest.Server {
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols, server.Config.ErrorLog = new(http.Protocols), log.New(io.Discard, "", 0)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -30,40 +28,11 @@ func startMultiplexedServer(t *testing.T, timeout time.Duration, handler http.Ha
 	}
 	server.Start()
 	t.Cleanup(server.Close)
-	return newClient(t, Config{}, topology.Endpoint{URL: server.URL, ReadOnly: new(true), HTTP2: true, Timeout: topology.Duration(timeout)})
+	return server
 }
 
-func TestEachStreamGetsItsOwnReplyAcrossWindowsAndGoAways(t *testing.T) {
-	t.Parallel()
-	var requestCount atomic.Int32
-	client := startMultiplexedServer(t, time.Minute, func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body)
-		writer.WriteHeader(http.StatusEarlyHints)
-		if requestCount.Add(1)%50 == 0 {
-			writer.Header().Set("Connection", "close") // The server sends GOAWAY.
-		}
-		writer.Header().Set("Padding", request.Header.Get(signing.IdempotencyKeyHeader))
-		writer.Header().Set(http.TrailerPrefix+"Checksum", "none")
-		_, _ = writer.Write(body)
-	})
-	const workerCount, roundCount = 100, 10
-	var workers sync.WaitGroup
-	for worker := range workerCount {
-		workers.Go(func() {
-			for round := range roundCount {
-				request := platform.FetchRequest{
-					IdempotencyKey: strings.Repeat("~", 1+worker%10*3000), Body: bytes.Repeat(fmt.Appendf(nil, "%3d%3d", worker, round), round*1200),
-				}
-				if result := <-startRequest(client, request); result.Status != platform.FetchReplied || !bytes.Equal(result.Body, request.Body) {
-					t.Errorf("worker %d, round %d: the status is %d (%s), and the body %.12q", worker, round, result.Status, result.Detail, result.Body)
-				}
-			}
-		})
-	}
-	workers.Wait()
-	if count := requestCount.Load(); count != workerCount*roundCount {
-		t.Errorf("the server has processed %d requests, expected %d", count, workerCount*roundCount)
-	}
+func startMultiplexedServer(t *testing.T, timeout time.Duration, handler http.HandlerFunc) *Client {
+	return newClient(t, Config{}, topology.Endpoint{URL: startHTTP2Server(t, handler).URL, HTTP2: true, Timeout: topology.Duration(timeout)})
 }
 
 func TestOneConnectionReceivesMoreThanItsWindow(t *testing.T) {

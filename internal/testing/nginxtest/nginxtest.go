@@ -60,6 +60,17 @@ func FindExecutable(t testing.TB) string {
 // certificate of its own, and uses TLS to the nodes.
 func StartProxy(t testing.TB, nodeAddresses []string, hasTLS bool) *Proxy {
 	t.Helper()
+	return startProxy(t, nodeAddresses, hasTLS, "")
+}
+
+// StartHTTP2Proxy passes unencrypted HTTP/2 to an HTTP/1.1 server. directives lacks its last semicolon.
+func StartHTTP2Proxy(t testing.TB, serverAddress, directives string) *Proxy {
+	t.Helper()
+	return startProxy(t, []string{serverAddress}, false, " http2; "+directives)
+}
+
+func startProxy(t testing.TB, nodeAddresses []string, hasTLS bool, listenSuffix string) *Proxy {
+	t.Helper()
 	executable, directory, ports := FindExecutable(t), t.TempDir(), &loopback.Reservations{}
 	t.Cleanup(ports.Release)
 	address, err := ports.Reserve(0)
@@ -72,7 +83,7 @@ func StartProxy(t testing.TB, nodeAddresses []string, hasTLS bool) *Proxy {
 	proxy.URL = scheme + "://" + address
 	owner, err := user.Current()
 	testkit.RequireNoError(t, err)
-	configuration := fmt.Appendf(nil, configurationFormat, owner.Username, strings.Join(nodeAddresses, "; server "), listenArguments, scheme)
+	configuration := fmt.Appendf(nil, configurationFormat, owner.Username, strings.Join(nodeAddresses, "; server "), listenArguments+listenSuffix, scheme)
 	testkit.RequireNoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), configuration, 0o600))
 
 	command := exec.CommandContext(t.Context(), executable, "-p", directory, "-c", "nginx.conf", "-e", "error.log")
