@@ -69,6 +69,7 @@ func (c *Cluster) queryNodes(ctx context.Context) (nodeStatuses, error) {
 	defer cancel()
 	nodes := make(nodeStatuses, c.Router.GetGroupCount())
 	failures := make([]error, len(nodes)*platform.GroupSize)
+	hasGateway := c.Router.HasGateway()
 	var calls sync.WaitGroup
 	for index := range failures {
 		calls.Go(func() {
@@ -78,7 +79,9 @@ func (c *Cluster) queryNodes(ctx context.Context) (nodeStatuses, error) {
 			nodes[id.Group][id.Slot] = status
 			switch connect.CodeOf(err) {
 			case connect.CodeUnimplemented, connect.CodeNotFound:
-				failures[index] = reprisev1.NewError(rpc.FailedPrecondition, "node %v runs an earlier release; restart it with this one", id)
+				if !hasGateway { // A bridge gives the same answer to a call that it should relay.
+					failures[index] = reprisev1.NewError(rpc.FailedPrecondition, "node %v runs an earlier release; restart it with this one", id)
+				}
 			case connect.CodeUnauthenticated, connect.CodePermissionDenied:
 				failures[index] = rpc.DecodeError(err)
 			}
@@ -99,6 +102,9 @@ func (c *Cluster) waitUntilPrepared(ctx context.Context) (nodeStatuses, error) {
 		awaited, err := nodes.describePreparation(time.Since(startTime) >= minorityTimeout)
 		if err != nil || awaited == "" {
 			return nodes, err
+		}
+		if c.Router.HasGateway() && nodes.countAnswers() == 0 { // That ends by itself if the other nodes were only starting.
+			awaited = "a connection to the addresses in the topology, because earlier format versions relay no calls"
 		}
 		if awaited != reported && ctx.Err() == nil {
 			reported = awaited
