@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/node/fetch"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -39,7 +41,11 @@ func (n *node) runInstances(ctx context.Context) error {
 		}
 		n.metrics.CountReplicaRestart()
 		n.lastFailure.Store(new(err.Error()))
-		n.config.Logger.Error("restarting the replica", "cause", err)
+		level := slog.LevelError
+		if errors.Is(err, consensus.ErrAppliedEntryReplaced) { // An ordinary result of a partition.
+			level = slog.LevelWarn
+		}
+		n.config.Logger.Log(ctx, level, "restarting the replica", "cause", err)
 		if !contexttime.Sleep(ctx, restartDelay) {
 			return nil
 		}
