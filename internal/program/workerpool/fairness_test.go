@@ -94,11 +94,16 @@ func TestFastStepWaitsForNoSuspectOfItsBatch(t *testing.T) {
 	h.workerCounts[tierSuspect]++ // No suspect gets a worker.
 	h.mutex.Unlock()
 	loop, fast := h.newTask("delay", faultyInput{Text: "1h"}), h.newTask("delay", faultyInput{Text: "0s"})
-	call, withdraw := h.submitWithdrawable(append(slices.Repeat([]*programpb.Task{loop}, loopCount), fast)...)
-	for index := range loopCount + 1 {
-		withdraw(index, true)
+	for _, withdrawsAtOnce := range []bool{false, true} {
+		call, withdraw := h.submitWithdrawable(append(slices.Repeat([]*programpb.Task{loop}, loopCount), fast)...)
+		if !withdrawsAtOnce {
+			h.waitUntil("the fast task has its result", func() bool { return call.results[loopCount] != nil })
+		}
+		for index := range loopCount + 1 {
+			withdraw(index, true)
+		}
+		h.requireOutcomes(call, append(slices.Repeat([]string{platform.CodeWithdrawn}, loopCount), "0s")...)
 	}
-	h.requireOutcomes(call, append(slices.Repeat([]string{platform.CodeWithdrawn}, loopCount), "0s")...)
 }
 
 func TestResultHasTheWorkersTime(t *testing.T) {

@@ -118,17 +118,15 @@ func TestStalledStreamLimitsRetransmissions(t *testing.T) {
 	const messageCount, messageBytes = 50, 60_000
 	for _, isOneWay := range []bool{false, true} {
 		runSchedule(t, fmt.Sprint("one way ", isOneWay), simulator.Options{GroupCount: 2}, func(s *scenario) {
-			key, sentBytes := s.newName("voyage", 0), 0
+			key, sentBytes, isHealed := s.newName("voyage", 0), 0, false
 			s.startSuspended(1, newSubscription(key))
 			s.World.RunFor(settleTime)
 			s.World.SetMessageFilter(func(message simulation.Message) bool {
 				if message.From.Group != 0 || message.To.Group != 1 {
-					return isOneWay || message.From.Group == message.To.Group
+					return isHealed || isOneWay || message.From.Group == message.To.Group
 				}
-				for _, chunk := range decodeFrame(message).Chunks {
-					sentBytes += len(chunk.Content)
-				}
-				return false
+				sentBytes += len(message.Payload)
+				return isHealed
 			})
 			for i := range messageCount {
 				publication := newMessage(script.NewsTopic, key, fmt.Sprint(i))
@@ -136,10 +134,13 @@ func TestStalledStreamLimitsRetransmissions(t *testing.T) {
 				s.Publish(publication)
 			}
 			s.World.RunFor(3 * time.Second)
-			s.require(sentBytes < 3*messageCount*messageBytes, "%d bytes are sent for %d bytes of messages", sentBytes, messageCount*messageBytes)
-			s.World.SetMessageFilter(nil)
+			isHealed = true
 			s.World.RunFor(2500 * time.Millisecond)
 			s.require(s.Checker.GetState(0).GetUsage().OutboxBytes == 0, "the stream has not recovered")
+			// sentBytes includes the recovery, because the relay layer queues a stream's repetitions until then.
+			const totalBytes = messageCount * messageBytes
+			s.t.Logf("%d bytes are sent for %d bytes of messages", sentBytes, totalBytes)
+			s.require(sentBytes >= totalBytes && sentBytes < 3*totalBytes, "%d bytes are sent, expected 1 to 3 times %d", sentBytes, totalBytes)
 		})
 	}
 }
