@@ -20,14 +20,14 @@ request with effects. A deadline after such a request begins the same procedure.
 
 ## Model
 
-The randomized model of the design study had no claims. A copy got claims, lost replies, refusals, overdue transactions, and the last option instead of
+The randomized model of the initial design had no claims. A copy got claims, lost replies, refusals, overdue transactions, and the last option instead of
 parking. 100,000 seeds had no violation, with 4,740 overdue transactions, 360 refusals after a payment and 1,979 late answers. It detects the
 19 earlier mistakes and 5 new ones. It omits holds after failures, follow-ups, and a second `Cancel` after a refusal.
 
 The copy failed at seed 19,324: a deadline began a second cancellation, which took a report of the first for its own. Checks therefore carry the
 cancellation's sequence. `TestOrderOfCallsAloneDecidesCancellation` is the model's sequential check on the simulator.
 
-## Departures from the study
+## Departures from the initial design
 
 - A step that would issue a payment is not applied and stops the program. The abort then waits for attempts in flight. Aborting at once fails at seed 310.
 - Any request that may have been processed makes a deadline run the program on, not only an unresolved one. Otherwise a reply 1 ms before the deadline

@@ -1,6 +1,6 @@
 # Faults at peak load
 
-An independent check of the brief's load, by a model, found that a short fault becomes a long outage at 30,000 contracts/s with 3 million suspended.
+An independent check of the target load, by a model, found that a short fault becomes a long outage at 30,000 contracts/s with 3 million suspended.
 **That is still open.** Two cases that held at `cfa96f1` had regressed. The wake-up is [still slower](#the-wake-up-measured-again), and the catch-up is [partly repaired](#partly-fixed-the-regression).
 Another cause, the starvation of waiting fetches, is partly fixed.
 

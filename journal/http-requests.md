@@ -17,7 +17,7 @@ No JSON begins with a capital letter, so the two forms need no flag. The node va
 
 | Question | Options | Choice |
 |---|---|---|
-| `Response[T]` | The study made it a reply type, which every mock and check would have to unwrap. | A method, `FetchResponse`. The selected names are in the digest, so a migration cannot read a header that was never recorded. |
+| `Response[T]` | The initial design made it a reply type, which every mock and check would have to unwrap. | A method, `FetchResponse`. The selected names are in the digest, so a migration cannot read a header that was never recorded. |
 | A job's 202 | Give it to every caller of `FetchResponse`. One that only wants an `ETag` would settle at the price 0 again. | Only if it selects the header that announces the job, and its body is a pointer, which is then nil. |
 | `GET` as read-only | Services do have GETs with effects, and the topology is the operator's statement. | It has effects unless the endpoint is `read_only`. |
 | A segment with a slash | Escaping suffices by the RFC, but some servers decode `%2F` before they resolve `..`. | Escape it, and refuse a dot element between slashes, backslashes or semicolons. |

@@ -23,7 +23,7 @@ ledger disagreed by design.
 | Endpoints that the backup lacks | Holding every name that was never released | An endpoint that is added a year later would be held. Names are held only if they appear before the resumption. |
 | The body in a key | Changing the fetch ID | Pinned executables compare the recorded fetch ID with their own. A flag in the choice adds the operation's digest, which the record already has: 3 bytes instead of 11. |
 
-## Departures from the study
+## Departures from the initial design
 
 - **A group that gets the resumption late starts its clock then.** With one time for all, its clock would jump, and a sleep that began just before
   would end early. Group 0 sets the time one second ahead, so without a fault the clocks are equal.
@@ -37,7 +37,7 @@ ledger disagreed by design.
 
 ## What the random disasters found
 
-The study's model assumes a perfect operator. Running the real release procedure with interruptions found three mistakes:
+The initial design's model assumes a perfect operator. Running the real release procedure with interruptions found three mistakes:
 
 | First version | Failure | Fix |
 |---|---|---|

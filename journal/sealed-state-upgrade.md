@@ -15,7 +15,7 @@ the exporter's logical rows. The price is one pause of the whole cluster. [upgra
 | Work in flight | The bridge settles commits, wake-ups and streams with the log time stopped. A live cluster waits for its decisions. A backup or a held group reverts the undecided transactions, which run again. | Rows for prepares and chunks, which would freeze the old commit protocol in the importer |
 | Who decides | Group 0's log has the commit or abort. The drain is a lease of 10 s. | State in the command, which can be killed |
 | Raft | The same group continues with a replaced snapshot. The log is compacted up to it, so no old entry reaches a converted peer. | A new incarnation of every group |
-| A node that missed the seal | It rebuilds itself like an empty disk. | Serving it the old log, as the design study proposed: a converted peer would have to keep and send the old format. |
+| A node that missed the seal | It rebuilds itself like an empty disk. | Serving it the old log, as the initial design proposed: a converted peer would have to keep and send the old format. |
 | The topology file | The bridge reads the same file, and ignores unknown fields. | A rewritten copy, which SIGHUP would have to keep current |
 | The rows of a data directory | Piped from the bridge's memory to the converter | A file, which costs time and disk space in the pause |
 | A trial conversion | None. A failure before the commit aborts the upgrade. Free disk space is checked against the state in memory, a lower bound: the bridge does not report the size of its data store, and the whole directory, with its history, would refuse disks that suffice. | Converting twice |

@@ -250,7 +250,7 @@ func runSharedMessages(c *cluster, count int) {
 
 // The searches take many entries, during which the timeouts pass and the matching messages expire.
 func TestLongSearchesKeepTheOrderOfReceiversAndMessages(t *testing.T) {
-	const messageCount = 1000
+	const messageCount = 1300 // 20 times the seek limit of an entry
 	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
 		for owner := range 2 {
 			c := newOrderingCluster(t, 2)
