@@ -18,6 +18,8 @@ Gaps are from `freight bench --case leader-death --scale 0.02 --rate 10000`, sin
 | Defer only the deadlines of transactions with inherited fetches | Not built. It needs replicated state. |
 | **Also defer all timers while inherited fetches wait** | 115 ms. Timers fire no later than when the group had no leader for that time, and commands check deadlines themselves. |
 
+On the standard profile at 30,000/s and a quiet machine, two runs had gaps of 128 and 79 ms. The inherited contracts took up to 0.86 s.
+
 `leader/fetches/earlier_leases.go` has the safety argument. The entry that ends a fetch can also be the old leader's own, committed but not applied there, so each replica tracks the last such entry.
 The simulator's check for skipped deadlines now ignores entries without an allowance for timers in the first 1.65 s of a term.
 

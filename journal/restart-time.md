@@ -28,6 +28,11 @@ In a profile, 3.6 s were 0.2 for the counters, 0.4 for decompression, 0.8 for co
 | Decode once, and pass batches of 1,024 records to three index builders | 3.3-3.9 s of user time instead of 2.4, and no clear gain on a busy machine. Dropped. |
 | Decompress beside the parser, presize two indexes, and build the indexes in two independent scans | The loads in the table above: a median of 3.6 s instead of 3.8, with ten replicas loading at once. I had expected half. |
 
+## Returning followers
+
+In one run of `freight bench --case followers`, neither follower had caught up 38 s after its return, and the p99 was 191 ms. **Both targets, 30 s and 150 ms, are missed.** The cause was not isolated. Probably
+`Apply` uses most of its core when one group carries 30,000/s, which leaves little for the log since the last snapshot.
+
 ## The handover for steal time
 
 It was deleted. It moved leadership 70 times in five minutes on 60 machines (an earlier probe). The runs of [scale-out.md](scale-out.md) that suggested a gain, 116 against 93-102 ms, did not alternate, and later runs
