@@ -30,6 +30,7 @@ const (
 // Backup is a backup that the workload has created.
 type Backup struct {
 	Name, Directory string
+	startTime       time.Time
 	// idCountBefore and idCountAfter are the numbers of registered IDs when the command began and ended.
 	idCountBefore, idCountAfter int
 	// ShortensRetention makes all outcomes of the restored cluster expire, after its final state is recorded.
@@ -64,7 +65,7 @@ func (w *Workload) countIDs() int {
 // CreateBackup writes a backup to a new directory in parentDirectory. If that fails, the error is also in the record.
 func (w *Workload) CreateBackup(parentDirectory string, expected record.Expectation) (Backup, error) {
 	name := w.newID("backup")
-	backup := Backup{Name: name, Directory: filepath.Join(parentDirectory, name), idCountBefore: w.countIDs()}
+	backup := Backup{Name: name, Directory: filepath.Join(parentDirectory, name), startTime: time.Now(), idCountBefore: w.countIDs()}
 	err := w.writer.RecordCommand(record.CreateBackup, name, expected, func() error { return w.operator.RunCommand("backup", "create", backup.Directory) })
 	backup.idCountAfter = w.countIDs()
 	return backup, err
@@ -153,7 +154,7 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 	if err := restored.finishTransactions(openIDs); err != nil || !backup.ShortensRetention {
 		return err
 	}
-	return restored.recordExpiries(nodes)
+	return restored.recordExpiries(nodes, time.Since(backup.startTime))
 }
 
 // repeatStart submits start, unless its ID is that of a relayed deposit that does not exist yet. A client has started

@@ -17,11 +17,11 @@ const startsPerExpiryBatch = 500
 
 // recordExpiries lowers the retention to schema.ShortRetentionMillis, waits until all outcomes have expired, restarts the
 // nodes, and then looks up and starts each ID again. No transaction may be open.
-func (w *Workload) recordExpiries(nodes NodeControl) error {
+func (w *Workload) recordExpiries(nodes NodeControl, backupAge time.Duration) error {
 	if err := nodes.ReloadSettings(fmt.Sprintf(`retention = "%dms"`, schema.ShortRetentionMillis)); err != nil {
 		return err
 	}
-	expiryTimes, err := w.waitForExpiries()
+	expiryTimes, err := w.waitForExpiries(backupAge)
 	if err != nil {
 		return err
 	}
@@ -50,8 +50,9 @@ func (w *Workload) recordExpiries(nodes NodeControl) error {
 }
 
 // waitForExpiries returns, by ID, when a lookup first reported each existing transaction as expired.
-func (w *Workload) waitForExpiries() (map[string]record.Time, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*clientCallTimeout)
+func (w *Workload) waitForExpiries(backupAge time.Duration) (map[string]record.Time, error) {
+	// Retention follows the timer clock, which runs from the backup's time at double speed.
+	ctx, cancel := context.WithTimeout(context.Background(), backupAge/2+2*clientCallTimeout)
 	defer cancel()
 	expiryTimes := map[string]record.Time{}
 	for pendingIDs := w.ids; len(pendingIDs) > 0; time.Sleep(200 * time.Millisecond) {
