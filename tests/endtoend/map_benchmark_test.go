@@ -12,7 +12,7 @@ import (
 
 // BenchmarkTenMapUpdates measures a transaction from its start to its outcome, with the delays of separate zones.
 func BenchmarkTenMapUpdates(b *testing.B) {
-	c := startProgramCluster(b, "./testdata/orders", localcluster.Config{
+	c := startProgramCluster(b, "./testdata/manykeys", localcluster.Config{
 		GroupCount: 2, NodeArguments: []string{"--inject-round-trip=2ms", "--inject-fsync-delay=1ms"},
 	})
 	keys := make([]string, 10)

@@ -41,14 +41,6 @@ func holdOrder(tx *reprise.Tx, input access) (int, error) {
 	return 0, nil
 }
 
-func extendOrders(tx *reprise.Tx, keys []string) (int, error) {
-	values, err := orders.GetManyForUpdate(tx, keys...)
-	for index := 0; index < len(keys) && err == nil; index++ {
-		err = orders.Set(tx, keys[index], values[keys[index]]+"x")
-	}
-	return len(values), err
-}
-
 func main() {
-	reprise.Serve(reprise.NewProgram("access", accessOrder), reprise.NewProgram("hold", holdOrder), reprise.NewProgram("extend", extendOrders))
+	reprise.Serve(reprise.NewProgram("access", accessOrder), reprise.NewProgram("hold", holdOrder))
 }
