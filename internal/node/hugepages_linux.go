@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime/debug"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +21,12 @@ func requestHugePages() heapRange {
 		return heapRange{}
 	}
 	size := min(maxHugePageHeapBytes, uint64(system.Totalram)*uint64(system.Unit)/8)
-	heap := heapRange{uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, size)))), size}
+	// If the range begins in a freed page, make would clear all of it. Grow never does.
+	var allocation strings.Builder
+	allocation.Grow(int(size))
+	allocation.WriteByte(0)
+	heap := heapRange{uintptr(unsafe.Pointer(unsafe.StringData(allocation.String()))), size}
+	allocation.Reset()
 	// Without huge pages the node is only slower.
 	_ = heap.adviseKernel(0, size, unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
