@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -11,8 +12,9 @@ import (
 func TestRequestForHugePagesTouchesNoMemory(t *testing.T) {
 	var before, after unix.Rusage
 	testkit.RequireNoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
-	// The second range includes freed pages, as does the first if a collection has preceded it.
-	requestHugePages()
+	// This leaves freed pages at the end of the heap, as a collection during the initialization can.
+	runtime.KeepAlive(make([]byte, 64<<20))
+	runtime.GC()
 	heap := requestHugePages()
 	testkit.RequireNoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
 	if growth := uint64(after.Maxrss-before.Maxrss) << 10; growth > heap.size/8 {
