@@ -21,3 +21,21 @@ no gain of version 5. One group at 35,000/s was beyond the capacity of both comm
 
 Two small costs are known from microbenchmarks: [`http.ReadResponse`](http-transports.md) adds 1 to 10 µs per fetch, and
 `BenchmarkApply` allocates about 11% more.
+
+## After the split, the scheduler and the shorter commit path
+
+Three alternating runs of the standard profile, with two groups at 30,000/s:
+
+| Commit | p99, ms | CPU per contract, µs | Attested by all, % | Bytes per suspended contract | Steal time, s |
+|---|---|---|---|---|---|
+| 28262a5a | 99, 103, 91 | 561, 580, 558 | 99.5, 100, 99.3 | 217, 312, 201 | 2.2, 6.4, 2.5 |
+| e8cd2be7 | 90, 94, 79 | 522, 534, 517 | 100, 100, 100 | 549, 527, 599 | 0.4, 2.3, 0.8 |
+
+CPU fell by 7%, and the ranges of the p99 overlap. Runs with 200,000 suspended had suggested 62-67 ms, so the small profile misleads.
+Memory per suspended contract has more than doubled. The cause is not isolated; the shard index and the more frequent snapshots are candidates.
+
+## Clearing 8 GiB at start-up
+
+In 4 of 30 new clusters, one node's memory grew by gigabytes before its first election. The first guess was a loop in the new failover code.
+A stack dump showed the reservation of huge pages, which the third release has too: `make` clears its whole range if that begins in a freed page.
+`strings.Builder.Grow` does not. The bridge still has the old code.
