@@ -1,10 +1,3 @@
-// Package client is the Go client of a Reprise cluster.
-//
-// A Client sends each request to the leader of the group that it concerns, batches concurrent writes,
-// and retries with the same ID until the call's context ends. A write that fails with an error that
-// matches ErrOutcomeUnknown may or may not take effect; with any other error it has no effect.
-//
-// Inputs and payloads are Go values, mapped as by encoding/json. Use json.RawMessage to pass JSON text.
 package client
 
 import (

@@ -3,20 +3,193 @@
 Each entry records one design decision: its problem, the options, what failed and the measurements. Figures are those of the time;
 the [manual](../README.md#documentation) has the current ones. "The starting design" is the plan from which the project began.
 
-| Area | Entries |
-|---|---|
-| Rules of format 5, which replace earlier entries on their subjects | [cancellation-in-apply](cancellation-in-apply.md), [claimed-attempts](claimed-attempts.md), [cost-of-version-5](cost-of-version-5.md), [credential-generations](credential-generations.md), [cursors-inside-blocks](cursors-inside-blocks.md), [first-release-figures](first-release-figures.md), [http-transports](http-transports.md), [independent-release-and-bank-checks](independent-release-and-bank-checks.md), [migration-rule](migration-rule.md), [one-apply-and-logical-rows](one-apply-and-logical-rows.md), [owner-decides-waits](owner-decides-waits.md), [python-and-typescript-clients](python-and-typescript-clients.md), [restore-holds-and-timer-clock](restore-holds-and-timer-clock.md), [review-of-limits-and-checks](review-of-limits-and-checks.md), [sealed-state-upgrade](sealed-state-upgrade.md), [secret-fingerprints](secret-fingerprints.md), [sorted-map-iteration](sorted-map-iteration.md), [unknown-map-fields](unknown-map-fields.md), [deadlock-detection-outside-apply](deadlock-detection-outside-apply.md), [one-scheduler](one-scheduler.md), [task-queue](task-queue.md) |
-| Execution | [step-function](step-function.md), [matching-in-apply](matching-in-apply.md), [executing-ahead](executing-ahead.md), [replay-before-commit](replay-before-commit.md), [faulty-follower-latency](faulty-follower-latency.md), [worker-exchange](worker-exchange.md), [worker-isolation](worker-isolation.md), [payload-encoding](payload-encoding.md), [output-confirmation](output-confirmation.md) |
-| Transactions | [cross-group-commit](cross-group-commit.md), [home-commit](home-commit.md), [snapshot-reads](snapshot-reads.md), [group-time](group-time.md), [background-budget](background-budget.md), [bounded-apply](bounded-apply.md), [id-conflicts](id-conflicts.md), [timeout-order](timeout-order.md), [channel-order](channel-order.md), [deadlock-detection](deadlock-detection.md), [rejected-messages](rejected-messages.md), [default-ttl](default-ttl.md) |
-| Fetches | [fetch-claims](fetch-claims.md), [fetch-client](fetch-client.md), [socket-loops](socket-loops.md), [signature-verification](signature-verification.md), [endpoint-misconfiguration](endpoint-misconfiguration.md), [fetch-certainty](fetch-certainty.md), [fetch-attestation](fetch-attestation.md), [leader-lease](leader-lease.md), [endpoint-gate](endpoint-gate.md), [http-requests](http-requests.md) |
-| Consensus and recovery | [raft-driver](raft-driver.md), [log-stage](log-stage.md), [slow-leader](slow-leader.md), [old-disk-recovery](old-disk-recovery.md), [snapshot-confirmation](snapshot-confirmation.md), [catch-up](catch-up.md), [lost-group-state](lost-group-state.md), [commit-path](commit-path.md), [fast-failover](fast-failover.md), [restart-time](restart-time.md) |
-| Storage | [log-segments](log-segments.md), [log-recovery](log-recovery.md), [log-compression](log-compression.md), [state-containers](state-containers.md), [one-record-per-transaction](one-record-per-transaction.md), [committed-data-cache](committed-data-cache.md), [values-before-apply](values-before-apply.md), [history-layout](history-layout.md), [history-format](history-format.md), [history-recovery](history-recovery.md), [history-outside-snapshots](history-outside-snapshots.md), [id-lookup](id-lookup.md), [message-deduplication](message-deduplication.md) |
-| Network and clients | [peer-transport](peer-transport.md), [file-transfer](file-transfer.md), [client-transport](client-transport.md), [client-batching](client-batching.md), [api-batches](api-batches.md), [leader-failure-detection](leader-failure-detection.md), [expired-outcomes](expired-outcomes.md), [stream-cursors](stream-cursors.md), [unknown-names](unknown-names.md), [client-windows](client-windows.md), [one-address](one-address.md), [relay-layer](relay-layer.md) |
-| Structure | [package-layout](package-layout.md), [leader-components](leader-components.md), [scheduling-stage](scheduling-stage.md), [mechanisms-measured-alone](mechanisms-measured-alone.md), [engine-roles](engine-roles.md) |
-| Performance | [first-release-figures](first-release-figures.md), [cost-of-version-4](cost-of-version-4.md), [data-path-results](data-path-results.md), [reference](reference.md), [baseline](baseline.md), [version-3-cost](version-3-cost.md), [apply-cost](apply-cost.md), [apply-cache-misses](apply-cache-misses.md), [batch-interval](batch-interval.md), [self-clocked-entries](self-clocked-entries.md), [tail-latency](tail-latency.md), [event-loop-timers](event-loop-timers.md), [wake-ups](wake-ups.md), [scale-out](scale-out.md), [marginal-cost](marginal-cost.md) |
-| Developer tools | [program-test-kit](program-test-kit.md), [determinism-analyzer](determinism-analyzer.md), [audit-file](audit-file.md), [releases](releases.md), [migration-readings](migration-readings.md), [release-archives](release-archives.md), [developer-trial](developer-trial.md) |
-| Operations | [credentials](credentials.md), [diagnostics](diagnostics.md), [cluster-registry](cluster-registry.md), [bring-up-and-reload](bring-up-and-reload.md), [shard-map](shard-map.md), [replicated-configuration](replicated-configuration.md), [machine-replacement](machine-replacement.md), [backup-cut](backup-cut.md), [restore-pause](restore-pause.md), [format-versions](format-versions.md), [version-2-conversion](version-2-conversion.md), [monitoring](monitoring.md), [inspection](inspection.md), [web-console](web-console.md), [labels-and-subjects](labels-and-subjects.md), [sql-copy](sql-copy.md) |
-| Testing | [cluster-simulator](cluster-simulator.md), [simulated-disk](simulated-disk.md), [scripted-schedules](scripted-schedules.md), [order-checks](order-checks.md), [recorded-format-log](recorded-format-log.md), [recorded-version-3-log](recorded-version-3-log.md), [promise-check](promise-check.md), [check-review](check-review.md), [storage-assumptions](storage-assumptions.md), [network-assumptions](network-assumptions.md), [local-cluster-processes](local-cluster-processes.md), [freight-player](freight-player.md), [freight-checker](freight-checker.md), [freight-at-scale](freight-at-scale.md), [feed-cost](feed-cost.md), [soak-run](soak-run.md), [standard-profile](standard-profile.md), [review-of-replaced-tests](review-of-replaced-tests.md) |
+## Decisions
+
+### Rules of format 5, which replace earlier entries on their subjects
+
+- [Apply decides a cancellation](cancellation-in-apply.md)
+- [A claim for every attempt with effects, and an operator for lost replies](claimed-attempts.md)
+- [The cost of format version 5 on the main job](cost-of-version-5.md)
+- [Generations order tokens and certificates](credential-generations.md)
+- [Cursors inside a block](cursors-inside-blocks.md)
+- [Figures of the first release](first-release-figures.md)
+- [HTTP transports, and which replies count](http-transports.md)
+- [Checking the conversion and the payment rules from outside](independent-release-and-bank-checks.md)
+- [A migration compares the Go values that both programs get](migration-rule.md)
+- [One Apply, and state as logical rows](one-apply-and-logical-rows.md)
+- [The owner of a key decides each wait](owner-decides-waits.md)
+- [Python and TypeScript clients](python-and-typescript-clients.md)
+- [A restore holds every request with effects, and stops one clock](restore-holds-and-timer-clock.md)
+- [Review of the remaining limits and of the checks](review-of-limits-and-checks.md)
+- [Upgrading through a sealed state](sealed-state-upgrade.md)
+- [Fingerprints of secrets in the replicated configuration](secret-fingerprints.md)
+- [Vet reports every unsorted iteration over a Go map](sorted-map-iteration.md)
+- [Set stores its argument, and structs carry their unknown fields](unknown-map-fields.md)
+- [Deadlock detection outside Apply](deadlock-detection-outside-apply.md)
+- [One scheduler and one admission rule](one-scheduler.md)
+- [One queue for the unfinished work of Apply](task-queue.md)
+
+### Execution
+
+- [The step function](step-function.md)
+- [Matches are made by Apply, and the leader executes ahead](matching-in-apply.md)
+- [Executing ahead of answers and buffered messages](executing-ahead.md)
+- [Whose replay a commit waits for](replay-before-commit.md)
+- [The latency that one faulty follower adds](faulty-follower-latency.md)
+- [The cost of a worker exchange](worker-exchange.md)
+- [Isolating a task that exhausts its worker](worker-isolation.md)
+- [A value means what encoding/json says](payload-encoding.md)
+- [A leader's outputs wait for a peer's state hash](output-confirmation.md)
+
+### Transactions
+
+- [Committing across groups](cross-group-commit.md)
+- [The home group does not prepare](home-commit.md)
+- [Snapshot reads without stored versions](snapshot-reads.md)
+- [Time in log entries](group-time.md)
+- [Pacing mass wake-ups, bursts of timers and fetch backlogs](background-budget.md)
+- [The work of one entry](bounded-apply.md)
+- [A known ID with other content](id-conflicts.md)
+- [A message against a timeout](timeout-order.md)
+- [The order of one key's messages](channel-order.md)
+- [Deadlocks](deadlock-detection.md)
+- [Messages that a receiver cannot decode](rejected-messages.md)
+- [The default TTL](default-ttl.md)
+
+### Fetches
+
+- [Sending a request at most once](fetch-claims.md)
+- [The HTTP client for fetches](fetch-client.md)
+- [Socket loops for fetches and the feed](socket-loops.md)
+- [Verifying signed replies](signature-verification.md)
+- [Misconfigured and failing endpoints](endpoint-misconfiguration.md)
+- [Reporting a failed fetch only if the failure is certain](fetch-certainty.md)
+- [Attesting a request before it is sent](fetch-attestation.md)
+- [A lease for requests to endpoints](leader-lease.md)
+- [One gate per endpoint](endpoint-gate.md)
+- [Requests to ordinary HTTP APIs](http-requests.md)
+- [An HTTP/2 session on the bare framer](multiplexed-fetches.md)
+
+### Consensus and recovery
+
+- [Driving raft: writes, messages and timers](raft-driver.md)
+- [Consensus on its own stage](log-stage.md)
+- [A leader with a slow disk](slow-leader.md)
+- [Recovering from an empty or old disk](old-disk-recovery.md)
+- [A snapshot waits for a peer's state hash](snapshot-confirmation.md)
+- [Catch-up behind 3 million contracts](catch-up.md)
+- [A group that is initialized again](lost-group-state.md)
+- [The serial rounds of a contract](commit-path.md)
+- [Failover without the election timeout](fast-failover.md)
+- [The time to restart a whole group](restart-time.md)
+
+### Storage
+
+- [How log segments get their disk blocks](log-segments.md)
+- [Telling a torn log tail from corruption](log-recovery.md)
+- [Compressing entries and snapshots](log-compression.md)
+- [Containers of the replicated state](state-containers.md)
+- [One record per transaction](one-record-per-transaction.md)
+- [The cache of committed data](committed-data-cache.md)
+- [Loading values before Apply](values-before-apply.md)
+- [The layout of the history](history-layout.md)
+- [The history as columnar pages](history-format.md)
+- [Recovery of the history](history-recovery.md)
+- [The history is outside Apply and outside snapshots](history-outside-snapshots.md)
+- [ID look-up on every replica, or on the leader only](id-lookup.md)
+- [How long a message's ID is a duplicate](message-deduplication.md)
+
+### Network and clients
+
+- [Transport between nodes](peer-transport.md)
+- [Flow control for file transfers](file-transfer.md)
+- [HTTP/1.1 or HTTP/2 for the client](client-transport.md)
+- [When the client sends a batch](client-batching.md)
+- [Batches in the API: their clock, their encoding, and forwarded writes](api-batches.md)
+- [How a client notices a silent leader](leader-failure-detection.md)
+- [Expired outcomes](expired-outcomes.md)
+- [Stream cursors](stream-cursors.md)
+- [Unknown names and the empty key](unknown-names.md)
+- [One window per refused scope](client-windows.md)
+- [One address is enough](one-address.md)
+- [One relay layer between groups](relay-layer.md)
+
+### Structure
+
+- [The layout of internal/](package-layout.md)
+- [The leader's components](leader-components.md)
+- [The leader's scheduling on its own stage](scheduling-stage.md)
+- [Three optimizations, each measured alone](mechanisms-measured-alone.md)
+- [Splitting the engine by role and by shard](engine-roles.md)
+
+### Performance
+
+- [Figures of the first release](first-release-figures.md)
+- [The cost of the corrections](cost-of-version-4.md)
+- [The rebuilt data path as a whole](data-path-results.md)
+- [Reference on the standard profile](reference.md)
+- [Baseline](baseline.md)
+- [What the fixes of format version 3 cost](version-3-cost.md)
+- [The cost of Apply](apply-cost.md)
+- [The cache misses of Apply](apply-cache-misses.md)
+- [The interval between log entries](batch-interval.md)
+- [Self-clocked entries](self-clocked-entries.md)
+- [The slowest percent, and the waits between the stages](tail-latency.md)
+- [Timers of the event loop](event-loop-timers.md)
+- [Wake-ups, page faults and the collector](wake-ups.md)
+- [Reaching a p99 of 100 ms on 48 groups](scale-out.md)
+- [Scale-out of the first release](scale-out-first-release.md)
+- [The marginal cost of a contract](marginal-cost.md)
+
+### Developer tools
+
+- [The test kit for programs](program-test-kit.md)
+- [The determinism analyzer](determinism-analyzer.md)
+- [The audit file](audit-file.md)
+- [Migration, pause and removal](releases.md)
+- [A migration compares what both programs read](migration-readings.md)
+- [Release archives and the second language](release-archives.md)
+- [Developer trial](developer-trial.md)
+
+### Operations
+
+- [Certificates, tokens and scopes](credentials.md)
+- [Diagnostics for administrators only](diagnostics.md)
+- [Where revocations live](cluster-registry.md)
+- [Bring-up, reloading and shutdown](bring-up-and-reload.md)
+- [The shard map](shard-map.md)
+- [Replicated configuration](replicated-configuration.md)
+- [Replacing a machine at a new address](machine-replacement.md)
+- [The cut of a backup](backup-cut.md)
+- [What a restored cluster may do](restore-pause.md)
+- [The replicated format version](format-versions.md)
+- [Converting format version 2](version-2-conversion.md)
+- [Monitoring: who counts, and how nothing waits](monitoring.md)
+- [Inspection without replicated state](inspection.md)
+- [Web console](web-console.md)
+- [Labels, subjects and exports of maps](labels-and-subjects.md)
+- [The copy in PostgreSQL](sql-copy.md)
+
+### Testing
+
+- [The cluster simulator](cluster-simulator.md)
+- [The simulated disk](simulated-disk.md)
+- [Scripted schedules, and what they found](scripted-schedules.md)
+- [Checking order and conflicts in the simulator](order-checks.md)
+- [The recorded log of format version 2](recorded-format-log.md)
+- [The recorded log of format version 3](recorded-version-3-log.md)
+- [An independent check of the promises](promise-check.md)
+- [Review of the changed checks, of recovery and of the caches](check-review.md)
+- [What the storage code assumes about raft, Pebble and the file system](storage-assumptions.md)
+- [Assumptions of the network code](network-assumptions.md)
+- [Ports and processes of a local cluster](local-cluster-processes.md)
+- [Playing a long trace](freight-player.md)
+- [Checking reads and aborts without a model of the engine](freight-checker.md)
+- [Playing and checking 60 million contracts](freight-at-scale.md)
+- [The feed's signatures and memory](feed-cost.md)
+- [The soak run and the fixtures of a release](soak-run.md)
+- [The standard profile](standard-profile.md)
+- [Tests that changed with the scheduler, the relay layer and the task queue](review-of-replaced-tests.md)
 
 ## Bugs
 

@@ -74,6 +74,7 @@ func (t *amountTotal) addAmount(amount int64) { t.sum.Add(&t.sum, t.addend.SetIn
 func newReservedCommand(flags *clusterFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "reserved COUNTER [KEY...]", Short: "Show the reserved and prepared amounts of keys, or of every key that has any", Args: cobra.MinimumNArgs(1),
+		Long:    reservedHelp,
 		Example: "  reprise counter reserved accounts acme",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runWithExitStatus(flags, command, func(_ context.Context, cluster *client.Client) error {

@@ -20,6 +20,7 @@ import (
 func newDescribeCommand(flags *clusterFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "describe ID", Short: "Show what a transaction waits for, holds and has recorded", Args: cobra.ExactArgs(1),
+		Long:              describeHelp,
 		ValidArgsFunction: completeFirstArgument(flags, listTransactionIDs),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {

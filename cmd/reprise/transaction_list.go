@@ -62,6 +62,7 @@ func newTransactionListCommand(flags *clusterFlags) *cobra.Command {
 	list := &transactionListFlags{}
 	command := &cobra.Command{
 		Use: "list", Short: "List open transactions by deadline, then finished ones from the latest", Args: cobra.NoArgs,
+		Long:    listHelp,
 		Example: "  reprise tx list --status open --waits-for message --older-than 48h\n  reprise tx list --error-code deadline --limit 0 --json",
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := list.completeFilter(); err != nil {

@@ -176,6 +176,7 @@ func newWatchCommand(flags *clusterFlags) *cobra.Command {
 	var watch watchFlags
 	command := &cobra.Command{
 		Use: "watch", Short: "Print each commit and abort as it happens, until interrupted", Args: cobra.NoArgs,
+		Long: watchHelp,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options := client.WatchOptions{FromLatest: !watch.isFromStart && watch.cursor == "", IncludeHeartbeats: true}
 			for text := range strings.FieldsFuncSeq(watch.cursor, func(character rune) bool { return character == ',' }) {

@@ -61,6 +61,7 @@ func newCounterExportCommand(flags *clusterFlags) *cobra.Command {
 	}
 	return export.registerFlags(&cobra.Command{
 		Use: "export [COUNTER]", Short: "Write the values of all counters, or of one, as of one timestamp", Args: cobra.MaximumNArgs(1),
+		Long:    valueExportHelp,
 		Example: "  reprise counter export accounts --output balances.csv",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := export.runCommand(command, flags, func(ctx context.Context, cluster *client.Client) error {
@@ -91,6 +92,7 @@ func newMapExportCommand(flags *clusterFlags) *cobra.Command {
 	}
 	return export.registerFlags(&cobra.Command{
 		Use: "export [MAP]", Short: "Write the entries of all maps, or of one, as of one timestamp", Args: cobra.MaximumNArgs(1),
+		Long:    valueExportHelp,
 		Example: "  reprise map export containers --output containers.jsonl",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return export.runCommand(command, flags, func(ctx context.Context, cluster *client.Client) error {

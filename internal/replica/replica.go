@@ -1,10 +1,3 @@
-// Package replica assembles one member of a group: consensus, the state machine, the stores, replay and,
-// while it leads, the leader's work. It runs on a platform.Loop and does I/O only through package
-// platform, so a node and the simulator run the same code.
-//
-// Replica constructs the components and calls them in a fixed order: for each frame (Receive), entry (Apply), tick
-// (handleTick) and batch of events (Flush). A component knows only the arguments of its constructor. Requests enter
-// through the services, whose answers package replicaapi converts to API messages.
 package replica
 
 import (

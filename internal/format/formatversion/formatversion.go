@@ -1,8 +1,3 @@
-// Package formatversion has the version of the replicated format: log entries, the behavior of Apply,
-// snapshots and the messages between groups.
-//
-// An executable implements one version, and must write the same bytes and compute the same state hash as every other
-// executable of that version. "Changing the format" in docs/architecture.md describes how to introduce another.
 package formatversion
 
 import (

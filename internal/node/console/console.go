@@ -1,4 +1,3 @@
-// Package console serves the web console. The files in assets are its source, which the browser runs unbundled.
 package console
 
 import (

@@ -1,5 +1,8 @@
 // Package monitoring serves a node's Prometheus metrics, its health endpoints and the MonitoringService.
 // docs/monitoring.md describes them. No answer waits long for the replica's loop, the disk or another node.
+//
+// For the status of the cluster, the node that is asked calls every node, with at most one request in flight to each. A
+// silent node delays the first call by 0.8 s, and later ones by at most 20 ms as long as they are less than 3 s apart.
 package monitoring
 
 import (

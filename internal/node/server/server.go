@@ -1,4 +1,15 @@
 // Package server implements the client API on top of one node.
+//
+// # Memory limits
+//
+// A body counts as it arrives. Before a node refuses a request, it ends those of that class whose callers have sent or
+// received less than 64 KiB in a second. A stream for whose next batch the node has no memory gets empty batches until it
+// has.
+//
+// Decoding adds 512 bytes per write, 96 per attribute, 32 per key part, and 128 per ID of a Lookup or key of a Read. A
+// response counts as twice its size in protobuf, plus 512 bytes per transaction or 128 per value. Before a node loads an
+// answer, it reserves memory for a large one. It waits up to 2 s for that memory (4 s for a Read), and then answers
+// overloaded. Reads that wait for an unavailable group have a separate budget.
 package server
 
 import (

@@ -52,4 +52,15 @@
 // includes a chain over the outputs of all earlier entries, and two damaged replicas would have different hashes.
 // The next entry carries that hash, and only read-only requests leave before it has committed.
 // Every later leader has applied that entry, so none serves a state from which other outputs would have followed.
+//
+// # Timing
+//
+// The leader asks again for an undecided transaction after 1, 2 and then every 4 s. After three failures of one task that
+// succeed elsewhere, it hands over.
+//
+// Each entry names one of the nearest followers in turn, which replays the transactions that issue fetches in it and
+// reports a hash of each endpoint and body. The leader neither claims nor sends a request before a hash matches. Beyond
+// two round trips, it asks another follower after 10 ms if the first is silent, one more after 40 ms, and then every
+// replica every 200 ms. A new leader needs matches from two replicas for an inherited fetch, because it does not know
+// which one executed the step.
 package attestation

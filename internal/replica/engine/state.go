@@ -14,6 +14,10 @@
 //	tables
 //
 // The home imports none of the owner's roles, and those do not import each other. They exchange messages through package exchange.
+//
+// The hashes do not see a value change in place, so each record in memory, cached value and recent history block also has
+// a checksum, which every use verifies. The assertions in Apply are always enabled. The simulator also runs
+// State.CheckInvariants after every entry.
 package engine
 
 import (

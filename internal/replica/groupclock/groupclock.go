@@ -5,6 +5,12 @@
 // only three, so up to two clocks that are behind the log do not count, and the time also advances with the
 // monotonic clock, from the last entry on. It can still lag after an outage; latesttime.go keeps that lag
 // from shortening the timers that are set meanwhile.
+//
+//   - A new leader whose clock is slightly ahead of the log stays up to 100 ms behind that clock, so that small
+//     differences between clocks do not end deadlines early.
+//   - If log time may lag after an outage, an entry also carries the latest possible time; the difference is its margin. A
+//     new deadline, timeout or TTL then gets two timers: one counts from the latest possible time, and one on the leaders'
+//     monotonic clocks. Each can be late but not early, so the wait ends when the first of them fires.
 package groupclock
 
 import (

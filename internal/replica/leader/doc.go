@@ -20,4 +20,7 @@
 // which runs on the scheduling stage and never touches the state. The dispatcher gets one stateview.AppliedEntry per
 // entry, and the answers to its queries, in one ordered stream; see term.StateLink. It therefore sees the state as it was
 // after some applied entry, and to it every later entry is still in flight.
+//
+// An ID stays in admission until its entry arrives, and a query reads the open transactions and the history in one event,
+// so a known ID is never absent from all three.
 package leader

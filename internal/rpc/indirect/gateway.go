@@ -1,5 +1,8 @@
 // Package indirect sends calls through other nodes: those of a client through its gateway, and those of a node around a
 // failed link.
+//
+// Calls between nodes choose among the relays of package relay, over HTTP: a call without a response starts a search in
+// the background, and its retries use the result.
 package indirect
 
 import (

@@ -6,6 +6,23 @@
 //   - No waiter can receive a message, unless a fence, a scan, an earlier waiter or a queued turn delays it.
 //   - A subscription counts exactly its waiters, and has a timer if there are none.
 //   - A listed message has a timer for its expiry, unless something undecided retains it.
+//
+// # Fences and topics
+//
+// A prepared message reserves its position in the order of its key. So does a message that is granted to a Select with
+// cases in several groups, until the home group confirms or releases it. Such a fence is listed like any message, also at
+// the subscribers of a topic. A waiter gets a message only if each is the other's earliest match, so a fence delays only
+// the waiters that match it and those that compete with them. A grant to a wait that a later step may cancel is
+// withdrawable until the home group confirms its receipt. It delays no other grant, but for up to 1 s the owner confirms
+// no timeout of a waiter that matches it.
+//
+// If a sender is still undecided after 1 s, for example because a participant is down, its home group withdraws the
+// positions of its messages. It commits only after their owners have reserved new ones. The timeout doubles with each such
+// renewal.
+//
+// A home group subscribes once per topic key and keeps its waiters and a copy of each retained publication. For each wait
+// and copy, it asks the owner for the start and for the end on the owner's clock. A publication wakes 32 waiters in its
+// own entry, or up to 512 whose steps were executed ahead; the rest is a task.
 package channel
 
 import (

@@ -8,6 +8,10 @@
 //   - A transaction has a deadline until it commits or aborts, and a timer for each sleep and each timeout of a fetch.
 //   - The leader's work has exactly the stored transactions that wait for a step, a fetch or a decision.
 //   - A transaction commits only in commitIfReady, after its decision and every prepare.
+//
+// Apply decides a cancellation. The home asks each owner whether a wait is blocked, and repeats that while an earlier
+// input may still answer it. The first answer fixes the owner's cut. Later messages are recorded as usual, but cause no
+// step. A deadline after a request with effects begins the same procedure.
 package home
 
 import (

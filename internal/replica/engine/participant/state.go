@@ -5,6 +5,14 @@
 //   - A prepare promises that its effects can be applied, so a COMMIT cannot fail. Its timestamp is at most the clock.
 //   - An account is retained once for each waiter and effect on it, and lists exactly the prepares that affect it.
 //   - No request reaches a quarantined key.
+//
+// A request carries its timeout and the time until its deadline as durations. The owner runs both timers, and answers
+// once. Each grant compares the timeout with the time since which the message or lock has been available, so the order of
+// timers decides nothing. At the deadline the owner returns the request, and the home repeats it if its deadline has
+// moved. internal/testing/waitmodel specifies these rules.
+//
+// A barrier is a message whose answer follows everything that the other group has sent before. A lock timeout behind
+// prepared holders, and an overflow beside a prepared debit, wait for a barrier to their homes.
 package participant
 
 import (

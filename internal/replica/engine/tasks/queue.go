@@ -9,6 +9,17 @@
 //   - Control tasks finish in the order of their causes, so Follow can wait for all earlier ones.
 //   - The tasks of the backlog take turns in rotation, and nothing waits for one but the waiters of its key.
 //   - A task is queued at most once.
+//
+// # Bounds of one entry
+//
+//   - Control: Due timers; ending large transactions, resuming reservations and reads, starting a subscription; Tasks
+//     finish in order. Deadlines, timeouts, sleeps and TTLs have queues that take turns.
+//   - Backlog: Wake-ups, the grants of a lock, searches for a filter, deferred answers; In rotation, 32 waiters per turn.
+//
+// The commands and each class have a budget per entry: 2,048 holds, effects or waiters, about 131,000 index seeks, and 4
+// MiB of answers above 256 bytes. Beyond that a grant holds at once, and its answer is deferred, also while the outbox to
+// its group has 8 MiB. The stored values and the records that an entry's commands name are each loaded once, outside these
+// budgets. The leader puts at most 64 cancellations into an entry.
 package tasks
 
 import (

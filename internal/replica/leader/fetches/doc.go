@@ -11,4 +11,21 @@
 //  2. A request with effects has at most one claim, and each claim permits one attempt.
 //  3. A fetch is recorded as failed only if no attempt may have been processed.
 //  4. The attempts of an ended operation are revoked before any answer reveals that end.
+//
+// # Keys, claims and leases
+//
+// The leader sends a request only after the step that asks for it is committed. Its idempotency key is a hash of the
+// cluster ID, the transaction ID and a fetch ID from the SDK, and for a read-only request of its body, so it is the same
+// on every leader. A transaction that started without fetch IDs keeps using the operation number. The reply is recorded
+// with its signature.
+//
+// Each attempt of a request with effects is claimed in the log before it leaves, and a reply or an update ends that claim.
+// So Apply knows whether an attempt is in flight, and whether one may have been processed. Of a read-only request it
+// learns only the first failure. A node finishes its attempts after its term. The next leader asks it for their results,
+// and counts them as lost if it has restarted or is silent for the endpoint's timeout (0.5 s if idempotent).
+//
+// A leader sends only under a lease that a majority renews: four round trips, from 0.75 to 1.5 s. Votes report the leases
+// that may remain. A new leader serves at once, but inherited fetches, and with them the timers, wait until those have
+// ended or their holders have responded. So do all outputs once an entry ends such a fetch or changes the endpoints
+// (leader/fetches/earlier_leases.go).
 package fetches

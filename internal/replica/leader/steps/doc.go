@@ -9,4 +9,8 @@
 //
 //  1. Only the latest Run of a transaction is proposed, and only behind the commands on which its record rests.
 //  2. A transaction that was reported as runnable has a Run or waits in a queue, unless its deployment or group is paused.
+//
+// A waiting task is withdrawn from the workers once its transaction has ended or changed, or its deployment is paused. A
+// client's write whose task still waits after 30 s, or after a change of the active deployment, is refused with
+// overloaded.
 package steps

@@ -9,4 +9,7 @@
 //  1. Only chunks and acknowledgments of a confirmed state are sent.
 //  2. Each incoming chunk is proposed once per term, in sequence.
 //  3. A chunk leaves the outbox only after the receiver has applied it.
+//
+// After 400 ms without an acknowledgment, the sender asks all five nodes who leads, and the leader whether a chunk is
+// missing. It repeats its chunks only after such a gap or a change of leader.
 package streams
