@@ -41,10 +41,14 @@ nginx:
 	{ test "$$(id -u)" = 0 && apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends nginx; } || \
 	echo 'The tests with nginx are skipped, because it is not installed.'
 
-# Tests that start clusters run after the others, so that they have the machine to themselves.
+# The number of packages that run clusters at the same time.
+CLUSTER_TEST_JOBS := $(shell test "$$(nproc)" -ge 16 && echo 2 || echo 1)
+
+# Tests that start clusters run after the others. Those with an open-loop load have the machine to themselves.
 test: nginx postgres
 	$(GO) test $$($(GO) list ./... | grep -v -e /tests/ -e /cmd/freight)
-	$(GO) test -p 1 -timeout 30m ./cmd/freight ./tests/...
+	$(GO) test -p $(CLUSTER_TEST_JOBS) -timeout 30m $$($(GO) list ./tests/... | grep -v '/promisecheck$$')
+	$(GO) test -p 1 -timeout 30m ./cmd/freight ./tests/promisecheck
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
 # The packages whose code or tests run several goroutines.
