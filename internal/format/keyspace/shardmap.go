@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -19,7 +20,10 @@ type ShardMap struct {
 	epoch      uint64
 	groupCount int
 	digest     uint64
-	groups     [ShardCount]uint16
+	// removedGroups is ascending. shardCounts is indexed by group.
+	removedGroups []uint32
+	shardCounts   []int
+	groups        [ShardCount]uint16
 }
 
 // NewInitialShardMap returns the map with which a cluster of groupCount groups is created.
@@ -31,8 +35,46 @@ func NewInitialShardMap(groupCount int) *ShardMap {
 	for shard := range m.groups {
 		m.groups[shard] = uint16(getInitialGroup(shard, groupCount))
 	}
-	m.digest = max(1, xxh3.HashSeed(m.EncodeGroups(), m.epoch))
+	return m.deriveFields()
+}
+
+func (m *ShardMap) deriveFields() *ShardMap {
+	m.digest, m.shardCounts = max(1, xxh3.HashSeed(m.EncodeGroups(), m.epoch)), make([]int, m.groupCount)
+	for _, group := range m.groups {
+		m.shardCounts[group]++
+	}
 	return m
+}
+
+// EncodedShardMap is a protobuf message with the fields of a ShardMap.
+type EncodedShardMap interface {
+	GetEpoch() uint64
+	GetGroupCount() uint32
+	GetGroups() []byte
+	GetRemovedGroups() []uint32
+}
+
+// DecodeShardMap returns an error unless each shard belongs to a group that exists and is not removed.
+func DecodeShardMap(encoded EncodedShardMap) (*ShardMap, error) {
+	m := &ShardMap{epoch: encoded.GetEpoch(), groupCount: int(encoded.GetGroupCount())}
+	m.removedGroups = slices.Compact(slices.Sorted(slices.Values(encoded.GetRemovedGroups())))
+	groups := encoded.GetGroups()
+	if m.groupCount > ShardCount || len(groups) != 2*ShardCount {
+		return nil, fmt.Errorf("the shard map has %d groups and %d bytes, expected at most %d groups and %d bytes",
+			m.groupCount, len(groups), ShardCount, 2*ShardCount)
+	}
+	for _, group := range m.removedGroups {
+		if group == 0 || int(group) >= m.groupCount {
+			return nil, fmt.Errorf("group %d cannot be removed from the groups 0 to %d, of which group 0 must remain", group, m.groupCount-1)
+		}
+	}
+	for shard := range m.groups {
+		m.groups[shard] = binary.LittleEndian.Uint16(groups[2*shard:])
+		if !m.HasGroup(int(m.groups[shard])) {
+			return nil, fmt.Errorf("shard %d belongs to group %d, which is removed or does not exist", shard, m.groups[shard])
+		}
+	}
+	return m.deriveFields(), nil
 }
 
 func getInitialGroup(shard, groupCount int) int { return shard % groupCount }
@@ -40,8 +82,40 @@ func getInitialGroup(shard, groupCount int) int { return shard % groupCount }
 // GetEpoch returns the version of the assignment.
 func (m *ShardMap) GetEpoch() uint64 { return m.epoch }
 
-// GetGroupCount returns the number of groups in the cluster.
+// GetGroupCount returns the number of groups, including the removed ones.
 func (m *ShardMap) GetGroupCount() int { return m.groupCount }
+
+// HasGroup reports whether group has been added, and has not been removed.
+func (m *ShardMap) HasGroup(group int) bool {
+	return group >= 0 && group < m.groupCount && !m.IsRemoved(group)
+}
+
+// IsRemoved reports whether group has left the cluster.
+func (m *ShardMap) IsRemoved(group int) bool { return slices.Contains(m.removedGroups, uint32(group)) }
+
+// ListGroups returns the groups for which HasGroup holds, in ascending order.
+func (m *ShardMap) ListGroups() (groups []int) {
+	for group := range m.groupCount {
+		if !m.IsRemoved(group) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// ListRemovedGroups returns them in ascending order.
+func (m *ShardMap) ListRemovedGroups() []uint32 { return slices.Clone(m.removedGroups) }
+
+// CountShards returns the number of shards of group, which need not exist.
+func (m *ShardMap) CountShards(group int) int {
+	if group >= m.groupCount {
+		return 0
+	}
+	return m.shardCounts[group]
+}
+
+// GetGroup returns the group of shard.
+func (m *ShardMap) GetGroup(shard int) int { return int(m.groups[shard]) }
 
 // GetDigest returns a hash of the epoch and the assignment. It is never zero.
 func (m *ShardMap) GetDigest() uint64 { return m.digest }

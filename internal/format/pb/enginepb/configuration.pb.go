@@ -27,10 +27,13 @@ const (
 type ShardMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It is 1 when a cluster is created, and grows with each change of the assignment.
-	Epoch      uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// It includes the removed groups, whose numbers are never reused.
 	GroupCount uint32 `protobuf:"varint,2,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	// The group of each shard, as a little-endian uint16.
-	Groups        []byte `protobuf:"bytes,3,opt,name=groups,proto3" json:"groups,omitempty"`
+	Groups []byte `protobuf:"bytes,3,opt,name=groups,proto3" json:"groups,omitempty"`
+	// In ascending order. They have no shard, and no group exchanges messages with them.
+	RemovedGroups []uint32 `protobuf:"varint,4,rep,packed,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +85,13 @@ func (x *ShardMap) GetGroupCount() uint32 {
 func (x *ShardMap) GetGroups() []byte {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *ShardMap) GetRemovedGroups() []uint32 {
+	if x != nil {
+		return x.RemovedGroups
 	}
 	return nil
 }
@@ -312,12 +322,13 @@ var File_reprise_engine_v1_configuration_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\n" +
-	"%reprise/engine/v1/configuration.proto\x12\x11reprise.engine.v1\"Y\n" +
+	"%reprise/engine/v1/configuration.proto\x12\x11reprise.engine.v1\"\x80\x01\n" +
 	"\bShardMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vgroup_count\x18\x02 \x01(\rR\n" +
 	"groupCount\x12\x16\n" +
-	"\x06groups\x18\x03 \x01(\fR\x06groups\"\xc3\x01\n" +
+	"\x06groups\x18\x03 \x01(\fR\x06groups\x12%\n" +
+	"\x0eremoved_groups\x18\x04 \x03(\rR\rremovedGroups\"\xc3\x01\n" +
 	"\rConfiguration\x12D\n" +
 	"\tendpoints\x18\x01 \x03(\v2&.reprise.engine.v1.EndpointDeclarationR\tendpoints\x12\x1c\n" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +

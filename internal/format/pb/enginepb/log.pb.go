@@ -284,6 +284,7 @@ type Entry struct {
 	// The groups that are sent a barrier, unless one is unanswered.
 	BarrierGroups   []uint32          `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
 	DeadlockVictims []*DeadlockVictim `protobuf:"bytes,135,rep,name=deadlock_victims,json=deadlockVictims,proto3" json:"deadlock_victims,omitempty"`
+	PlacementChange *PlacementChange  `protobuf:"bytes,150,opt,name=placement_change,json=placementChange,proto3" json:"placement_change,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -608,6 +609,13 @@ func (x *Entry) GetBarrierGroups() []uint32 {
 func (x *Entry) GetDeadlockVictims() []*DeadlockVictim {
 	if x != nil {
 		return x.DeadlockVictims
+	}
+	return nil
+}
+
+func (x *Entry) GetPlacementChange() *PlacementChange {
+	if x != nil {
+		return x.PlacementChange
 	}
 	return nil
 }
@@ -2127,7 +2135,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xb2\x11\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x82\x12\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2178,7 +2186,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"auditedIds\x12'\n" +
 	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\x12%\n" +
 	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x12M\n" +
-	"\x10deadlock_victims\x18\x87\x01 \x03(\v2!.reprise.engine.v1.DeadlockVictimR\x0fdeadlockVictims\"5\n" +
+	"\x10deadlock_victims\x18\x87\x01 \x03(\v2!.reprise.engine.v1.DeadlockVictimR\x0fdeadlockVictims\x12N\n" +
+	"\x10placement_change\x18\x96\x01 \x01(\v2\".reprise.engine.v1.PlacementChangeR\x0fplacementChange\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xbd\x01\n" +
@@ -2398,12 +2407,13 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*Configuration)(nil),       // 27: reprise.engine.v1.Configuration
 	(*StartCheck)(nil),          // 28: reprise.engine.v1.StartCheck
 	(*FetchUpdate)(nil),         // 29: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 30: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 31: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 32: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 33: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 34: reprise.program.v1.Choice
-	(*WaitCheck)(nil),           // 35: reprise.engine.v1.WaitCheck
+	(*PlacementChange)(nil),     // 30: reprise.engine.v1.PlacementChange
+	(*programpb.Manifest)(nil),  // 31: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 32: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 33: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 34: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 35: reprise.program.v1.Choice
+	(*WaitCheck)(nil),           // 36: reprise.engine.v1.WaitCheck
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	22, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
@@ -2427,28 +2437,29 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	28, // 18: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
 	29, // 19: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
 	14, // 20: reprise.engine.v1.Entry.deadlock_victims:type_name -> reprise.engine.v1.DeadlockVictim
-	30, // 21: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 22: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	20, // 23: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	10, // 24: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	31, // 25: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	13, // 26: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 27: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	32, // 28: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	33, // 29: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	34, // 30: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	35, // 31: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	17, // 32: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	16, // 33: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	15, // 34: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	10, // 35: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	34, // 36: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	17, // 37: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	30, // 21: reprise.engine.v1.Entry.placement_change:type_name -> reprise.engine.v1.PlacementChange
+	31, // 22: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 23: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	20, // 24: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	10, // 25: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	32, // 26: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	13, // 27: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 28: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	33, // 29: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	34, // 30: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	35, // 31: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	36, // 32: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	17, // 33: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	16, // 34: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	15, // 35: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	10, // 36: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	35, // 37: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	17, // 38: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2459,6 +2470,7 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_cancellation_proto_init()
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
+	file_reprise_engine_v1_placement_proto_init()
 	file_reprise_engine_v1_restore_proto_init()
 	file_reprise_engine_v1_start_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()
