@@ -41,3 +41,10 @@ type File interface {
 	// Sync makes the contents and the size durable.
 	Sync() error
 }
+
+// NonblockingReader is a File that lets one thread have many reads in flight.
+type NonblockingReader interface {
+	// TryReadAt reports whether it has filled buffer without waiting for the disk. Otherwise it has started to load the
+	// range, for which a later ReadAt waits. It must not run concurrently with Close.
+	TryReadAt(buffer []byte, offset int64) bool
+}

@@ -7,12 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/compute"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -28,19 +32,22 @@ type dumpHeader struct {
 	RootBytes                        uint32
 	// StateHash covers the data store too, so a dump is accepted only with its own checkpoint.
 	StateHash uint64
+	// StoredHash is the result of hashStoredState.
+	StoredHash uint64
 }
 
 // Snapshot is the frozen memory of a State.
 type Snapshot struct {
-	stateHash uint64
-	root      []byte
-	views     []memory.View
+	stateHash, storedHash uint64
+	cells                 *memory.CellStore
+	root                  []byte
+	views                 []memory.View
 }
 
 // Freeze returns the present state without the data store, which the caller checkpoints at the same
 // entry. Apply may continue while the snapshot is written.
 func (s *State) Freeze() *Snapshot {
-	snapshot := &Snapshot{stateHash: s.GetHash(), root: wire.Encode(s.shared.Root)}
+	snapshot := &Snapshot{stateHash: s.GetHash(), storedHash: s.hashStoredState(), cells: s.cells, root: wire.Encode(s.shared.Root)}
 	for _, container := range s.registry.ListStored() {
 		snapshot.views = append(snapshot.views, container.FreezeContent())
 	}
@@ -56,7 +63,7 @@ func (s *Snapshot) Dump(destination io.Writer) error {
 	writer := bufio.NewWriterSize(compressor, dumpBufferBytes)
 	fingerprint := formatversion.GetFingerprint()
 	err := binary.Write(destination, binary.LittleEndian,
-		dumpHeader{formatversion.Latest, ^uint32(formatversion.Latest), fingerprint, ^fingerprint, uint32(len(s.root)), s.stateHash})
+		dumpHeader{formatversion.Latest, ^uint32(formatversion.Latest), fingerprint, ^fingerprint, uint32(len(s.root)), s.stateHash, s.storedHash})
 	if err == nil {
 		_, err = writer.Write(s.root)
 	}
@@ -71,7 +78,18 @@ func (s *Snapshot) Dump(destination io.Writer) error {
 	return errors.Join(writer.Flush(), compressor.Close())
 }
 
-// Release must be called on the State's goroutine after Dump has returned.
+// LinkSegments durably adds the segments to which the dump refers to directory. It may run on any goroutine, and requires a cell store.
+func (s *Snapshot) LinkSegments(directory string) error {
+	var names []string
+	for _, view := range s.views {
+		if fileView, hasFiles := view.(memory.FileView); hasFiles {
+			names = append(names, fileView.ListFileNames()...)
+		}
+	}
+	return s.cells.GetFiles().LinkTo(names, directory)
+}
+
+// Release must be called on the State's goroutine after Dump and LinkSegments have returned.
 func (s *Snapshot) Release() {
 	for _, view := range s.views {
 		view.Release()
@@ -79,15 +97,29 @@ func (s *Snapshot) Release() {
 }
 
 // Load fills a new State, whose data store is attached, from a dump, and verifies the state hash.
-func (s *State) Load(source io.Reader) error {
-	err := s.loadDump(source)
+func (s *State) Load(source io.Reader) error { return s.Verify(source, math.MaxInt) }
+
+// Verify is Load, unless more than maxDiskCount records are on disk. It then verifies all but the derived indexes, for which
+// it would need as much memory as a running replica, and leaves s unusable.
+func (s *State) Verify(source io.Reader, maxDiskCount int) (err error) {
+	defer memory.RecoverReadFailure(&err)
+	err = s.loadDump(source, maxDiskCount)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, memory.ErrMalformed) {
 		return fmt.Errorf("%w: reading the memory dump: %w", platform.ErrCorrupt, err)
 	}
 	return err
 }
 
-func (s *State) loadDump(source io.Reader) error {
+// hashStoredState is GetHash without the derived indexes.
+func (s *State) hashStoredState() uint64 {
+	buffer := tables.AppendWord(wire.Encode(s.shared.Root), s.shared.Data.GetHash())
+	for _, container := range s.registry.ListStored() {
+		buffer = tables.AppendWord(buffer, container.GetHash())
+	}
+	return xxh3.Hash(buffer)
+}
+
+func (s *State) loadDump(source io.Reader, maxDiskCount int) error {
 	var header dumpHeader
 	if err := binary.Read(source, binary.LittleEndian, &header); err != nil {
 		return err
@@ -108,6 +140,13 @@ func (s *State) loadDump(source io.Reader) error {
 	})
 	if err != nil {
 		return err
+	}
+	if storedHash := s.hashStoredState(); storedHash != header.StoredHash {
+		return fmt.Errorf("%w: the snapshot's rows and data have the state hash %016x, but were written with %016x",
+			platform.ErrCorrupt, storedHash, header.StoredHash)
+	}
+	if diskCount, _ := s.cells.GetDiskUsage(); diskCount > maxDiskCount {
+		return nil
 	}
 	s.home.BuildIndexes()
 	s.participant.BuildIndexes()

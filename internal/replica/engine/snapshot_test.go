@@ -15,9 +15,9 @@ import (
 func TestDumpOfAnotherSchemaIsRefusedAsIntact(t *testing.T) {
 	version, fingerprint := uint32(formatversion.Latest), formatversion.GetFingerprint()
 	for header, expected := range map[dumpHeader]error{
-		{FormatVersion: version - 1, InvertedVersion: ^(version - 1)}:  platform.ErrUnsupportedFormat,
-		{version, ^version, fingerprint + 1, ^(fingerprint + 1), 0, 0}: platform.ErrUnsupportedFormat,
-		{version, ^version, fingerprint + 1, ^fingerprint, 0, 0}:       platform.ErrCorrupt,
+		{FormatVersion: version - 1, InvertedVersion: ^(version - 1)}:     platform.ErrUnsupportedFormat,
+		{version, ^version, fingerprint + 1, ^(fingerprint + 1), 0, 0, 0}: platform.ErrUnsupportedFormat,
+		{version, ^version, fingerprint + 1, ^fingerprint, 0, 0, 0}:       platform.ErrCorrupt,
 	} {
 		encoded, err := binary.Append(nil, binary.LittleEndian, header)
 		testkit.RequireNoError(t, err)

@@ -1,5 +1,5 @@
 // Package engine is the replicated state machine of one group. Apply is its only writer. It runs no user code and does no I/O
-// apart from the data store, and its result depends only on the log.
+// apart from its two stores, and its result depends only on the log.
 //
 // This package has the order of an entry's phases, and dispatches commands, messages, timers and tasks to the roles in its
 // subpackages. A package imports only those in lower rows:
@@ -39,6 +39,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // State is the replicated state of one group. It is not safe for concurrent use.
@@ -46,6 +47,8 @@ type State struct {
 	shared   *core.Shared
 	registry tables.Registry
 	result   Result
+	// cells is nil if all records stay in memory.
+	cells *memory.CellStore
 
 	timers      *timers.State
 	tasks       *tasks.Queue
@@ -99,6 +102,13 @@ func New(group, groupCount int) *State {
 func (s *State) AttachData(data core.Data) {
 	s.shared.Data = data
 	s.accounts.AttachData(data)
+}
+
+// AttachCellStore lets store move transactions, participations and messages to disk. It must precede Load. Any method may
+// then block on a read, and panics if that fails; see memory.CellStoreConfig.
+func (s *State) AttachCellStore(store *memory.CellStore) {
+	s.cells = store
+	s.registry.AttachCellStore(store)
 }
 
 // GetHash returns the hash of the whole state: the memory, the committed data and, through the root's

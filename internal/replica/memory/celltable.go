@@ -1,16 +1,15 @@
 package memory
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/binary"
-	"fmt"
-	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/replica/rowstore"
 )
 
-// The offsets in a cell, which is the same in memory and in a dump. It begins with 4 bytes of the hash of the rest.
+// The offsets in a cell, which is the same in memory, in a dump and in a segment. It begins with 4 bytes of the hash of the rest.
 // The size includes this header. Numbers are little-endian.
 const (
 	cellSizeOffset  = 4
@@ -31,19 +30,27 @@ const (
 //
 // A caller takes a cell before changing it. A taken cell is part of the table's hash, scans and dumps, but not of the
 // index, so replacing or deleting it reads neither the index nor the cell.
+//
+// A new cell is in memory. A CellStore may move it to disk while it is not taken, which changes no result of the table.
 type CellTable struct {
+	// FindBodies, unless it is nil, returns the parts of a content that no indexer of BuildIndexes reads. Any goroutine may call it.
+	FindBodies func(content []byte) rowstore.Bodies
+
 	cells slab
-	// index maps each key to its handle.
-	index Index
+	// index maps the key of each cell in memory to its handle. indexedBytes is the size of those cells.
+	index        Index
+	indexedBytes int
+	disk         diskCells
 	// spareSlots is indexed by size class.
 	spareSlots [maxReusableBytes/sizeClassBytes + 1]spareSlots
 	// obsolete lists the other ended cells. They are retired together, so that the cache misses overlap.
 	obsolete         []handle
 	hash             uint64
 	count, liveBytes int
-	freezeCount      int
-	buffer           []byte
-	prefetches       PrefetchQueue
+	// freezes has, for each active freezeSlots, the number of slots that had ever been retired at its call. It is ascending.
+	freezes    []int
+	buffer     []byte
+	prefetches PrefetchQueue
 }
 
 // spareSlots lists slots without a cell that the slab counts as live. A new cell takes one without the cache misses of
@@ -52,10 +59,15 @@ type spareSlots struct{ ended, prefetched []handle }
 
 // Cell describes the present cell of a key. The zero value stands for none.
 type Cell struct {
-	hash   uint64
-	handle handle
-	size   uint32
+	hash uint64
+	// handle is a location if isOnDisk is set.
+	handle   handle
+	size     uint32
+	isOnDisk bool
 }
+
+// IsCopy reports whether the content that was returned with c stays valid after the cell's end.
+func (c Cell) IsCopy() bool { return c.isOnDisk }
 
 // GetSize returns the number of bytes of the cell.
 func (c Cell) GetSize() int { return int(c.size) }
@@ -75,37 +87,43 @@ func parseCell(slot []byte) (cell []byte, hash uint64) {
 
 func getCellKey(cell []byte) uint64 { return binary.LittleEndian.Uint64(cell[cellKeyOffset:]) }
 
-// Get returns the content of key, or nil if it is absent or taken. The content stays valid until the cell's end.
+// Get returns the content of key, or nil if it is absent or taken. The content stays valid until the cell's end or the
+// next ReclaimRecords.
 // Get panics with platform.ErrDamagedMemory unless the cell matches its checksum.
 func (t *CellTable) Get(key uint64) (content []byte) {
-	content, _ = t.findCell(key)
+	content, _ = t.findCell(key, false)
 	return content
 }
 
-func (t *CellTable) findCell(key uint64) (content []byte, found Cell) {
+func (t *CellTable) findCell(key uint64, isTaking bool) (content []byte, found Cell) {
 	h, exists := t.index.Find(key, nil)
 	if !exists {
-		return nil, Cell{}
+		return t.disk.findCell(key, isTaking)
 	}
 	slot := t.cells.getRecord(handle(h))
 	cell, hash := parseCell(slot)
 	if cell == nil || getCellKey(cell) != key {
 		panic(newDamageError(slot))
 	}
-	return cell[cellHeaderBytes:], Cell{hash, handle(h), uint32(len(cell))}
+	if isTaking {
+		t.index.Delete(key, h)
+		t.indexedBytes -= len(cell)
+	}
+	return cell[cellHeaderBytes:], Cell{hash: hash, handle: handle(h), size: uint32(len(cell))}
 }
 
 // Take is Get that also takes the cell.
-func (t *CellTable) Take(key uint64) (content []byte, taken Cell) {
-	content, taken = t.findCell(key)
-	if content != nil {
-		t.index.Delete(key, uint64(taken.handle))
-	}
-	return content, taken
-}
+func (t *CellTable) Take(key uint64) (content []byte, taken Cell) { return t.findCell(key, true) }
 
 // Return puts a taken cell back into the index.
-func (t *CellTable) Return(key uint64, taken Cell) { t.index.Insert(key, uint64(taken.handle)) }
+func (t *CellTable) Return(key uint64, taken Cell) {
+	if taken.isOnDisk {
+		t.disk.returnCell(key, location(taken.handle))
+	} else {
+		t.index.Insert(key, uint64(taken.handle))
+		t.indexedBytes += int(taken.size)
+	}
+}
 
 // Put replaces the taken cell previous, or none, by a taken cell with a copy of content.
 func (t *CellTable) Put(key uint64, previous Cell, content []byte) Cell {
@@ -122,7 +140,7 @@ func (t *CellTable) storeCell(cell []byte, hash uint64) Cell {
 	h, slot := t.allocateSlot(len(cell))
 	copy(slot, cell)
 	t.count, t.hash, t.liveBytes = t.count+1, t.hash+hash, t.liveBytes+len(cell)
-	return Cell{hash, h, uint32(len(cell))}
+	return Cell{hash: hash, handle: h, size: uint32(len(cell))}
 }
 
 func (t *CellTable) allocateSlot(size int) (handle, []byte) {
@@ -157,9 +175,13 @@ func (t *CellTable) Delete(taken Cell) {
 		return
 	}
 	t.count, t.hash, t.liveBytes = t.count-1, t.hash-taken.hash, t.liveBytes-int(taken.size)
+	if taken.isOnDisk {
+		t.disk.setLive(location(taken.handle), false)
+		return
+	}
 	class, _ := getSizeClass(int(taken.size))
 	// A frozen view may still read the slot.
-	if t.freezeCount == 0 && taken.size <= maxReusableBytes && len(t.spareSlots[class].ended) < maxReusableCount {
+	if len(t.freezes) == 0 && taken.size <= maxReusableBytes && len(t.spareSlots[class].ended) < maxReusableCount {
 		t.spareSlots[class].ended = append(t.spareSlots[class].ended, taken.handle)
 	} else {
 		t.obsolete = append(t.obsolete, taken.handle)
@@ -181,6 +203,9 @@ func (t *CellTable) PrefetchCells(keys []uint64) {
 		}
 	}
 	t.prefetchSlots(handles)
+	if len(handles) < len(keys) {
+		t.disk.prefetchCells(keys, &t.prefetches)
+	}
 }
 
 func (t *CellTable) prefetchSlots(handles []handle) {
@@ -218,25 +243,22 @@ func (t *CellTable) retireObsoleteCells() {
 // ReclaimRecords frees the cells that were replaced or deleted, unless a frozen view needs them.
 func (t *CellTable) ReclaimRecords() {
 	t.retireObsoleteCells()
-	if t.freezeCount == 0 {
+	if len(t.freezes) == 0 {
 		t.cells.reclaimSlots(maxReclaimCount)
+	} else {
+		// Spills and snapshots may overlap without a gap.
+		t.cells.reclaimSlots(min(maxReclaimCount, t.freezes[0]-t.cells.reclaimedCount))
 	}
 }
 
-// Scan calls visit for each cell, in an order that must not affect replicated state. visit must not modify the table.
-func (t *CellTable) Scan(visit func(key uint64, content []byte)) { t.PrepareScan(visit)() }
-
-// PrepareScan returns a call of Scan that may run concurrently with others, until the table is used otherwise.
-func (t *CellTable) PrepareScan(visit func(key uint64, content []byte)) (scan func()) {
+// freezeSlots keeps the slots of the present cells from being reused until release.
+func (t *CellTable) freezeSlots() (release func()) {
 	t.retireEndedCells()
+	retiredCount := t.cells.reclaimedCount + len(t.cells.retired)
+	t.freezes = append(t.freezes, retiredCount)
 	return func() {
-		for slot := range visitLiveSlots(t.cells.chunks) {
-			cell, _ := parseCell(slot)
-			if cell == nil {
-				panic(newDamageError(slot))
-			}
-			visit(getCellKey(cell), cell[cellHeaderBytes:])
-		}
+		index := slices.Index(t.freezes, retiredCount)
+		t.freezes = slices.Delete(t.freezes, index, index+1)
 	}
 }
 
@@ -248,70 +270,3 @@ func (t *CellTable) GetLiveByteCount() int { return t.liveBytes }
 
 // GetHash returns a hash of the content that does not depend on the order of writes.
 func (t *CellTable) GetHash() uint64 { return t.hash }
-
-// FreezeContent implements Container.
-func (t *CellTable) FreezeContent() View {
-	t.retireEndedCells()
-	t.freezeCount++
-	return &slabView{&t.freezeCount, t.cells.copyLiveChunks(), t.GetCount(), func(slot []byte) []byte {
-		cell, _ := parseCell(slot)
-		return cell
-	}}
-}
-
-// Load implements Container.
-func (t *CellTable) Load(reader *bufio.Reader) error {
-	count, err := readUvarint(reader)
-	// Cells are read in batches, so that their positions in the index can be prefetched.
-	var batch []Cell
-	for totalCount := count; err == nil && count > 0; count-- {
-		// A damaged count causes no allocation that is out of proportion to the input.
-		if totalCount-count == totalCount/presizeDivisor {
-			t.index.Reserve(int(totalCount))
-		}
-		var added Cell
-		added, err = t.readCell(reader)
-		batch = append(batch, added)
-		if err == nil && (len(batch) == loadBatchSize || count == 1) {
-			t.prefetches.Flush()
-			for _, added := range batch {
-				t.Return(getCellKey(t.cells.getRecord(added.handle)), added)
-			}
-			batch = batch[:0]
-		}
-	}
-	return err
-}
-
-func (t *CellTable) readCell(reader *bufio.Reader) (Cell, error) {
-	header, err := reader.Peek(cellHeaderBytes)
-	if err != nil {
-		return Cell{}, err
-	}
-	t.prefetches.Add(t.GetKeyRegion(getCellKey(header)))
-	size := binary.LittleEndian.Uint32(header[cellSizeOffset:])
-	encoded, err := readBytes(reader, int(max(size, cellHeaderBytes)))
-	if err != nil {
-		return Cell{}, err
-	}
-	cell, hash := parseCell(encoded)
-	if cell == nil {
-		return Cell{}, fmt.Errorf("%w: a cell of %d bytes does not match its checksum", ErrMalformed, size)
-	}
-	return t.storeCell(cell, hash), nil
-}
-
-// readBytes returns bytes that are valid until the next read. A damaged byteCount causes no allocation beyond the
-// size of the input.
-func readBytes(reader *bufio.Reader, byteCount int) ([]byte, error) {
-	if byteCount > reader.Size() {
-		var buffer bytes.Buffer
-		_, err := io.CopyN(&buffer, reader, int64(byteCount))
-		return buffer.Bytes(), err
-	}
-	content, err := reader.Peek(byteCount)
-	if err == nil {
-		_, err = reader.Discard(byteCount)
-	}
-	return content, err
-}

@@ -44,3 +44,24 @@ func (x *Index) GetCount() int { return x.entries.count }
 
 // GetDirectoryRegion returns the memory that GetRegion reads.
 func (x *Index) GetDirectoryRegion() Region { return GetRegion(&x.entries) }
+
+// tryDelete removes a pair, and reports whether it was present.
+func (x *Index) tryDelete(key, value uint64) bool {
+	s, position := x.entries.findEntry(key, func(found uint64) bool { return found == value })
+	if s != nil {
+		x.entries.removeEntry(s, position)
+	}
+	return s != nil
+}
+
+// visitPairs is an iterator. Its order differs between processes.
+func (x *Index) visitPairs(yield func(key, value uint64) bool) {
+	for i := range x.entries.segments {
+		for _, entry := range x.entries.segments[i].entries {
+			verifyEntry(&entry)
+			if entry[1] != 0 && !yield(entry[0], entry[1]&payloadMask) {
+				return
+			}
+		}
+	}
+}

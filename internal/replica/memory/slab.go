@@ -57,8 +57,10 @@ type slab struct {
 	// openChunks lists chunks with free slots by size class. It may also name chunks that have since
 	// been released; findChunk skips those.
 	openChunks [classCount][]int
-	retired    []handle
-	byteCount  int
+	// retired is a queue, of which reclaimedCount elements have been removed.
+	retired        []handle
+	reclaimedCount int
+	byteCount      int
 }
 
 func (s *slab) getChunk(h handle) *chunk { return &s.chunks[h>>slotBits] }
@@ -148,10 +150,10 @@ func (s *slab) retireRecord(h handle) {
 	s.retired = append(s.retired, h)
 }
 
-// reclaimSlots frees up to maxCount retired slots, and the chunks that become empty.
+// reclaimSlots frees the first maxCount retired slots, and the chunks that become empty.
 func (s *slab) reclaimSlots(maxCount int) {
-	remaining := max(0, len(s.retired)-maxCount)
-	for _, h := range s.retired[remaining:] {
+	count := min(len(s.retired), maxCount)
+	for _, h := range s.retired[:count] {
 		chunkIndex, slot := h.getPosition()
 		c := &s.chunks[chunkIndex]
 		c.used[slot/64] &^= 1 << (slot % 64)
@@ -172,7 +174,12 @@ func (s *slab) reclaimSlots(maxCount int) {
 			s.releaseChunk(chunkIndex)
 		}
 	}
-	s.retired = s.retired[:remaining]
+	s.reclaimedCount += count
+	if count < len(s.retired) {
+		s.retired = s.retired[count:]
+	} else {
+		s.retired = s.retired[:0]
+	}
 }
 
 func (s *slab) releaseChunk(chunkIndex int) {
@@ -214,9 +221,9 @@ func visitLiveSlots(chunks []chunk) iter.Seq[[]byte] {
 
 // slabView is the View of a container whose records are in a slab.
 type slabView struct {
-	freezeCount *int
-	chunks      []chunk
-	count       int
+	release func()
+	chunks  []chunk
+	count   int
 	// verifyRecord returns the bytes of a slot that belong in a dump, or nil if they are damaged.
 	verifyRecord func(slot []byte) []byte
 }
@@ -236,4 +243,4 @@ func (v *slabView) Dump(writer *bufio.Writer) error {
 	return err
 }
 
-func (v *slabView) Release() { *v.freezeCount-- }
+func (v *slabView) Release() { v.release() }

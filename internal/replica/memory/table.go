@@ -227,7 +227,7 @@ func (t *Table) GetHash() uint64 { return t.hash }
 // FreezeContent implements Container.
 func (t *Table) FreezeContent() View {
 	t.freezeCount++
-	return &slabView{&t.freezeCount, t.records.copyLiveChunks(), t.count, func(slot []byte) []byte {
+	return &slabView{func() { t.freezeCount-- }, t.records.copyLiveChunks(), t.count, func(slot []byte) []byte {
 		record, _, _, _ := tryParseRecord(slot)
 		return record
 	}}

@@ -34,6 +34,22 @@ func (m *StoredMessage) AppendCell(buffer []byte) []byte { return wire.Append(bu
 // DecodeCell lets a tables.RecordTable store the record.
 func (m *StoredMessage) DecodeCell(content []byte) { tables.DecodeMessage(content, m) }
 
+// FindBodies locates the payload in a cell.
+func (*StoredMessage) FindBodies(content []byte) tables.Bodies {
+	const contentTag, payloadTag = 1*wire.TagStride + wire.BytesTag, 4*wire.TagStride + wire.BytesTag
+	start, end := 0, len(content)
+	for _, tag := range [...]uint64{contentTag, payloadTag} {
+		reader := wire.NewReader(content[start:end])
+		for reader.Tag != tag {
+			if !reader.Next() {
+				return tables.Bodies{}
+			}
+		}
+		start, end = start+reader.End-len(reader.Bytes), start+reader.End
+	}
+	return tables.Bodies{{Start: start, End: end}}
+}
+
 func (m *StoredMessage) isCopy() bool { return m.OriginSequence != 0 }
 
 // getSequence returns the position of m among the messages of its owner. The choice of a publication records it.

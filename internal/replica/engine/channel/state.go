@@ -140,11 +140,11 @@ func (s *State) BuildIndexes() {
 	for _, address := range s.subscribers.ListKeys() {
 		s.subscribedByShard.Update(tables.Insert, address)
 	}
-	s.messages.ScanRecords(func(m *StoredMessage) {
+	s.messages.BuildIndexes(tables.Indexer[*StoredMessage]{Add: func(m *StoredMessage) {
 		if m.Listed {
 			s.listed.addMessage(m)
 		}
-	})
+	}})
 }
 
 func (s *State) listIndexes() []tables.HashedContainer {

@@ -136,11 +136,12 @@ func (s *State) ScanParticipations(shard int, visit func(*Participation)) {
 	s.participations.ScanShard(shard, func(p *RemoteParticipation) { visit(&p.Participation) })
 }
 
-// ScanRemoteParticipations is ScanParticipations for other groups' transactions, which it first passes to prefetch.
-func (s *State) ScanRemoteParticipations(prefetch func(*memory.PrefetchQueue, *Participation), visit func(*Participation)) {
-	s.participations.ScanPrefetched(
-		func(queue *memory.PrefetchQueue, p *RemoteParticipation) { prefetch(queue, &p.Participation) },
-		func(p *RemoteParticipation) { visit(&p.Participation) })
+// BuildIndexes passes the participations of other groups' transactions in a snapshot to prefetch, and later to add.
+func (s *State) BuildIndexes(prefetch func(*memory.PrefetchQueue, *Participation), add func(*Participation)) {
+	s.participations.BuildIndexes(tables.Indexer[*RemoteParticipation]{
+		Prefetch: func(queue *memory.PrefetchQueue, p *RemoteParticipation) { prefetch(queue, &p.Participation) },
+		Add:      func(p *RemoteParticipation) { add(&p.Participation) },
+	})
 }
 
 // CheckInvariants checks the records of other groups' transactions, and returns their participations.

@@ -116,10 +116,19 @@ func (t *Transaction) DecodeCell(content []byte) {
 	t.stored = t.getSummary()
 }
 
+// cellHeaderBytes is the size of the flags, the phase, the start time and the duration.
+const cellHeaderBytes = 18
+
 // readTransactionID returns the first field behind the header of a cell.
 func readTransactionID(content []byte) string {
-	const headerBytes = 18
-	return (&tables.CellReader{Content: content, Offset: headerBytes}).ReadString()
+	return (&tables.CellReader{Content: content, Offset: cellHeaderBytes}).ReadString()
+}
+
+// FindBodies locates the input and the choice record in a cell.
+func (*Transaction) FindBodies(content []byte) tables.Bodies {
+	r := &tables.CellReader{Content: content, Offset: cellHeaderBytes}
+	_, _ = r.ReadBytes(), r.ReadBytes() // The ID and the program.
+	return tables.Bodies{r.ReadBodyRange(), r.ReadBodyRange()}
 }
 
 func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {

@@ -20,7 +20,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
-	"github.com/gendry-freight/reprise/internal/platform/compute"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine/catalog"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
@@ -187,15 +186,17 @@ func (s *State) indexTransaction(t *Transaction) {
 // BuildIndexes adds the transactions of a snapshot, and their holds, to the derived indexes of all roles.
 func (s *State) BuildIndexes() {
 	s.transactionNumbers.Reserve(s.transactions.Cells.GetCount())
-	indexTransactions := s.transactions.PrepareScan(func(queue *memory.PrefetchQueue, t *Transaction) {
-		queue.Add(s.transactionNumbers.GetRegion(hashID(t.Id)))
-	}, func(t *Transaction) {
-		s.indexTransaction(t)
-		s.catalog.IndexStartDay(t.Deployment, t.StartTime, 1)
-		s.localParticipationCount += int(t.stored.participationCount)
+	s.transactions.BuildIndexes(tables.Indexer[*Transaction]{
+		Prefetch: func(queue *memory.PrefetchQueue, t *Transaction) {
+			queue.Add(s.transactionNumbers.GetRegion(hashID(t.Id)))
+		},
+		Add: func(t *Transaction) {
+			s.indexTransaction(t)
+			s.catalog.IndexStartDay(t.Deployment, t.StartTime, 1)
+			s.localParticipationCount += int(t.stored.participationCount)
+		},
+	}, tables.Indexer[*Transaction]{
+		Prefetch: func(queue *memory.PrefetchQueue, t *Transaction) { s.participant.AddIndexPrefetch(queue, &t.local) },
+		Add:      func(t *Transaction) { s.participant.IndexHolds(&t.local) },
 	})
-	indexHolds := s.transactions.PrepareScan(
-		func(queue *memory.PrefetchQueue, t *Transaction) { s.participant.AddIndexPrefetch(queue, &t.local) },
-		func(t *Transaction) { s.participant.IndexHolds(&t.local) })
-	compute.StartTasks(indexTransactions, indexHolds)()
 }

@@ -140,7 +140,7 @@ func (s *State) getMarkSequence(p *holds.Participation) uint64 {
 
 // BuildIndexes derives those of the owner's roles from a snapshot, apart from the holds of this group's transactions.
 func (s *State) BuildIndexes() {
-	s.holds.ScanRemoteParticipations(s.AddIndexPrefetch, s.IndexHolds)
+	s.holds.BuildIndexes(s.AddIndexPrefetch, s.IndexHolds)
 	s.quarantinedKeys.Scan(func(address, _ []byte) { s.quarantinedByShard.Update(tables.Insert, address) })
 	s.channel.BuildIndexes()
 	s.children.BuildIndexes()

@@ -146,7 +146,10 @@ func (t *RecordTable[T, P]) FindRecord(number uint64) P {
 	header := castToHeader(record)
 	header.cell, header.Modified = cell, false
 	// Parts of the record may outlive its cell.
-	header.shards, content = SplitCell(t.copies.Clone(content))
+	if !cell.IsCopy() {
+		content = t.copies.Clone(content)
+	}
+	header.shards, content = SplitCell(content)
 	record.DecodeCell(content)
 	return record
 }
@@ -177,36 +180,8 @@ func (t *RecordTable[T, P]) PeekRecord(number uint64, storage P) P {
 // ScanRecords calls visit for each cell, in an order that must not affect replicated state. The record is valid only
 // during the call.
 func (t *RecordTable[T, P]) ScanRecords(visit func(P)) {
-	t.ScanPrefetched(func(*memory.PrefetchQueue, P) {}, visit)
-}
-
-// ScanPrefetched is ScanRecords that passes each record to prefetch some time before it visits it.
-func (t *RecordTable[T, P]) ScanPrefetched(prefetch func(*memory.PrefetchQueue, P), visit func(P)) {
-	t.PrepareScan(prefetch, visit)()
-}
-
-// PrepareScan returns a call of ScanPrefetched that may run concurrently with others, until the table is used otherwise.
-func (t *RecordTable[T, P]) PrepareScan(prefetch func(*memory.PrefetchQueue, P), visit func(P)) (scan func()) {
-	var queue memory.PrefetchQueue
-	batch := make([]T, 0, min(PrefetchBatchSize, t.Cells.GetCount()))
-	visitBatch := func() {
-		queue.Flush()
-		for i := range batch {
-			visit(&batch[i])
-		}
-		batch = batch[:0]
-	}
-	scanCells := t.Cells.PrepareScan(func(number uint64, content []byte) {
-		batch = batch[:len(batch)+1]
-		prefetch(&queue, decodeRecord(P(&batch[len(batch)-1]), number, content))
-		if len(batch) == cap(batch) {
-			visitBatch()
-		}
-	})
-	return func() {
-		scanCells()
-		visitBatch()
-	}
+	storage := P(new(T))
+	t.Cells.Scan(func(number uint64, content []byte) { visit(decodeRecord(storage, number, content)) })
 }
 
 func decodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content []byte) P {
@@ -424,17 +399,8 @@ func (t *RecordTable[T, P]) GetHash() uint64 { return t.Cells.GetHash() }
 // FreezeContent implements memory.Container.
 func (t *RecordTable[T, P]) FreezeContent() memory.View { return t.Cells.FreezeContent() }
 
-// Load implements memory.Container.
-func (t *RecordTable[T, P]) Load(reader *bufio.Reader) error {
-	if err := t.Cells.Load(reader); err != nil {
-		return err
-	}
-	t.Cells.Scan(func(number uint64, cell []byte) {
-		shards, _ := SplitCell(cell)
-		t.toggleShards(shards, number)
-	})
-	return nil
-}
+// Load implements memory.Container. The table's role must then call BuildIndexes.
+func (t *RecordTable[T, P]) Load(reader *bufio.Reader) error { return t.Cells.Load(reader) }
 
 // ListRecords decodes all cells, in an order that must not affect replicated state.
 func (t *RecordTable[T, P]) ListRecords() []P {

@@ -95,6 +95,7 @@ func TestRecordTableMatchesMapWithEvictionAndReloading(t *testing.T) {
 			testkit.RequireNoError(t, writer.Flush())
 			table = &RecordTable[bytesRecord, *bytesRecord]{}
 			testkit.RequireNoError(t, table.Load(bufio.NewReader(&dump)))
+			table.BuildIndexes()
 		}
 	}
 }
