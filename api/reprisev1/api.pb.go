@@ -422,6 +422,8 @@ type Error struct {
 	DestinationGroup *uint32 `protobuf:"varint,9,opt,name=destination_group,json=destinationGroup,proto3,oneof" json:"destination_group,omitempty"`
 	// With scope, unless the caller has disabled forwarding: the group that has refused the write.
 	RefusingGroup *uint32 `protobuf:"varint,10,opt,name=refusing_group,json=refusingGroup,proto3,oneof" json:"refusing_group,omitempty"`
+	// With UNAVAILABLE: the shard is moving, or belongs to another group in this epoch of the shard map.
+	ShardMapEpoch *uint64 `protobuf:"varint,11,opt,name=shard_map_epoch,json=shardMapEpoch,proto3,oneof" json:"shard_map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,13 @@ func (x *Error) GetDestinationGroup() uint32 {
 func (x *Error) GetRefusingGroup() uint32 {
 	if x != nil && x.RefusingGroup != nil {
 		return *x.RefusingGroup
+	}
+	return 0
+}
+
+func (x *Error) GetShardMapEpoch() uint64 {
+	if x != nil && x.ShardMapEpoch != nil {
+		return *x.ShardMapEpoch
 	}
 	return 0
 }
@@ -1797,10 +1806,13 @@ type StreamOutcomesRequest struct {
 	// this group's history, as after a restore, fails with FAILED_PRECONDITION.
 	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Ignores cursor and starts after the group's current position.
-	FromLatest    bool `protobuf:"varint,3,opt,name=from_latest,json=fromLatest,proto3" json:"from_latest,omitempty"`
-	IncludeAudit  bool `protobuf:"varint,4,opt,name=include_audit,json=includeAudit,proto3" json:"include_audit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromLatest   bool `protobuf:"varint,3,opt,name=from_latest,json=fromLatest,proto3" json:"from_latest,omitempty"`
+	IncludeAudit bool `protobuf:"varint,4,opt,name=include_audit,json=includeAudit,proto3" json:"include_audit,omitempty"`
+	// The caller opens a stream from cursor 0 for each further group that OutcomeBatch.group_count announces. Otherwise the
+	// stream fails with FAILED_PRECONDITION once a group has been added, because the caller would miss outcomes.
+	FollowsAddedGroups bool `protobuf:"varint,5,opt,name=follows_added_groups,json=followsAddedGroups,proto3" json:"follows_added_groups,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StreamOutcomesRequest) Reset() {
@@ -1861,6 +1873,13 @@ func (x *StreamOutcomesRequest) GetIncludeAudit() bool {
 	return false
 }
 
+func (x *StreamOutcomesRequest) GetFollowsAddedGroups() bool {
+	if x != nil {
+		return x.FollowsAddedGroups
+	}
+	return false
+}
+
 // OutcomeBatch may be empty: a stream starts with an empty batch and sends one each idle second.
 type OutcomeBatch struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1870,7 +1889,9 @@ type OutcomeBatch struct {
 	// nothing.
 	WatermarkMicros int64 `protobuf:"varint,3,opt,name=watermark_micros,json=watermarkMicros,proto3" json:"watermark_micros,omitempty"`
 	// No group with this or a higher number has an outcome with an end time below watermark_micros.
-	GroupCount    uint32 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	GroupCount uint32 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// The group has been removed, and has no further outcome. The stream ends, and cursor yields only this batch again.
+	IsFinal       *bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3,oneof" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1931,6 +1952,13 @@ func (x *OutcomeBatch) GetGroupCount() uint32 {
 		return x.GroupCount
 	}
 	return 0
+}
+
+func (x *OutcomeBatch) GetIsFinal() bool {
+	if x != nil && x.IsFinal != nil {
+		return *x.IsFinal
+	}
+	return false
 }
 
 type ReadKey struct {
@@ -2288,11 +2316,16 @@ func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
 }
 
 type Topology struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Groups        []*GroupAddresses      `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// By number. It includes the removed groups, and those that are announced but not yet in shard_map.
+	Groups []*GroupAddresses `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Absent until a group is announced or a shard has moved. Shard S then belongs to group S mod the number of groups.
+	ShardMap *ShardMap `protobuf:"bytes,3,opt,name=shard_map,json=shardMap,proto3,oneof" json:"shard_map,omitempty"`
+	// The number of groups with which the cluster was created. It is set with shard_map.
+	InitialGroupCount *uint32 `protobuf:"varint,4,opt,name=initial_group_count,json=initialGroupCount,proto3,oneof" json:"initial_group_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -2339,20 +2372,107 @@ func (x *Topology) GetGroups() []*GroupAddresses {
 	return nil
 }
 
+func (x *Topology) GetShardMap() *ShardMap {
+	if x != nil {
+		return x.ShardMap
+	}
+	return nil
+}
+
+func (x *Topology) GetInitialGroupCount() uint32 {
+	if x != nil && x.InitialGroupCount != nil {
+		return *x.InitialGroupCount
+	}
+	return 0
+}
+
+type ShardMap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of two maps, the one with the higher epoch is current.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// It includes the removed groups, whose numbers are never reused.
+	GroupCount uint32 `protobuf:"varint,2,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// The group of each shard, as a little-endian uint16.
+	Groups        []byte   `protobuf:"bytes,3,opt,name=groups,proto3" json:"groups,omitempty"`
+	RemovedGroups []uint32 `protobuf:"varint,4,rep,packed,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardMap) Reset() {
+	*x = ShardMap{}
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardMap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardMap) ProtoMessage() {}
+
+func (x *ShardMap) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
+func (*ShardMap) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ShardMap) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ShardMap) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
+func (x *ShardMap) GetGroups() []byte {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *ShardMap) GetRemovedGroups() []uint32 {
+	if x != nil {
+		return x.RemovedGroups
+	}
+	return nil
+}
+
 type GroupAddresses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The host:port of each node's API, by slot.
 	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// The generation of each address, by slot. Replacing a machine raises it. Of two answers, the higher one is current.
 	// A missing value is zero.
-	Generations   []int64 `protobuf:"varint,2,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	Generations []int64 `protobuf:"varint,2,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	// The group has been removed, and its nodes no longer serve its outcome stream.
+	IsRetired     *bool `protobuf:"varint,3,opt,name=is_retired,json=isRetired,proto3,oneof" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupAddresses) Reset() {
 	*x = GroupAddresses{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2484,7 @@ func (x *GroupAddresses) String() string {
 func (*GroupAddresses) ProtoMessage() {}
 
 func (x *GroupAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2497,7 @@ func (x *GroupAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAddresses.ProtoReflect.Descriptor instead.
 func (*GroupAddresses) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GroupAddresses) GetAddresses() []string {
@@ -2394,6 +2514,13 @@ func (x *GroupAddresses) GetGenerations() []int64 {
 	return nil
 }
 
+func (x *GroupAddresses) GetIsRetired() bool {
+	if x != nil && x.IsRetired != nil {
+		return *x.IsRetired
+	}
+	return false
+}
+
 type DeployRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Executable    []byte                 `protobuf:"bytes,1,opt,name=executable,proto3" json:"executable,omitempty"`
@@ -2403,7 +2530,7 @@ type DeployRequest struct {
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2542,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2555,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeployRequest) GetExecutable() []byte {
@@ -2448,7 +2575,7 @@ type StageDeploymentRequest struct {
 
 func (x *StageDeploymentRequest) Reset() {
 	*x = StageDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2587,7 @@ func (x *StageDeploymentRequest) String() string {
 func (*StageDeploymentRequest) ProtoMessage() {}
 
 func (x *StageDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2600,7 @@ func (x *StageDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*StageDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StageDeploymentRequest) GetGroup() uint32 {
@@ -2500,7 +2627,7 @@ type ActivateDeploymentRequest struct {
 
 func (x *ActivateDeploymentRequest) Reset() {
 	*x = ActivateDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2639,7 @@ func (x *ActivateDeploymentRequest) String() string {
 func (*ActivateDeploymentRequest) ProtoMessage() {}
 
 func (x *ActivateDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2652,7 @@ func (x *ActivateDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*ActivateDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ActivateDeploymentRequest) GetGroup() uint32 {
@@ -2553,7 +2680,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2692,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2705,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Deployment) GetId() string {
@@ -2605,7 +2732,7 @@ type ListDeploymentsRequest struct {
 
 func (x *ListDeploymentsRequest) Reset() {
 	*x = ListDeploymentsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2744,7 @@ func (x *ListDeploymentsRequest) String() string {
 func (*ListDeploymentsRequest) ProtoMessage() {}
 
 func (x *ListDeploymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2757,7 @@ func (x *ListDeploymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeploymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListDeploymentsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListDeploymentsRequest) GetGroup() uint32 {
@@ -2652,7 +2779,7 @@ type ListDeploymentsResponse struct {
 
 func (x *ListDeploymentsResponse) Reset() {
 	*x = ListDeploymentsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2791,7 @@ func (x *ListDeploymentsResponse) String() string {
 func (*ListDeploymentsResponse) ProtoMessage() {}
 
 func (x *ListDeploymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2804,7 @@ func (x *ListDeploymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeploymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListDeploymentsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListDeploymentsResponse) GetDeployments() []*DeploymentStatus {
@@ -2708,7 +2835,7 @@ type MapSchema struct {
 
 func (x *MapSchema) Reset() {
 	*x = MapSchema{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2847,7 @@ func (x *MapSchema) String() string {
 func (*MapSchema) ProtoMessage() {}
 
 func (x *MapSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2860,7 @@ func (x *MapSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapSchema.ProtoReflect.Descriptor instead.
 func (*MapSchema) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MapSchema) GetName() string {
@@ -2781,7 +2908,7 @@ type DeploymentStatus struct {
 
 func (x *DeploymentStatus) Reset() {
 	*x = DeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2920,7 @@ func (x *DeploymentStatus) String() string {
 func (*DeploymentStatus) ProtoMessage() {}
 
 func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2933,7 @@ func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentStatus.ProtoReflect.Descriptor instead.
 func (*DeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeploymentStatus) GetId() string {
@@ -2890,7 +3017,7 @@ type GroupDeploymentStatus struct {
 
 func (x *GroupDeploymentStatus) Reset() {
 	*x = GroupDeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3029,7 @@ func (x *GroupDeploymentStatus) String() string {
 func (*GroupDeploymentStatus) ProtoMessage() {}
 
 func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3042,7 @@ func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDeploymentStatus.ProtoReflect.Descriptor instead.
 func (*GroupDeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GroupDeploymentStatus) GetGroup() uint32 {
@@ -3005,7 +3132,7 @@ type ChangeDeploymentRequest struct {
 
 func (x *ChangeDeploymentRequest) Reset() {
 	*x = ChangeDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3144,7 @@ func (x *ChangeDeploymentRequest) String() string {
 func (*ChangeDeploymentRequest) ProtoMessage() {}
 
 func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3157,7 @@ func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChangeDeploymentRequest) GetId() string {
@@ -3085,7 +3212,7 @@ type MigrateTransactionsRequest struct {
 
 func (x *MigrateTransactionsRequest) Reset() {
 	*x = MigrateTransactionsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3224,7 @@ func (x *MigrateTransactionsRequest) String() string {
 func (*MigrateTransactionsRequest) ProtoMessage() {}
 
 func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3237,7 @@ func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MigrateTransactionsRequest) GetGroup() uint32 {
@@ -3166,7 +3293,7 @@ type MigrateTransactionsResponse struct {
 
 func (x *MigrateTransactionsResponse) Reset() {
 	*x = MigrateTransactionsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3305,7 @@ func (x *MigrateTransactionsResponse) String() string {
 func (*MigrateTransactionsResponse) ProtoMessage() {}
 
 func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3318,7 @@ func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MigrateTransactionsResponse) GetCursor() string {
@@ -3233,7 +3360,7 @@ type MigrationFailure struct {
 
 func (x *MigrationFailure) Reset() {
 	*x = MigrationFailure{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3372,7 @@ func (x *MigrationFailure) String() string {
 func (*MigrationFailure) ProtoMessage() {}
 
 func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3385,7 @@ func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationFailure.ProtoReflect.Descriptor instead.
 func (*MigrationFailure) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MigrationFailure) GetTransactionId() string {
@@ -3290,7 +3417,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3429,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3442,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 type NodeStatus struct {
@@ -3344,7 +3471,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3483,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3496,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeStatus) GetGroup() uint32 {
@@ -3479,7 +3606,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04cbor\x18\x01 \x01(\fR\x04cbor\x127\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x1b.reprise.v1.PayloadEncodingR\bencoding\x12\x12\n" +
-	"\x04json\x18\x03 \x01(\fR\x04json\"\xdc\x04\n" +
+	"\x04json\x18\x03 \x01(\fR\x04json\"\x9d\x05\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.reprise.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3492,7 +3619,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05scope\x18\b \x01(\x0e2\x19.reprise.v1.OverloadScopeH\x05R\x05scope\x88\x01\x01\x120\n" +
 	"\x11destination_group\x18\t \x01(\rH\x06R\x10destinationGroup\x88\x01\x01\x12*\n" +
 	"\x0erefusing_group\x18\n" +
-	" \x01(\rH\aR\rrefusingGroup\x88\x01\x01B\x0e\n" +
+	" \x01(\rH\aR\rrefusingGroup\x88\x01\x01\x12+\n" +
+	"\x0fshard_map_epoch\x18\v \x01(\x04H\bR\rshardMapEpoch\x88\x01\x01B\x0e\n" +
 	"\f_leader_slotB\x0f\n" +
 	"\r_caused_abortB\x17\n" +
 	"\x15_cancellation_pendingB\x15\n" +
@@ -3500,7 +3628,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0f_retry_after_msB\b\n" +
 	"\x06_scopeB\x14\n" +
 	"\x12_destination_groupB\x11\n" +
-	"\x0f_refusing_group\"\xfd\x01\n" +
+	"\x0f_refusing_groupB\x12\n" +
+	"\x10_shard_map_epoch\"\xfd\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12)\n" +
@@ -3630,19 +3759,22 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12#\n" +
 	"\rinclude_audit\x18\x02 \x01(\bR\fincludeAudit\"M\n" +
 	"\x0eLookupResponse\x12;\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x17.reprise.v1.TransactionR\ftransactions\"\x8b\x01\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x17.reprise.v1.TransactionR\ftransactions\"\xbd\x01\n" +
 	"\x15StreamOutcomesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1f\n" +
 	"\vfrom_latest\x18\x03 \x01(\bR\n" +
 	"fromLatest\x12#\n" +
-	"\rinclude_audit\x18\x04 \x01(\bR\fincludeAudit\"\xaf\x01\n" +
+	"\rinclude_audit\x18\x04 \x01(\bR\fincludeAudit\x120\n" +
+	"\x14follows_added_groups\x18\x05 \x01(\bR\x12followsAddedGroups\"\xdc\x01\n" +
 	"\fOutcomeBatch\x12;\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x17.reprise.v1.TransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12)\n" +
 	"\x10watermark_micros\x18\x03 \x01(\x03R\x0fwatermarkMicros\x12\x1f\n" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
-	"groupCount\"G\n" +
+	"groupCount\x12\x1e\n" +
+	"\bis_final\x18\x05 \x01(\bH\x00R\aisFinal\x88\x01\x01B\v\n" +
+	"\t_is_final\"G\n" +
 	"\aReadKey\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\tR\acounter\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\tR\x03map\x12\x10\n" +
@@ -3661,14 +3793,28 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03map\x18\x02 \x01(\tR\x03map\"*\n" +
 	"\x10FindNameResponse\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\"\x14\n" +
-	"\x12GetTopologyRequest\"]\n" +
+	"\x12GetTopologyRequest\"\xf0\x01\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1a.reprise.v1.GroupAddressesR\x06groups\"P\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1a.reprise.v1.GroupAddressesR\x06groups\x126\n" +
+	"\tshard_map\x18\x03 \x01(\v2\x14.reprise.v1.ShardMapH\x00R\bshardMap\x88\x01\x01\x123\n" +
+	"\x13initial_group_count\x18\x04 \x01(\rH\x01R\x11initialGroupCount\x88\x01\x01B\f\n" +
+	"\n" +
+	"_shard_mapB\x16\n" +
+	"\x14_initial_group_count\"\x80\x01\n" +
+	"\bShardMap\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vgroup_count\x18\x02 \x01(\rR\n" +
+	"groupCount\x12\x16\n" +
+	"\x06groups\x18\x03 \x01(\fR\x06groups\x12%\n" +
+	"\x0eremoved_groups\x18\x04 \x03(\rR\rremovedGroups\"\x83\x01\n" +
 	"\x0eGroupAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12 \n" +
-	"\vgenerations\x18\x02 \x03(\x03R\vgenerations\"/\n" +
+	"\vgenerations\x18\x02 \x03(\x03R\vgenerations\x12\"\n" +
+	"\n" +
+	"is_retired\x18\x03 \x01(\bH\x00R\tisRetired\x88\x01\x01B\r\n" +
+	"\v_is_retired\"/\n" +
 	"\rDeployRequest\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x01 \x01(\fR\n" +
@@ -3834,7 +3980,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(PayloadEncoding)(0),                // 0: reprise.v1.PayloadEncoding
 	(ErrorCode)(0),                      // 1: reprise.v1.ErrorCode
@@ -3869,34 +4015,35 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*FindNameResponse)(nil),            // 30: reprise.v1.FindNameResponse
 	(*GetTopologyRequest)(nil),          // 31: reprise.v1.GetTopologyRequest
 	(*Topology)(nil),                    // 32: reprise.v1.Topology
-	(*GroupAddresses)(nil),              // 33: reprise.v1.GroupAddresses
-	(*DeployRequest)(nil),               // 34: reprise.v1.DeployRequest
-	(*StageDeploymentRequest)(nil),      // 35: reprise.v1.StageDeploymentRequest
-	(*ActivateDeploymentRequest)(nil),   // 36: reprise.v1.ActivateDeploymentRequest
-	(*Deployment)(nil),                  // 37: reprise.v1.Deployment
-	(*ListDeploymentsRequest)(nil),      // 38: reprise.v1.ListDeploymentsRequest
-	(*ListDeploymentsResponse)(nil),     // 39: reprise.v1.ListDeploymentsResponse
-	(*MapSchema)(nil),                   // 40: reprise.v1.MapSchema
-	(*DeploymentStatus)(nil),            // 41: reprise.v1.DeploymentStatus
-	(*GroupDeploymentStatus)(nil),       // 42: reprise.v1.GroupDeploymentStatus
-	(*ChangeDeploymentRequest)(nil),     // 43: reprise.v1.ChangeDeploymentRequest
-	(*MigrateTransactionsRequest)(nil),  // 44: reprise.v1.MigrateTransactionsRequest
-	(*MigrateTransactionsResponse)(nil), // 45: reprise.v1.MigrateTransactionsResponse
-	(*MigrationFailure)(nil),            // 46: reprise.v1.MigrationFailure
-	(*GetNodeStatusRequest)(nil),        // 47: reprise.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                  // 48: reprise.v1.NodeStatus
-	nil,                                 // 49: reprise.v1.StartRequest.LabelsEntry
-	nil,                                 // 50: reprise.v1.MessageRequest.AttributesEntry
-	nil,                                 // 51: reprise.v1.Transaction.LabelsEntry
+	(*ShardMap)(nil),                    // 33: reprise.v1.ShardMap
+	(*GroupAddresses)(nil),              // 34: reprise.v1.GroupAddresses
+	(*DeployRequest)(nil),               // 35: reprise.v1.DeployRequest
+	(*StageDeploymentRequest)(nil),      // 36: reprise.v1.StageDeploymentRequest
+	(*ActivateDeploymentRequest)(nil),   // 37: reprise.v1.ActivateDeploymentRequest
+	(*Deployment)(nil),                  // 38: reprise.v1.Deployment
+	(*ListDeploymentsRequest)(nil),      // 39: reprise.v1.ListDeploymentsRequest
+	(*ListDeploymentsResponse)(nil),     // 40: reprise.v1.ListDeploymentsResponse
+	(*MapSchema)(nil),                   // 41: reprise.v1.MapSchema
+	(*DeploymentStatus)(nil),            // 42: reprise.v1.DeploymentStatus
+	(*GroupDeploymentStatus)(nil),       // 43: reprise.v1.GroupDeploymentStatus
+	(*ChangeDeploymentRequest)(nil),     // 44: reprise.v1.ChangeDeploymentRequest
+	(*MigrateTransactionsRequest)(nil),  // 45: reprise.v1.MigrateTransactionsRequest
+	(*MigrateTransactionsResponse)(nil), // 46: reprise.v1.MigrateTransactionsResponse
+	(*MigrationFailure)(nil),            // 47: reprise.v1.MigrationFailure
+	(*GetNodeStatusRequest)(nil),        // 48: reprise.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                  // 49: reprise.v1.NodeStatus
+	nil,                                 // 50: reprise.v1.StartRequest.LabelsEntry
+	nil,                                 // 51: reprise.v1.MessageRequest.AttributesEntry
+	nil,                                 // 52: reprise.v1.Transaction.LabelsEntry
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.Payload.encoding:type_name -> reprise.v1.PayloadEncoding
 	1,  // 1: reprise.v1.Error.code:type_name -> reprise.v1.ErrorCode
 	2,  // 2: reprise.v1.Error.scope:type_name -> reprise.v1.OverloadScope
 	5,  // 3: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
-	49, // 4: reprise.v1.StartRequest.labels:type_name -> reprise.v1.StartRequest.LabelsEntry
+	50, // 4: reprise.v1.StartRequest.labels:type_name -> reprise.v1.StartRequest.LabelsEntry
 	5,  // 5: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
-	50, // 6: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
+	51, // 6: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
 	6,  // 7: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
 	7,  // 8: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
 	8,  // 9: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
@@ -3912,7 +4059,7 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	5,  // 19: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
 	17, // 20: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
 	15, // 21: reprise.v1.Transaction.side_effects:type_name -> reprise.v1.SideEffects
-	51, // 22: reprise.v1.Transaction.labels:type_name -> reprise.v1.Transaction.LabelsEntry
+	52, // 22: reprise.v1.Transaction.labels:type_name -> reprise.v1.Transaction.LabelsEntry
 	14, // 23: reprise.v1.Transaction.interventions:type_name -> reprise.v1.Intervention
 	16, // 24: reprise.v1.SideEffects.sent_requests:type_name -> reprise.v1.SentRequest
 	5,  // 25: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
@@ -3924,56 +4071,57 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	25, // 31: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
 	5,  // 32: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
 	27, // 33: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
-	33, // 34: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
-	41, // 35: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
-	40, // 36: reprise.v1.ListDeploymentsResponse.map_fields:type_name -> reprise.v1.MapSchema
-	42, // 37: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
-	40, // 38: reprise.v1.DeploymentStatus.map_schemas:type_name -> reprise.v1.MapSchema
-	4,  // 39: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
-	46, // 40: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
-	7,  // 41: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
-	8,  // 42: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
-	8,  // 43: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
-	9,  // 44: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	9,  // 45: reprise.v1.RepriseService.Terminate:input_type -> reprise.v1.CancelRequest
-	11, // 46: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	20, // 47: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
-	21, // 48: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
-	23, // 49: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
-	26, // 50: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
-	31, // 51: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
-	34, // 52: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
-	35, // 53: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
-	36, // 54: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
-	38, // 55: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
-	43, // 56: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
-	44, // 57: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
-	47, // 58: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
-	29, // 59: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
-	10, // 60: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
-	10, // 61: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
-	10, // 62: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
-	10, // 63: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
-	10, // 64: reprise.v1.RepriseService.Terminate:output_type -> reprise.v1.WriteResult
-	12, // 65: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	13, // 66: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
-	22, // 67: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
-	24, // 68: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
-	28, // 69: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
-	32, // 70: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
-	37, // 71: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
-	37, // 72: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
-	37, // 73: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
-	39, // 74: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
-	37, // 75: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
-	45, // 76: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
-	48, // 77: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
-	30, // 78: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
-	60, // [60:79] is the sub-list for method output_type
-	41, // [41:60] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	34, // 34: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
+	33, // 35: reprise.v1.Topology.shard_map:type_name -> reprise.v1.ShardMap
+	42, // 36: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
+	41, // 37: reprise.v1.ListDeploymentsResponse.map_fields:type_name -> reprise.v1.MapSchema
+	43, // 38: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
+	41, // 39: reprise.v1.DeploymentStatus.map_schemas:type_name -> reprise.v1.MapSchema
+	4,  // 40: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
+	47, // 41: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
+	7,  // 42: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
+	8,  // 43: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
+	8,  // 44: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
+	9,  // 45: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	9,  // 46: reprise.v1.RepriseService.Terminate:input_type -> reprise.v1.CancelRequest
+	11, // 47: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	20, // 48: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
+	21, // 49: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
+	23, // 50: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
+	26, // 51: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
+	31, // 52: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
+	35, // 53: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
+	36, // 54: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
+	37, // 55: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
+	39, // 56: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
+	44, // 57: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
+	45, // 58: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
+	48, // 59: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
+	29, // 60: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
+	10, // 61: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
+	10, // 62: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
+	10, // 63: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
+	10, // 64: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
+	10, // 65: reprise.v1.RepriseService.Terminate:output_type -> reprise.v1.WriteResult
+	12, // 66: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	13, // 67: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
+	22, // 68: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
+	24, // 69: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
+	28, // 70: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
+	32, // 71: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
+	38, // 72: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
+	38, // 73: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
+	38, // 74: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
+	40, // 75: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
+	38, // 76: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
+	46, // 77: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
+	49, // 78: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
+	30, // 79: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
+	61, // [61:80] is the sub-list for method output_type
+	42, // [42:61] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -3984,16 +4132,19 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[19].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[27].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -28,6 +28,9 @@ func ToAPIError(err *request.Error) *reprisev1.Error {
 	if err.Scope != request.ScopeWrite {
 		converted.Scope = new(reprisev1.OverloadScope(err.Scope))
 	}
+	if err.ShardMapEpoch != 0 {
+		converted.ShardMapEpoch = new(err.ShardMapEpoch)
+	}
 	if err.Scope == request.ScopeDestination {
 		converted.DestinationGroup = new(uint32(err.DestinationGroup))
 	}
@@ -50,8 +53,8 @@ func FromAPIError(err *reprisev1.Error) *request.Error {
 	return &request.Error{
 		Code: request.Code(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot, CausedAbort: err.GetCausedAbort(),
 		IsCancellationPending: err.GetCancellationPending(), BeganCancellation: err.GetBeganCancellation(),
-		RetryAfter: time.Duration(err.GetRetryAfterMs()) * time.Millisecond,
-		Scope:      request.Scope(err.GetScope()), DestinationGroup: int(err.GetDestinationGroup()), RefusingGroup: err.RefusingGroup,
+		RetryAfter: time.Duration(err.GetRetryAfterMs()) * time.Millisecond, ShardMapEpoch: err.GetShardMapEpoch(),
+		Scope: request.Scope(err.GetScope()), DestinationGroup: int(err.GetDestinationGroup()), RefusingGroup: err.RefusingGroup,
 	}
 }
 

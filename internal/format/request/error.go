@@ -73,6 +73,9 @@ type Error struct {
 	DestinationGroup int
 	// RefusingGroup is set by a forwarding node, unless Scope is ScopeWrite.
 	RefusingGroup *uint32
+	// ShardMapEpoch, unless zero, makes Unavailable a redirect: the shard is moving, or belongs to another group in that
+	// epoch of the shard map. It is no failure of the node.
+	ShardMapEpoch uint64
 }
 
 // NewError returns an Error with the given code and a formatted message.
@@ -94,4 +97,11 @@ func (e *Error) GetCode() Code {
 		return 0
 	}
 	return e.Code
+}
+
+// NewRedirect returns the refusal of a request whose shard is moving, or belongs to another group in shardMapEpoch.
+func NewRedirect(shardMapEpoch uint64, format string, arguments ...any) *Error {
+	err := NewError(Unavailable, format, arguments...)
+	err.ShardMapEpoch = shardMapEpoch
+	return err
 }
