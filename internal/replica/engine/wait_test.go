@@ -263,3 +263,41 @@ func TestFurtherUndecidedCreditsDelayNoReservation(t *testing.T) {
 		c.requireOutcome(id, "committed")
 	})
 }
+
+func TestNowIsNeverBeforeATimeoutThatAnOwnerHasDecided(t *testing.T) {
+	const timeout = time.Second
+	waits := map[string]func(tx *reprise.Tx, key string, startTime time.Time){
+		"lock": func(tx *reprise.Tx, key string, _ time.Time) { _ = lockKey(tx, key, timeout) },
+	}
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		waits[fmt.Sprintf("After, kind %c", kind)] = func(tx *reprise.Tx, key string, _ time.Time) {
+			tx.Select(getOrderReceiver(kind, key), reprise.After(timeout))
+		}
+		waits[fmt.Sprintf("Until, kind %c", kind)] = func(tx *reprise.Tx, key string, startTime time.Time) {
+			tx.Select(getOrderReceiver(kind, key), reprise.Until(startTime.Add(timeout)))
+		}
+	}
+	for name, wait := range waits {
+		t.Run(name, func(t *testing.T) {
+			c := newPlacementCluster(t, 2)
+			key := c.findKey("key", 1)
+			c.runBody(1, func(tx *reprise.Tx) error {
+				defer tx.Sleep(3 * timeout)
+				return lockKey(tx, key, timeout)
+			})
+			id := c.runBody(0, func(tx *reprise.Tx) error {
+				startTime := tx.Now()
+				wait(tx, key, startTime)
+				if tx.Now().Sub(startTime) < timeout {
+					return reprise.Errorf("early", "tx.Now precedes the timeout")
+				}
+				return nil
+			})
+			c.states[1].shared.Root.Time = c.time + 2*timeout.Microseconds()
+			c.advanceTime(timeout / 2)
+			c.states[0] = reloadState(t, c.states[0])
+			c.advanceTime(timeout / 2)
+			c.requireOutcome(id, "committed")
+		})
+	}
+}

@@ -109,21 +109,26 @@ func (s *State) RepeatRequest(owner int, message *exchange.Message) {
 	}
 }
 
-// handleTimeout is called when owner has answered pending with TIMEOUT. An operation times out once all its owners have.
+// handleTimeout is called when owner has answered pending with TIMEOUT. An operation times out once all its owners have,
+// and the home's clock has reached its timeout too, so that tx.Now never precedes a timeout that the program has seen.
 func (s *State) handleTimeout(t *Transaction, pending *enginepb.PendingOperation, owner int) {
 	index := slices.Index(pending.Groups, uint32(owner))
 	if index < 0 {
 		return
 	}
 	pending.Groups = slices.Delete(pending.Groups, index, index+1)
-	switch {
-	case len(pending.Groups) > 0:
-	case owner == s.Group || len(t.Pending) == 1 || pending.TimeoutTime > s.GetTimerTime():
-		s.recordTimeout(t, pending, "")
-	default:
-		// As a sleep that is due, it follows the earlier timers of the other branches, which a backlog may delay.
-		s.timers.Insert(t.newOperationTimer(pending))
+	if len(pending.Groups) > 0 {
+		return
 	}
+	timeout := s.getLocalTimeout(pending)
+	timeout.Time = s.ConvertMarkedCutoff(timeout.Time)
+	if s.GetDelay(timeout) <= 0 && (owner == s.Group || len(t.Pending) == 1) {
+		s.recordTimeout(t, pending, "")
+		return
+	}
+	// The operation continues as a sleep. If due, it follows the earlier timers of other branches, which a backlog may delay.
+	pending.TimeoutTime = timeout.Time
+	s.timers.InsertTimer(timeout, getTimerKind(pending), pending.Id, t.Number)
 }
 
 // ExpireOperation is called when the timer of a sleep or a fetch has fired.
