@@ -19,6 +19,10 @@ func (b *batcher) submitBatch(current *batch) {
 	for index, write := range current.writes {
 		writes[index] = write.Write
 	}
+	if current.queue.key == redirectedKey {
+		runCallbacks(b.recordResults(current, b.client.submitRedirected(writes)))
+		return
+	}
 	runCallbacks(b.recordResults(current, b.client.router.SubmitOnce(b.client.lifetime, b.group, writes)))
 }
 
@@ -64,6 +68,9 @@ func (b *batcher) recordResults(current *batch, results []request.WriteResult) [
 // requeueLocked moves a write that failed with the retryable err to the queue of its scope, and slows that scope down.
 // A failure of the node or the group pauses the whole class.
 func (b *batcher) requeueLocked(write *pendingWrite, source *batch, err *request.Error, now time.Time) {
+	if b.requeueRedirectedLocked(write, err, now) {
+		return
+	}
 	queue, window, round := source.queue, &b.classWindow, source.classRound
 	if err.Code == request.Overloaded && err.Scope != request.ScopeClass {
 		queue = b.ensureQueueLocked(getRefusalKey(write, err))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -52,7 +51,7 @@ type Client struct {
 	topology  *reprisev1.Topology
 	transport *rpc.Transport
 	router    *routing.Router
-	batchers  []groupBatchers // By group.
+	batchers  batcherTable
 	poller    outcomePoller
 
 	lifetime    context.Context
@@ -88,15 +87,14 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 		client.transport.CloseIdleConnections()
 		return nil, convertError(ctx, err)
 	}
-	client.router = routing.New(routing.Config{Topology: client.topology, Transport: client.transport})
+	client.router = routing.New(routing.Config{Topology: client.topology, Transport: client.transport, IsClient: true})
 	if !client.reachesTopology(ctx, seedAddress) {
 		client.gatewayAddress = seedAddress
 		client.router.SetGateway(seedAddress)
 	}
 	client.lifetime, client.endLifetime = context.WithCancelCause(context.Background())
-	for group := range client.topology.Groups {
-		client.batchers = append(client.batchers, startGroupBatchers(client, group, settings))
-	}
+	client.batchers.settings = settings
+	client.batchers.byGroup.Store(new([]groupBatchers))
 	seedAddresses := slices.Clone(addresses)
 	client.goroutines.Go(func() { client.followTopology(seedAddresses) })
 	return client, nil
@@ -105,17 +103,22 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 // Close ends all calls with an error that matches ErrClosed, and returns once the callback of every
 // write has returned. It does not wait for unfinished writes to succeed. A callback must not call it.
 func (c *Client) Close() error {
+	c.batchers.mutex.Lock()
 	c.endLifetime(ErrClosed)
+	c.batchers.mutex.Unlock()
 	c.goroutines.Wait()
 	c.transport.CloseIdleConnections()
 	return nil
 }
 
-// GetGroupCount returns the number of groups in the cluster.
-func (c *Client) GetGroupCount() int { return len(c.topology.Groups) }
+// GetGroupCount returns the number of groups in the cluster, including the removed ones. It grows when groups are added.
+func (c *Client) GetGroupCount() int { return c.router.GetGroupCount() }
 
-// GetHomeGroup returns the group that executes the transaction with the given id.
-func (c *Client) GetHomeGroup(id string) int { return keyspace.GetHome(id, c.GetGroupCount()) }
+// ListGroups returns the groups that have not been removed, in ascending order.
+func (c *Client) ListGroups() []int { return c.router.GetShardMap().ListGroups() }
+
+// GetHomeGroup returns the group that executes the transaction with the given id, as far as c knows.
+func (c *Client) GetHomeGroup(id string) int { return c.router.GetShardMap().GetHome(id) }
 
 // GetTopology returns the cluster's ID and the present addresses of its nodes. The caller must not modify it.
 func (c *Client) GetTopology() *reprisev1.Topology { return c.router.GetTopology() }

@@ -54,7 +54,7 @@ func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions)
 	}
 	target, refusal := deploy.FindByPrefix(list.Deployments, id)
 	if refusal == nil {
-		refusal = deploy.CheckStoredInAllGroups(target, c.router.GetGroupCount())
+		refusal = deploy.CheckStoredInAllGroups(target, len(c.ListGroups()))
 	}
 	if refusal != nil {
 		return MigrationReport{}, newError(refusal, nil)
@@ -86,7 +86,8 @@ func (c *Client) migrateTransactions(ctx context.Context, id string, options Mig
 		}
 	}
 	var groups errgroup.Group
-	for group := range uint32(c.router.GetGroupCount()) {
+	for _, groupIndex := range c.ListGroups() {
+		group := uint32(groupIndex)
 		groups.Go(func() error {
 			for cursor := ""; ; {
 				chunk, err := c.router.MigrateTransactions(ctx, &reprisev1.MigrateTransactionsRequest{

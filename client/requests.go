@@ -14,7 +14,6 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -86,8 +85,8 @@ func (c *Client) ListUnresolvedRequests(ctx context.Context) iter.Seq2[Unresolve
 }
 
 func (c *Client) visitUnresolvedRequests(ctx context.Context, visit func(*reprisev1.UnresolvedRequest) (continues bool)) error {
-	for group, cursor := 0, uint64(0); group < c.router.GetGroupCount(); {
-		page, err := callLeaderService(ctx, c, group, reprisev1connect.NewRequestServiceClient, reprisev1connect.RequestServiceClient.ListUnresolvedRequests,
+	for groups, cursor := c.router.RefreshShardMap(ctx).ListGroups(), uint64(0); len(groups) > 0; {
+		page, err := callLeaderService(ctx, c, groups[0], reprisev1connect.NewRequestServiceClient, reprisev1connect.RequestServiceClient.ListUnresolvedRequests,
 			&reprisev1.ListUnresolvedRequestsRequest{Cursor: cursor})
 		if err != nil {
 			return err
@@ -99,7 +98,7 @@ func (c *Client) visitUnresolvedRequests(ctx context.Context, visit func(*repris
 		}
 		cursor = page.Cursor
 		if cursor == 0 {
-			group++
+			groups = groups[1:]
 		}
 	}
 	return nil
@@ -125,15 +124,15 @@ func (c *Client) Resolve(ctx context.Context, resolution Resolution) error {
 
 // ResolveAll is Resolve for any number of requests. It returns one error or nil for each.
 func (c *Client) ResolveAll(ctx context.Context, resolutions []Resolution) []error {
-	failures, groupCount := make([]error, len(resolutions)), c.router.GetGroupCount()
-	messages, indexesByGroup := make([]*reprisev1.Resolution, len(resolutions)), make([][]int, groupCount)
+	failures, shardMap := make([]error, len(resolutions)), c.router.RefreshShardMap(ctx)
+	messages, indexesByGroup := make([]*reprisev1.Resolution, len(resolutions)), make([][]int, shardMap.GetGroupCount())
 	for index, resolution := range resolutions {
 		messages[index], failures[index] = resolution.encodeMessage(), resolution.Validate()
-		if group := keyspace.GetHome(resolution.TransactionID, groupCount); failures[index] == nil {
+		if group := shardMap.GetHome(resolution.TransactionID); failures[index] == nil {
 			indexesByGroup[group] = append(indexesByGroup[group], index)
 		}
 	}
-	c.router.CallAllGroups(func(group int) (err error) {
+	routing.CallAllGroups(shardMap, func(group int) (err error) {
 		for indexes := indexesByGroup[group]; len(indexes) > 0; {
 			request := newResolutionBatch(messages, indexes)
 			var response *reprisev1.ResolveRequestsResponse

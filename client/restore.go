@@ -108,7 +108,7 @@ func (c restoredCluster) FindSourceRequests(ctx context.Context, keys []string) 
 	responses, err := callAllLeaders(ctx, c.Client, reprisev1connect.NewRestoreServiceClient, restoreService.FindSourceRequests,
 		&reprisev1.FindSourceRequestsRequest{IdempotencyKeys: keys})
 	for _, response := range responses {
-		requests = append(requests, response.Requests...)
+		requests = append(requests, response.GetRequests()...)
 	}
 	return requests, err
 }

@@ -50,7 +50,9 @@ func (c *Client) followTopology(seedAddresses []string) {
 func (c *Client) refreshTopology(seedAddresses []string, hasFailure, isRetry bool) bool {
 	addresses := slices.Clone(seedAddresses)
 	for _, group := range c.GetTopology().Groups {
-		addresses = append(addresses, group.Addresses...)
+		if !group.GetIsRetired() {
+			addresses = append(addresses, group.Addresses...)
+		}
 	}
 	index := rand.N(len(addresses))
 	if c.gatewayAddress != "" && hasFailure && !isRetry {

@@ -33,11 +33,12 @@ func (c *Client) ListNodeVersions(ctx context.Context) []NodeVersion {
 	defer cancel()
 	ctx, cancelCalls := context.WithTimeout(ctx, nodeTimeout)
 	defer cancelCalls()
-	versions := make([]NodeVersion, c.router.GetGroupCount()*platform.GroupSize)
+	groups := c.ListGroups()
+	versions := make([]NodeVersion, len(groups)*platform.GroupSize)
 	var calls sync.WaitGroup
 	for index := range versions {
 		calls.Go(func() {
-			versions[index] = c.getNodeVersion(ctx, platform.NodeID{Group: index / platform.GroupSize, Slot: index % platform.GroupSize})
+			versions[index] = c.getNodeVersion(ctx, platform.NodeID{Group: groups[index/platform.GroupSize], Slot: index % platform.GroupSize})
 		})
 	}
 	calls.Wait()

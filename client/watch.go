@@ -2,16 +2,21 @@ package client
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // WatchOptions selects the outcomes that WatchOutcomes delivers. The zero value selects all history.
 type WatchOptions struct {
-	// Cursors is empty, or holds for each group the Cursor of the last batch that was processed, or 0.
+	// Cursors is empty, or holds for each group the Cursor of the last batch that was processed, or 0. It may omit
+	// the groups that were added since.
 	Cursors []uint64
 	// FromLatest skips the outcomes that precede each group's stream. It excludes Cursors.
 	FromLatest bool
@@ -36,6 +41,8 @@ type OutcomeBatch struct {
 	WatermarkMicros int64
 	// GroupCount is the number of groups that can have outcomes below WatermarkMicros.
 	GroupCount int
+	// IsFinal marks the last batch of a removed group. Its Cursor must be stored like any other.
+	IsFinal bool
 }
 
 // WatchOutcomes delivers each outcome of every group once, also across leader changes, until ctx ends
@@ -43,43 +50,54 @@ type OutcomeBatch struct {
 //
 // Calls of callback for one group are sequential and in the order of its log; calls for different groups
 // are concurrent. callback may keep the batch, and a slow callback slows only its group's stream.
+// The streams of added groups begin by themselves, so Group can exceed an earlier result of GetGroupCount.
 func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callback func(OutcomeBatch) error) error {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
 	groupCount := c.GetGroupCount()
+	if options.FromLatest || len(options.Cursors) > groupCount {
+		groupCount = c.router.RefreshShardMap(ctx).GetGroupCount()
+	}
 	if len(options.Cursors) > 0 && options.FromLatest {
 		return newError(validation.NewError("Cursors", "must be empty with FromLatest"), nil)
 	}
-	if len(options.Cursors) > 0 && len(options.Cursors) != groupCount {
+	if len(options.Cursors) > 0 && (len(options.Cursors) < rpc.GetInitialGroupCount(c.topology) || len(options.Cursors) > len(c.GetTopology().Groups)) {
 		return newError(validation.NewError("Cursors", "has %d entries for %d groups", len(options.Cursors), groupCount), nil)
 	}
-	cursors := make([]uint64, groupCount)
+	cursors := make([]uint64, max(groupCount, len(options.Cursors)))
 	copy(cursors, options.Cursors)
 
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	var (
-		streams          sync.WaitGroup
-		establishedCount atomic.Int64
-		firstFailure     sync.Once
-		firstErr         error
-	)
-	for group, cursor := range cursors {
-		streams.Go(func() {
-			request := &reprisev1.StreamOutcomesRequest{
-				Group: uint32(group), Cursor: cursor, FromLatest: options.FromLatest, IncludeAudit: options.IncludeAudit,
+	streams, ctx := errgroup.WithContext(ctx)
+	var streamCount, establishedCount atomic.Int64
+	var startStreams func(groupCount int)
+	handleBatch := func(batch OutcomeBatch) error {
+		err := callback(batch)
+		if err == nil {
+			startStreams(batch.GroupCount)
+		}
+		return err
+	}
+	runStream := func(group int) error {
+		request := &reprisev1.StreamOutcomesRequest{Group: uint32(group), IncludeAudit: options.IncludeAudit, FollowsAddedGroups: true}
+		isAdded := group >= len(cursors)
+		if !isAdded {
+			request.Cursor, request.FromLatest = cursors[group], options.FromLatest
+		}
+		return c.watchGroup(ctx, request, options.IncludeHeartbeats, handleBatch, func() {
+			if !isAdded && establishedCount.Add(1) == int64(len(cursors)) && options.OnEstablished != nil {
+				options.OnEstablished()
 			}
-			err := c.watchGroup(ctx, request, options.IncludeHeartbeats, callback, func() {
-				if establishedCount.Add(1) == int64(groupCount) && options.OnEstablished != nil {
-					options.OnEstablished()
-				}
-			})
-			firstFailure.Do(func() {
-				firstErr = err
-				cancel()
-			})
 		})
 	}
-	streams.Wait()
-	return firstErr
+	startStreams = func(groupCount int) {
+		for group := streamCount.Load(); group < int64(groupCount); group = streamCount.Load() {
+			if streamCount.CompareAndSwap(group, group+1) {
+				streams.Go(func() error { return runStream(int(group)) })
+			}
+		}
+	}
+	startStreams(len(cursors))
+	return streams.Wait() // The stream of group 0 has no final batch.
 }
 
 func (c *Client) watchGroup(ctx context.Context, request *reprisev1.StreamOutcomesRequest, includeHeartbeats bool, callback func(OutcomeBatch) error, onEstablished func()) error {
@@ -88,6 +106,11 @@ func (c *Client) watchGroup(ctx context.Context, request *reprisev1.StreamOutcom
 		lastCursor    uint64
 		callbackErr   error
 	)
+	for int(request.Group) >= len(c.GetTopology().Groups) {
+		if c.router.RefreshShardMap(ctx).GetGroupCount() <= int(request.Group) && !contexttime.Sleep(ctx, routing.RedirectRetryDelay) {
+			return convertError(ctx, ctx.Err())
+		}
+	}
 	err := c.router.StreamOutcomes(ctx, request, func(batch *reprisev1.OutcomeBatch) error {
 		if isEstablished && !includeHeartbeats && len(batch.Transactions) == 0 && batch.Cursor == lastCursor {
 			return nil
@@ -95,7 +118,7 @@ func (c *Client) watchGroup(ctx context.Context, request *reprisev1.StreamOutcom
 		lastCursor = batch.Cursor
 		callbackErr = callback(OutcomeBatch{
 			Group: int(request.Group), Transactions: convertTransactions(batch.Transactions), Cursor: batch.Cursor,
-			WatermarkMicros: batch.WatermarkMicros, GroupCount: int(batch.GroupCount),
+			WatermarkMicros: batch.WatermarkMicros, GroupCount: int(batch.GroupCount), IsFinal: batch.GetIsFinal(),
 		})
 		if callbackErr == nil && !isEstablished {
 			isEstablished = true
@@ -103,7 +126,7 @@ func (c *Client) watchGroup(ctx context.Context, request *reprisev1.StreamOutcom
 		}
 		return callbackErr
 	})
-	if callbackErr != nil {
+	if callbackErr != nil || err == nil {
 		return callbackErr
 	}
 	return convertError(ctx, err)

@@ -9,7 +9,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
-	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
@@ -134,7 +133,10 @@ func (c *Client) enqueueWrite(write *pendingWrite, callback Callback) error {
 	if err := validation.CheckWrite(&write.Write); err != nil {
 		return newError(err, nil)
 	}
-	write.batcher = c.batchers[routing.GetGroup(&write.Write, len(c.batchers))].selectBatcher(write)
+	write.batcher = c.selectBatcher(write)
+	if write.batcher == nil {
+		return write.newFinalError(ErrClosed)
+	}
 	write.size, write.callback = rpc.GetWriteSize(&write.Write), callback
 	return write.batcher.enqueueWrite(write)
 }

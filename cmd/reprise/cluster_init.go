@@ -48,7 +48,7 @@ The nodes are placed on the machines in turn, so five consecutive machines form 
 	flags := command.Flags()
 	flags.StringVar(&options.clusterID, "cluster-id", "", "the new cluster's `ID`")
 	flags.StringVar(&options.topologyPath, "topology", "", "an existing topology `FILE` to use instead of a list of machines")
-	flags.IntVar(&options.groupCount, "groups", 0, "the number of groups, which cannot be changed later (default: one per five machines)")
+	flags.IntVar(&options.groupCount, "groups", 0, "the number of groups (default: one per five machines)")
 	options.registerMachineFlags(flags)
 	for _, name := range []string{"cluster-id", "machines", "groups", "client-port", "peer-port"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
@@ -103,9 +103,12 @@ func (o *clusterInitOptions) writeCluster(
 		preamble = fmt.Sprintf("A backup has no configuration. First copy the [settings] and [endpoints] tables of the source cluster's topology file into %s.\n\n", topologyPath)
 	}
 	instructions.WriteString(preamble)
-	ids := cluster.ListNodeIDs()
+	ids, start := cluster.ListNodeIDs(), startInitialized
+	if isRestoredCluster(cluster) {
+		start = startRestored
+	}
 	for _, id := range ids {
-		printNodeInstructions(&instructions, cluster, id, topologyPath, credentialsDirectory, true)
+		printNodeInstructions(&instructions, cluster, id, topologyPath, credentialsDirectory, start)
 	}
 	instructionsPath := filepath.Join(directory, instructionsFileName)
 	if err := errors.Join(o.writeTopology(cluster, topologyPath), disk.WriteFileAtomically(disk.OS{}, instructionsPath, []byte(instructions.String()))); err != nil {
@@ -113,7 +116,7 @@ func (o *clusterInitOptions) writeCluster(
 	}
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "Created cluster %s with %d nodes in %s. Keep ca.key and token.key off the nodes.\n\n%s", cluster.ClusterID, len(ids), directory, preamble)
-	printNodeInstructions(output, cluster, ids[0], topologyPath, credentialsDirectory, true)
+	printNodeInstructions(output, cluster, ids[0], topologyPath, credentialsDirectory, start)
 	var addresses []string
 	for _, node := range cluster.Groups[0].Nodes {
 		addresses = append(addresses, node.Client)
@@ -142,15 +145,9 @@ func (o *clusterInitOptions) createTopology(hosts []string) (cluster *topology.T
 		}
 		return topology.Load(o.topologyPath)
 	}
-	if o.machinesPath != "" {
-		content, err := textfile.Read(o.machinesPath)
-		if err != nil {
-			return nil, fmt.Errorf("read --machines: %w", err)
-		}
-		for line := range strings.Lines(string(content)) {
-			line, _, _ = strings.Cut(line, "#")
-			hosts = append(hosts, strings.Fields(line)...)
-		}
+	hosts, err = o.readMachines(hosts)
+	if err != nil {
+		return nil, err
 	}
 	groupCount := cmp.Or(o.groupCount, max(1, len(hosts)/platform.GroupSize))
 	if nodeCount := groupCount * platform.GroupSize; groupCount > 0 && len(hosts) > nodeCount {
@@ -165,6 +162,22 @@ func (o *clusterInitOptions) createTopology(hosts []string) (cluster *topology.T
 	return cluster, cluster.Validate()
 }
 
+// readMachines appends the entries of --machines to hosts.
+func (o *clusterInitOptions) readMachines(hosts []string) ([]string, error) {
+	if o.machinesPath == "" {
+		return hosts, nil
+	}
+	content, err := textfile.Read(o.machinesPath)
+	if err != nil {
+		return nil, fmt.Errorf("read --machines: %w", err)
+	}
+	for line := range strings.Lines(string(content)) {
+		line, _, _ = strings.Cut(line, "#")
+		hosts = append(hosts, strings.Fields(line)...)
+	}
+	return hosts, nil
+}
+
 // writeTopology keeps the comments of an existing file.
 func (o *clusterInitOptions) writeTopology(cluster *topology.Topology, path string) error {
 	if o.topologyPath == "" {
@@ -177,8 +190,17 @@ func (o *clusterInitOptions) writeTopology(cluster *topology.Topology, path stri
 	return disk.WriteFileAtomically(disk.OS{}, path, content)
 }
 
+// nodeStart is the state of a data directory at the first start of its node.
+type nodeStart int
+
+const (
+	startInitialized nodeStart = iota
+	startRestored
+	startEmpty
+)
+
 // printNodeInstructions uses the paths of the systemd unit, with a suffix on a machine that has several nodes.
-func printNodeInstructions(output io.Writer, cluster *topology.Topology, id platform.NodeID, topologyPath, credentialsDirectory string, isNewCluster bool) {
+func printNodeInstructions(output io.Writer, cluster *topology.Topology, id platform.NodeID, topologyPath, credentialsDirectory string, start nodeStart) {
 	host, suffix := cluster.GetNode(id).GetHost(), ""
 	for _, other := range cluster.ListNodeIDs() {
 		if other != id && cluster.GetNode(other).GetHost() == host {
@@ -188,10 +210,10 @@ func printNodeInstructions(output io.Writer, cluster *topology.Topology, id plat
 	flags := fmt.Sprintf("--topology /etc/reprise/topology.toml --group %d --slot %d --data-dir /var/lib/reprise%s", id.Group, id.Slot, suffix)
 	fmt.Fprintf(output, "Node %v on %s:\n  Copy %s to /etc/reprise/topology.toml\n  Copy the files in %s to /etc/reprise/credentials%s/\n",
 		id, host, topologyPath, credentials.GetNodeDirectory(credentialsDirectory, id), suffix)
-	switch {
-	case !isNewCluster:
+	switch start {
+	case startEmpty:
 		fmt.Fprintln(output, "  Leave the data directory empty, and do not run 'reprise node init'")
-	case isRestoredCluster(cluster):
+	case startRestored:
 		fmt.Fprintf(output, "  Run once: reprise restore node BACKUP %s\n", flags)
 	default:
 		fmt.Fprintf(output, "  Run once: reprise node init %s\n", flags)

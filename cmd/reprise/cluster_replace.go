@@ -17,6 +17,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -68,16 +69,16 @@ func getPort(address string) int {
 }
 
 func (o *clusterReplaceOptions) replaceMachine(command *cobra.Command, nodeName, host string) error {
-	file, err := topology.Load(o.topologyPath)
-	if err != nil {
-		return err
-	}
-	id, err := file.ParseNodeID(nodeName)
-	if err != nil {
-		return err
-	}
 	return o.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-		planned, err := o.planReplacement(ctx, cluster, file, id, host)
+		file, present, err := loadClusterTopology(ctx, cluster, o.topologyPath)
+		if err != nil {
+			return err
+		}
+		id, err := file.ParseNodeID(nodeName)
+		if err != nil {
+			return err
+		}
+		planned, err := o.planReplacement(ctx, cluster, present, id, host)
 		if err != nil {
 			return err
 		}
@@ -95,7 +96,7 @@ func (o *clusterReplaceOptions) replaceMachine(command *cobra.Command, nodeName,
 		}
 		fmt.Fprintf(output, "The cluster and %s have node %v at %s.\n\n", o.topologyPath, id, next.Client)
 		credentialsDirectory := filepath.Join(filepath.Dir(o.topologyPath), defaultCredentialsDirectory)
-		printNodeInstructions(output, planned, id, o.topologyPath, credentialsDirectory, false)
+		printNodeInstructions(output, planned, id, o.topologyPath, credentialsDirectory, startEmpty)
 		fmt.Fprintf(output, "With credentials, give the new machine a new certificate, which retires the previous machine's: reprise credentials renew --topology %s --credentials %s %v\n\n",
 			quoteShellWord(o.topologyPath), quoteShellWord(credentialsDirectory), id)
 		if o.skipsWait {
@@ -105,17 +106,22 @@ func (o *clusterReplaceOptions) replaceMachine(command *cobra.Command, nodeName,
 	})
 }
 
-// planReplacement returns the cluster's addresses after the replacement, or the reason for refusing it.
-func (o *clusterReplaceOptions) planReplacement(ctx context.Context, cluster *client.Client, file *topology.Topology, id platform.NodeID, host string) (*topology.Topology, error) {
-	if running := cluster.GetTopology(); running.ClusterId != file.ClusterID || len(running.Groups) != len(file.Groups) {
-		return nil, fmt.Errorf("%s has cluster_id %q and %d groups, but the cluster has %q and %d",
-			o.topologyPath, file.ClusterID, len(file.Groups), running.ClusterId, len(running.Groups))
+// loadClusterTopology returns the topology file at path, and a copy with the cluster's present groups and addresses.
+func loadClusterTopology(ctx context.Context, cluster *client.Client, path string) (file, present *topology.Topology, err error) {
+	file, err = topology.Load(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	if running := cluster.GetTopology(); running.ClusterId != file.ClusterID || rpc.GetInitialGroupCount(running) != file.GetInitialGroupCount() {
+		return nil, nil, fmt.Errorf("%s has cluster_id %q and %d groups, but the cluster has %q and %d, not counting those with \"added = true\"",
+			path, file.ClusterID, file.GetInitialGroupCount(), running.ClusterId, rpc.GetInitialGroupCount(running))
 	}
 	entries, err := cluster.ListRegistryEntries(ctx, registry.AddressPrefix)
-	if err != nil {
-		return nil, err
-	}
-	planned := registry.ApplyAddresses(file, entries)
+	return file, registry.ApplyAddresses(file, entries), err
+}
+
+// planReplacement returns the cluster's addresses after the replacement, or the reason for refusing it.
+func (o *clusterReplaceOptions) planReplacement(ctx context.Context, cluster *client.Client, planned *topology.Topology, id platform.NodeID, host string) (*topology.Topology, error) {
 	previous := planned.GetNode(id)
 	next := topology.NewNode(host, cmp.Or(o.clientPort, getPort(previous.Client)), cmp.Or(o.peerPort, getPort(previous.Peer)))
 	if next.HasSameAddresses(previous) {
@@ -132,7 +138,7 @@ func (o *clusterReplaceOptions) planReplacement(ctx context.Context, cluster *cl
 	if err != nil {
 		return nil, err
 	}
-	if replica := status.Groups[id.Group].Replicas[id.Slot]; replica.State != nil && (replica.Address != next.Client || next.Peer != previous.Peer) {
+	if replica := findReplica(status, id); replica.State != nil && (replica.Address != next.Client || next.Peer != previous.Peer) {
 		return nil, fmt.Errorf("node %v still runs at %s; stop it with SIGTERM first, so that it hands over its work", id, replica.Address)
 	}
 	return planned, nil
@@ -143,7 +149,7 @@ func waitForReplacement(ctx context.Context, command *cobra.Command, cluster *cl
 	for lastPrintTime := time.Now(); ; {
 		stage, detail := "the cluster does not answer", ""
 		if status, err := cluster.GetClusterStatus(ctx); err == nil {
-			stage, detail = describeReplacement(status.Groups[id.Group].Replicas[id.Slot], address)
+			stage, detail = describeReplacement(findReplica(status, id), address)
 		}
 		if stage == "" {
 			fmt.Fprintf(command.OutOrStdout(), "Node %v votes and has its history.\n", id)
@@ -173,4 +179,14 @@ func describeReplacement(replica *reprisev1.ReplicaReport, address string) (stag
 		return "copying the history", detail
 	}
 	return "", ""
+}
+
+// findReplica returns an empty report for a node of a retired group.
+func findReplica(status *reprisev1.ClusterStatus, id platform.NodeID) *reprisev1.ReplicaReport {
+	for _, group := range status.Groups {
+		if int(group.Group) == id.Group {
+			return group.Replicas[id.Slot]
+		}
+	}
+	return new(reprisev1.ReplicaReport)
 }

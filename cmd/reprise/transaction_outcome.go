@@ -205,7 +205,7 @@ func (f watchFlags) printOutcomes(command *cobra.Command, flags *clusterFlags, c
 	defer connection.stopWatching()
 	var mutex sync.Mutex
 	var printedCount uint
-	positions := make([]*watchPosition, cluster.GetGroupCount()) // Each is nil until it is known.
+	positions := make([]*watchPosition, max(len(f.positions), cluster.GetGroupCount())) // Each is nil until it is known.
 	copy(positions, f.positions)
 	for group := 0; f.isFromStart && group < len(positions); group++ {
 		positions[group] = new(watchPosition)
@@ -220,6 +220,9 @@ func (f watchFlags) printOutcomes(command *cobra.Command, flags *clusterFlags, c
 		mutex.Lock()
 		defer mutex.Unlock()
 		hasBatch = true
+		for len(positions) < max(batch.GroupCount, batch.Group+1) {
+			positions = append(positions, new(watchPosition))
+		}
 		position := cmp.Or(positions[batch.Group], &watchPosition{cursor: batch.Cursor})
 		positions[batch.Group] = position
 		if !hasReachedLimit() && position.addBatch(batch.Transactions) {

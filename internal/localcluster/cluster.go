@@ -5,6 +5,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/localcluster/loopback"
@@ -49,13 +51,13 @@ type Config struct {
 // node outside the topology returns an error or an empty result.
 type Cluster struct {
 	config        Config
-	topology      *topology.Topology
 	directoryLock *os.File
 	ports         loopback.Reservations
 	httpClient    *http.Client
 	credentials   credentials.ClientSource
-	// nodes is ordered by group, then by slot.
-	nodes []*node
+	// members is replaced under resizeMutex.
+	members     atomic.Pointer[members]
+	resizeMutex sync.Mutex
 
 	// stopMutex guards isStopped. The methods that start, signal or partition nodes hold it for reading.
 	stopMutex sync.RWMutex
@@ -64,6 +66,13 @@ type Cluster struct {
 	exitMutex       sync.Mutex
 	unexpectedExits []Exit
 	exitSignal      chan struct{}
+}
+
+// members is immutable.
+type members struct {
+	topology *topology.Topology
+	// nodes is ordered by group, then by slot.
+	nodes []*node
 }
 
 // Start starts every node, and returns when each group has a serving leader and five voters. It fails
@@ -91,7 +100,7 @@ func (c *Cluster) startAllNodes(ctx context.Context) error {
 	if err := c.prepareCredentials(); err != nil {
 		return err
 	}
-	for _, node := range c.nodes {
+	for _, node := range c.listNodes() {
 		if err := c.startNode(node); err != nil {
 			return err
 		}
@@ -108,14 +117,16 @@ func (c *Cluster) Stop() {
 		return
 	}
 	c.isStopped = true
-	killNodes(c.nodes...)
+	killNodes(c.listNodes()...)
 	c.httpClient.CloseIdleConnections()
 	c.ports.Release()
 	c.unlockDirectory()
 }
 
 // GetTopology returns the cluster's topology, which the caller must not modify.
-func (c *Cluster) GetTopology() *topology.Topology { return c.topology }
+func (c *Cluster) GetTopology() *topology.Topology { return c.members.Load().topology }
+
+func (c *Cluster) listNodes() []*node { return cmp.Or(c.members.Load(), new(members)).nodes }
 
 // GetTopologyPath returns the path of the topology file that the nodes use.
 func (c *Cluster) GetTopologyPath() string {
@@ -124,9 +135,9 @@ func (c *Cluster) GetTopologyPath() string {
 
 // GetClientAddresses returns the host:port of every node's API, ordered by group, then by slot.
 func (c *Cluster) GetClientAddresses() []string {
-	addresses := make([]string, len(c.nodes))
-	for index, node := range c.nodes {
-		addresses[index] = c.topology.GetNode(node.id).Client
+	var addresses []string
+	for _, node := range c.listNodes() {
+		addresses = append(addresses, c.GetTopology().GetNode(node.id).Client)
 	}
 	return addresses
 }
@@ -150,10 +161,10 @@ func (c *Cluster) GetPaths(id platform.NodeID) Paths {
 }
 
 func (c *Cluster) getGroup(group int) ([]*node, error) {
-	if group < 0 || group >= len(c.topology.Groups) {
-		return nil, fmt.Errorf("group is %d, expected 0 to %d", group, len(c.topology.Groups)-1)
+	if group < 0 || group >= len(c.GetTopology().Groups) {
+		return nil, fmt.Errorf("group is %d, expected 0 to %d", group, len(c.GetTopology().Groups)-1)
 	}
-	return c.nodes[group*platform.GroupSize:][:platform.GroupSize], nil
+	return c.listNodes()[group*platform.GroupSize:][:platform.GroupSize], nil
 }
 
 func (c *Cluster) getNode(id platform.NodeID) (*node, error) {
@@ -181,6 +192,6 @@ func (c *Cluster) getNodeFlags(id platform.NodeID, topologyPath string) []string
 // is half of a group's share of the CPUs, but at least one P for each stage and one for the log's sync.
 // Later entries win, so the caller can override it.
 func (c *Cluster) getEnvironment() []string {
-	processorCount := max(int(platform.StageCount)+1, runtime.GOMAXPROCS(0)/len(c.topology.Groups)/2)
+	processorCount := max(int(platform.StageCount)+1, runtime.GOMAXPROCS(0)/c.GetTopology().GetInitialGroupCount()/2)
 	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ(), c.config.Environment)
 }

@@ -50,7 +50,7 @@ func expectStartError(t *testing.T, config Config, expected string) {
 func listProcesses(cluster *Cluster) (processes []procfs.ProcStat) {
 	table := readProcessTable()
 	for _, child := range table[os.Getpid()] {
-		for _, node := range cluster.nodes {
+		for _, node := range cluster.listNodes() {
 			if process, ok := node.getProcess(); ok && process.handle.Pid == child.PID {
 				processes = append(append(processes, child), table.getDescendants(child.PID)...)
 			}
@@ -151,7 +151,7 @@ func TestPartitionReachesNodesThatWereDownOrPaused(t *testing.T) {
 		t.Helper()
 		testkit.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
 		var actual []string
-		for _, status := range cluster.getStatuses(t.Context(), cluster.nodes) {
+		for _, status := range cluster.getStatuses(t.Context(), cluster.listNodes()) {
 			actual = append(actual, status.GetReason())
 		}
 		if strings.Join(actual, " ") != expected {
@@ -177,7 +177,7 @@ func TestUsageIncludesWorkersAndExitedProcesses(t *testing.T) {
 		t.Fatalf("usage = %+v", before)
 	}
 
-	process, _ := cluster.nodes[fakeLeaderSlot].getProcess()
+	process, _ := cluster.listNodes()[fakeLeaderSlot].getProcess()
 	testkit.RequireNoError(t, process.handle.Kill())
 	testkit.Receive(t, cluster.GetExitSignal())
 	if exits := cluster.GetUnexpectedExits(); len(exits) != 1 || exits[0].Node != leaderID || exits[0].Status != "signal: killed" {

@@ -31,7 +31,9 @@ func (c *Cluster) prepareCredentials() (err error) {
 	c.credentials.CAFile = filepath.Join(directory, credentials.CAFileName)
 	_, err = os.Stat(c.credentials.CAFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = credentials.Create(directory, c.topology, credentials.NodeOptions{})
+		err = credentials.Create(directory, c.GetTopology(), credentials.NodeOptions{})
+	} else if err == nil {
+		err = credentials.IssueMissingNodes(directory, c.GetTopology(), c.GetTopology().ListNodeIDs(), credentials.NodeOptions{})
 	}
 	if err != nil {
 		return err

@@ -39,7 +39,8 @@ func (c *Cluster) prepareDirectory(ctx context.Context) error {
 	}
 	previous, err := topology.Load(c.GetTopologyPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		if err := c.createTopology("local-"+strings.ToLower(rand.Text()), cmp.Or(c.config.GroupCount, 1)); err != nil {
+		groupCount := cmp.Or(c.config.GroupCount, 1)
+		if err := c.createTopology("local-"+strings.ToLower(rand.Text()), groupCount, groupCount); err != nil {
 			return err
 		}
 		return c.initializeNodes(ctx)
@@ -60,10 +61,10 @@ func (c *Cluster) prepareDirectory(ctx context.Context) error {
 			c.config.GroupCount, c.config.Directory, len(previous.Groups))
 	}
 	c.config.Settings = cmp.Or(c.config.Settings, previous.Settings)
-	if err := c.createTopology(previous.ClusterID, len(previous.Groups)); err != nil {
+	if err := c.createTopology(previous.ClusterID, previous.GetInitialGroupCount(), len(previous.Groups)); err != nil {
 		return err
 	}
-	return c.topology.Save(c.GetTopologyPath())
+	return c.GetTopology().Save(c.GetTopologyPath())
 }
 
 func (c *Cluster) lockDirectory() (err error) {
@@ -89,34 +90,39 @@ func (c *Cluster) unlockDirectory() {
 	}
 }
 
-func (c *Cluster) createTopology(clusterID string, groupCount int) (err error) {
+func (c *Cluster) createTopology(clusterID string, initialGroupCount, groupCount int) error {
+	empty := &members{topology: &topology.Topology{ClusterID: clusterID, Endpoints: c.config.Endpoints, Settings: c.config.Settings}}
+	created, err := c.extendMembers(empty, initialGroupCount, groupCount)
+	c.members.Store(created)
+	return err
+}
+
+// extendMembers returns a copy of base with groupCount groups. It reserves the ports of the further ones.
+func (c *Cluster) extendMembers(base *members, initialGroupCount, groupCount int) (_ *members, err error) {
 	if groupCount < 1 || groupCount > keyspace.ShardCount {
-		return fmt.Errorf("group count is %d, expected 1 to %d", groupCount, keyspace.ShardCount)
+		return nil, fmt.Errorf("group count is %d, expected 1 to %d", groupCount, keyspace.ShardCount)
 	}
-	c.topology = &topology.Topology{
-		ClusterID: clusterID,
-		Groups:    make([]topology.Group, groupCount),
-		Endpoints: c.config.Endpoints,
-		Settings:  c.config.Settings,
-	}
-	preferredPort := c.config.PreferredClientPort
-	for group := range groupCount {
-		for slot := range platform.GroupSize {
-			var addresses topology.Node
-			addresses.Client, err = c.ports.Reserve(preferredPort)
-			if err != nil {
-				return err
+	extended := &members{base.topology.Clone(), slices.Clone(base.nodes)}
+	for index := len(base.topology.Groups); index < groupCount; index++ {
+		group := topology.Group{IsAdded: index >= initialGroupCount, Nodes: make([]topology.Node, platform.GroupSize)}
+		for slot := range group.Nodes {
+			preferredPort := 0
+			if len(extended.nodes) == 0 {
+				preferredPort = c.config.PreferredClientPort
 			}
-			preferredPort = 0
-			addresses.Peer, err = c.ports.Reserve(0)
+			group.Nodes[slot].Client, err = c.ports.Reserve(preferredPort)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			c.topology.Groups[group].Nodes = append(c.topology.Groups[group].Nodes, addresses)
-			c.nodes = append(c.nodes, &node{id: platform.NodeID{Group: group, Slot: slot}})
+			group.Nodes[slot].Peer, err = c.ports.Reserve(0)
+			if err != nil {
+				return nil, err
+			}
+			extended.nodes = append(extended.nodes, &node{id: platform.NodeID{Group: index, Slot: slot}})
 		}
+		extended.topology.Groups = append(extended.topology.Groups, group)
 	}
-	return nil
+	return extended, nil
 }
 
 func (c *Cluster) initializeNodes(ctx context.Context) error {
@@ -124,18 +130,18 @@ func (c *Cluster) initializeNodes(ctx context.Context) error {
 	if err := c.removeInterruptedInitialization(pendingPath); err != nil {
 		return err
 	}
-	for _, node := range c.nodes {
+	for _, node := range c.listNodes() {
 		directory := c.GetPaths(node.id).DataDirectory
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 			return fmt.Errorf("%s holds data, but %s is missing", directory, c.GetTopologyPath())
 		}
 	}
-	if err := c.topology.Save(pendingPath); err != nil {
+	if err := c.GetTopology().Save(pendingPath); err != nil {
 		return err
 	}
 	initializations, ctx := errgroup.WithContext(ctx)
 	initializations.SetLimit(maxConcurrentInitializations)
-	for _, node := range c.nodes {
+	for _, node := range c.listNodes() {
 		initializations.Go(func() error { return c.initializeNode(ctx, node.id, pendingPath) })
 	}
 	if err := initializations.Wait(); err != nil {

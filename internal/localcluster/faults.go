@@ -119,7 +119,7 @@ func (c *Cluster) Partition(group int, sides [][]int) error {
 // Recover starts the nodes that are down, resumes the paused ones and heals every partition. It does
 // not wait until the nodes serve; WaitUntilReady does.
 func (c *Cluster) Recover() error {
-	return c.changeNodes(c.nodes, func(node *node) error {
+	return c.changeNodes(c.listNodes(), func(node *node) error {
 		node.blockedSlots = nil
 		if _, ok := node.getProcess(); !ok {
 			return c.startNode(node)

@@ -28,25 +28,25 @@ func PrepareRestored(ctx context.Context, config Config, clusterID string, resto
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return fmt.Errorf("the directory %s is not empty: it contains %s", directory, entries[0].Name())
 	}
-	if err := c.createTopology(clusterID, config.GroupCount); err != nil {
+	if err := c.createTopology(clusterID, config.GroupCount, config.GroupCount); err != nil {
 		return err
 	}
 	restores, ctx := errgroup.WithContext(ctx)
 	restores.SetLimit(platform.GroupSize)
-	for _, node := range c.nodes {
+	for _, node := range c.listNodes() {
 		restores.Go(func() error {
 			paths := c.GetPaths(node.id)
 			if err := os.MkdirAll(paths.RuntimeDirectory, 0o700); err != nil {
 				return err
 			}
-			return restoreNode(ctx, c.topology, node.id, paths.DataDirectory)
+			return restoreNode(ctx, c.GetTopology(), node.id, paths.DataDirectory)
 		})
 	}
 	err := restores.Wait()
 	if err == nil {
-		return c.topology.Save(c.GetTopologyPath())
+		return c.GetTopology().Save(c.GetTopologyPath())
 	}
-	for _, node := range c.nodes {
+	for _, node := range c.listNodes() {
 		err = errors.Join(err, os.RemoveAll(filepath.Dir(c.GetPaths(node.id).DataDirectory)))
 	}
 	return err

@@ -71,7 +71,7 @@ func (c *Cluster) GetRunningFollowers(leader platform.NodeID) []platform.NodeID 
 // WaitUntilReady waits until each group has a serving leader and four voting followers. It fails if a
 // node exits unexpectedly meanwhile, or when ctx ends.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	for nodes := range slices.Chunk(c.nodes, platform.GroupSize) {
+	for nodes := range slices.Chunk(c.listNodes(), platform.GroupSize) {
 		var description string
 		for {
 			if exit, ok := c.findUnrecoveredExit(); ok {
@@ -94,7 +94,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 
 // ListDownNodes returns the nodes that have no process.
 func (c *Cluster) ListDownNodes() (ids []platform.NodeID) {
-	for _, node := range c.nodes {
+	for _, node := range c.listNodes() {
 		if _, ok := node.getProcess(); !ok {
 			ids = append(ids, node.id)
 		}
@@ -180,9 +180,9 @@ func describeStatuses(statuses []*reprisev1.NodeStatus) string {
 // GetBaseURL returns the scheme, host and port of a node's API.
 func (c *Cluster) GetBaseURL(id platform.NodeID) string {
 	if c.config.Secure {
-		return "https://" + c.topology.GetNode(id).Client
+		return "https://" + c.GetTopology().GetNode(id).Client
 	}
-	return "http://" + c.topology.GetNode(id).Client
+	return "http://" + c.GetTopology().GetNode(id).Client
 }
 
 func mapConcurrently[Result any](nodes []*node, function func(*node) Result) []Result {

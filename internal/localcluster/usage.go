@@ -38,8 +38,8 @@ type ClusterUsage struct {
 // GetUsage measures the nodes and their workers. It reads all of /proc, which takes milliseconds.
 func (c *Cluster) GetUsage() ClusterUsage {
 	table := readProcessTable()
-	total := ClusterUsage{Nodes: make(map[platform.NodeID]Usage, len(c.nodes))}
-	for _, node := range c.nodes {
+	total := ClusterUsage{Nodes: make(map[platform.NodeID]Usage, len(c.listNodes()))}
+	for _, node := range c.listNodes() {
 		usage := node.sampleUsage(table)
 		total.Nodes[node.id] = usage
 		total.addUsage(usage)
@@ -49,7 +49,7 @@ func (c *Cluster) GetUsage() ClusterUsage {
 
 // MeasureDiskUsage returns the bytes that the data directories of all nodes occupy.
 func (c *Cluster) MeasureDiskUsage() (byteCount int64) {
-	for _, node := range c.nodes {
+	for _, node := range c.listNodes() {
 		byteCount += diskusage.MeasureDirectory(c.GetPaths(node.id).DataDirectory)
 	}
 	return byteCount

@@ -66,6 +66,8 @@ func (n *node) applyAddresses(api *server.Server) <-chan struct{} {
 	if registered := addresses.GetNode(self); !registered.HasSameAddresses(n.addresses) {
 		api.SetRefusal(n.describeForeignAddress(registered.Client))
 		addresses.Groups[self.Group].Nodes[self.Slot] = n.addresses
+	} else if addresses.Groups[self.Group].IsRetired {
+		api.SetRefusal(fmt.Sprintf("group %d is retired; stop this node", self.Group))
 	} else {
 		api.SetRefusal("")
 		if registered.Generation != 0 {

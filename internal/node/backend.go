@@ -82,7 +82,9 @@ func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]re
 	submitWrites := replicaapi.PrepareWrites(writes, refusals)
 	b.writes.beginWrite()
 	defer b.writes.endWrite()
-	return callStage(ctx, b.node, platform.StageScheduling, outcomeUnknown, submitWrites)
+	results, err := callStage(ctx, b.node, platform.StageScheduling, outcomeUnknown, submitWrites)
+	b.shardLoad.countWrites(writes, results)
+	return results, err
 }
 
 func (b backend) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {

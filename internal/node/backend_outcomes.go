@@ -13,6 +13,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 // streamHeartbeatInterval is the longest silence on an outcome stream.
@@ -25,12 +27,14 @@ const maxOutcomeBatchBytes = 4 << 20
 type outcomeWatch struct {
 	instance *instance
 	notified chan struct{}
+	// shardMap precedes the watch.
+	shardMap *shardMapVersion
 	// cancel is confined to the loop.
 	cancel func()
 }
 
 func (b backend) watchOutcome(id string) *outcomeWatch {
-	watch := &outcomeWatch{instance: b.instance.Load(), notified: make(chan struct{})}
+	watch := &outcomeWatch{instance: b.instance.Load(), notified: make(chan struct{}), shardMap: b.shardMap.Load()}
 	if watch.instance != nil {
 		watch.instance.loop.Post(func() {
 			watch.cancel = watch.instance.replica.Outcomes.WatchOutcome(id, func() { close(watch.notified) })
@@ -48,6 +52,7 @@ func (w *outcomeWatch) waitForChange(ctx context.Context, deadline time.Time) {
 	defer timer.Stop()
 	select {
 	case <-w.notified:
+	case <-w.shardMap.replaced:
 	case <-timer.C:
 	case <-w.instance.loop.Done():
 	case <-ctx.Done():
@@ -92,9 +97,18 @@ func (b backend) StreamOutcomes(
 	})
 	batch, stream := &outcomeBatch{end: position}, &outcomeStream{backend: b}
 	for err == nil {
+		// The count is read after the watermark, so it includes each group that can have an earlier outcome.
+		groupCount := b.shardMap.Load().GetGroupCount()
+		if initialCount := b.config.Topology.GetInitialGroupCount(); groupCount > initialCount && !request.FollowsAddedGroups {
+			return reprisev1.NewError(rpc.FailedPrecondition,
+				"the cluster has grown from %d to %d groups; update the client, or set follows_added_groups and read them all", initialCount, groupCount)
+		}
+		if batch.isFinal {
+			return send(routing.NewFinalBatch(groupCount))
+		}
 		err = send(&reprisev1.OutcomeBatch{
 			Transactions: batch.transactions, Cursor: batch.end.GetCursor(), WatermarkMicros: batch.watermark,
-			GroupCount: uint32(len(b.config.Topology.Groups)),
+			GroupCount: uint32(groupCount),
 		})
 		if err == nil {
 			batch, err = stream.readOutcomeBatch(ctx, batch.end, request.IncludeAudit)
@@ -109,6 +123,8 @@ type outcomeBatch struct {
 	end          outcomecursor.Position
 	// watermark is a lower bound for the end times of the outcomes after end.
 	watermark int64
+	// isFinal means that the group is removed, and has no outcome after end.
+	isFinal bool
 }
 
 // outcomeStream takes its blocks from a subscription while it is current, and otherwise from the history.
@@ -127,10 +143,12 @@ func (s *outcomeStream) readOutcomeBatch(ctx context.Context, start outcomecurso
 		}
 		start = batch.end
 	}
-	watermark, err := callReplica(ctx, s.backend.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[int64]) {
-		done(r.Outcomes.GetWatermark(outcomecursor.GetSequence(start.BlockCursor)), nil)
+	return queryReplica(ctx, s.backend.node, func(r *replica.Replica) *outcomeBatch {
+		sequence, shardMap := outcomecursor.GetSequence(start.BlockCursor), r.GetShardMap()
+		s.backend.publishShardMap(shardMap)
+		isFinal := r.IsServing() && shardMap.IsRemoved(r.GetNodeID().Group) && sequence >= r.Outcomes.GetOutcomeCursor()
+		return &outcomeBatch{end: start, watermark: r.Outcomes.GetWatermark(sequence), isFinal: isFinal}
 	})
-	return &outcomeBatch{end: start, watermark: watermark}, err
 }
 
 // waitForBlocks returns the batch of the blocks that follow start. It may have none, at the latest at deadline.

@@ -25,7 +25,7 @@ func (s inspectionService) DeleteMessages(ctx context.Context, request *reprisev
 }
 
 func (s groupInspectionService) ScanMessages(ctx context.Context, request *reprisev1.ScanMessagesRequest) (*reprisev1.ScanMessagesResponse, error) {
-	if err := validation.CheckMessageFilter(request.Filter, request.MaxCount, s.groupCount); err != nil {
+	if err := validation.CheckMessageFilter(request.Filter, request.MaxCount, len(s.node.router.GetTopology().Groups)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
 	response := &reprisev1.ScanMessagesResponse{NextSequence: max(1, request.FirstSequence)}
@@ -54,7 +54,7 @@ func (s groupInspectionService) ScanMessages(ctx context.Context, request *repri
 }
 
 func (s groupInspectionService) DeleteMessages(ctx context.Context, request *reprisev1.DeleteMessagesRequest) (*reprisev1.DeleteMessagesResponse, error) {
-	if err := validation.CheckMessageDeletion(request, s.groupCount); err != nil {
+	if err := validation.CheckMessageDeletion(request, len(s.node.router.GetTopology().Groups)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
 	if int(request.Group) != s.getGroup() {

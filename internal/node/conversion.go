@@ -65,7 +65,7 @@ func ConvertState(ctx context.Context, rows *os.File, group int, topologyPath, d
 	enlargePipe(rows)
 	return replica.ImportState(replica.Config{
 		ClusterID: cluster.ClusterID,
-		Self:      platform.NodeID{Group: group}, GroupCount: len(cluster.Groups), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,
+		Self:      platform.NodeID{Group: group}, GroupCount: cluster.GetInitialGroupCount(), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,
 	}, exportfile.BindSource(rows), filepath.Join(directory, convertedStateName), true)
 }
 

@@ -14,8 +14,9 @@ import (
 func (n *node) addInspectionRoutes(routes *server.Routes) {
 	routes.Handle(reprisev1connect.NewRequestServiceHandler(requestService{n}, routes.HandlerOptions))
 	routes.Handle(reprisev1connect.NewQuarantineServiceHandler(quarantineService{n}, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewPlacementServiceHandler(placementService{n}, routes.HandlerOptions))
 	service := inspectionService{inspection.Coordinator{Router: routes.Router}}
-	groupService := groupInspectionService{n, routes.Router.GetGroupCount()}
+	groupService := groupInspectionService{n}
 	routes.Handle(reprisev1connect.NewInspectionServiceHandler(service, routes.HandlerOptions))
 	routes.Handle(reprisev1connect.NewBufferServiceHandler(service, routes.HandlerOptions))
 	routes.Handle(reprisev1connect.NewGroupInspectionServiceHandler(groupService, routes.HandlerOptions))

@@ -29,8 +29,7 @@ const (
 
 // groupInspectionService implements GroupInspectionService on this node's replica.
 type groupInspectionService struct {
-	node       *node
-	groupCount int
+	node *node
 }
 
 func (s groupInspectionService) getGroup() int { return s.node.config.Self.Group }
@@ -123,7 +122,7 @@ func (s groupInspectionService) ResolveTransactions(
 func (s groupInspectionService) ScanTransactions(
 	ctx context.Context, request *reprisev1.ScanTransactionsRequest,
 ) (*reprisev1.ScanTransactionsResponse, error) {
-	if err := validation.CheckTransactionFilter(request.Filter, request.MaxCount, s.groupCount); err != nil {
+	if err := validation.CheckTransactionFilter(request.Filter, request.MaxCount, len(s.node.router.GetTopology().Groups)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
 	scan, scanErr := groupview.NewScan(s.getGroup(), request)

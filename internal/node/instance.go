@@ -81,7 +81,7 @@ func (n *node) runInstance(ctx context.Context) error {
 
 	stages := n.connectStages(loop)
 	opened, err := replica.Open(replica.Config{
-		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups),
+		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: config.Topology.GetInitialGroupCount(),
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints), Fingerprints: fetcher.GetFingerprints(),
 		StoreShardMap: n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
 		Stages: stages, Loop: loop, Network: loop, Logger: config.Logger,
@@ -106,7 +106,10 @@ func (n *node) runInstance(ctx context.Context) error {
 	running := &instance{loop, opened}
 	watchers.Go(func() { n.followConfiguration(ctx, configured, fetcher, running) })
 	n.instance.Store(running)
-	err = loop.Run(ctx, opened.Flush)
+	err = loop.Run(ctx, func() {
+		opened.Flush()
+		n.publishShardMap(opened.GetShardMap())
+	})
 	n.instance.Store(nil)
 	return errors.Join(err, opened.Close())
 }

@@ -64,6 +64,9 @@ type node struct {
 	transport     *transport.Transport
 	metrics       *monitoring.Monitor
 	router        *routing.Router
+	server        *server.Server
+	shardMap      atomic.Pointer[shardMapVersion]
+	shardLoad     shardLoad
 	registryStore *registry.Store
 	// addresses are those on which this process listens.
 	addresses     topology.Node
@@ -135,6 +138,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		return err
 	}
 	n.configuration.Store(initialConfiguration)
+	n.shardMap.Store(newShardMapVersion(config.Topology.GetShardMap()))
 	n.registryStore, err = openRegistryStore(config, n.marker)
 	if err == nil && n.credentials != nil {
 		// The entries take effect even if the disk is full, and every start merges them again.
@@ -181,6 +185,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		Interceptors: []connect.Interceptor{n.metrics.NewInterceptor()}, AddRoutes: n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
 		OwnsSlot: n.ownsSlot.Load,
 	})
+	n.server = api
 	addressesChanged := n.applyAddresses(api)
 	config.Logger.Info("node is listening", "version", buildinfo.GetVersion(), "client", addresses.Client, "peer", addresses.Peer, "tls", n.credentials != nil)
 

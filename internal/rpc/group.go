@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -11,9 +12,30 @@ import (
 // GroupHeader holds the group and the shard map that the caller expects at the address, as DescribeGroup writes them.
 const GroupHeader = "Reprise-Group"
 
-// DescribeGroup identifies a group of topology together with the shards that it owns.
+// DescribeGroup identifies a group of topology together with the shard map with which the cluster was created.
 func DescribeGroup(topology *reprisev1.Topology, group int) string {
-	return fmt.Sprintf("group %d of %v", group, keyspace.NewInitialShardMap(len(topology.Groups)))
+	return fmt.Sprintf("group %d of %v", group, keyspace.NewInitialShardMap(GetInitialGroupCount(topology)))
+}
+
+// GetInitialGroupCount returns the number of groups with which the cluster was created.
+func GetInitialGroupCount(topology *reprisev1.Topology) int {
+	return cmp.Or(int(topology.GetInitialGroupCount()), len(topology.Groups))
+}
+
+// GetShardMap returns the shard map of a topology that a router has returned.
+func GetShardMap(topology *reprisev1.Topology) *keyspace.ShardMap {
+	if shardMap, err := keyspace.DecodeShardMap(topology.ShardMap); err == nil {
+		return shardMap
+	}
+	return keyspace.NewInitialShardMap(len(topology.Groups))
+}
+
+// EncodeShardMap is the inverse of keyspace.DecodeShardMap.
+func EncodeShardMap(shardMap *keyspace.ShardMap) *reprisev1.ShardMap {
+	return &reprisev1.ShardMap{
+		Epoch: shardMap.GetEpoch(), GroupCount: uint32(shardMap.GetGroupCount()),
+		Groups: shardMap.EncodeGroups(), RemovedGroups: shardMap.ListRemovedGroups(),
+	}
 }
 
 // NewGroupMember is NewNode for a caller that routes by topology. A node of another group, or with another shard map,

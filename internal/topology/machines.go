@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
@@ -64,6 +66,23 @@ func (t *Topology) CheckHosts(group int) error {
 
 // ReplaceAddresses changes one node's addresses in the file at path atomically, and keeps its comments and its mode.
 func ReplaceAddresses(path string, previous, next Node) error {
+	var replacements []string
+	for _, quote := range []string{`"`, `'`} {
+		replacements = append(replacements, quote+previous.Client+quote, quote+next.Client+quote, quote+previous.Peer+quote, quote+next.Peer+quote)
+	}
+	return editFile(path, strings.NewReplacer(replacements...).Replace)
+}
+
+// AppendGroups adds groups to the end of the file at path, in the same way as ReplaceAddresses.
+func AppendGroups(path string, groups []Group) error {
+	appended, err := toml.Marshal(map[string][]Group{"groups": groups})
+	if err != nil {
+		return err
+	}
+	return editFile(path, func(document string) string { return document + "\n" + string(appended) })
+}
+
+func editFile(path string, editDocument func(string) string) error {
 	document, err := textfile.Read(path)
 	if err != nil {
 		return err
@@ -72,11 +91,7 @@ func ReplaceAddresses(path string, previous, next Node) error {
 	if err != nil {
 		return err
 	}
-	var replacements []string
-	for _, quote := range []string{`"`, `'`} {
-		replacements = append(replacements, quote+previous.Client+quote, quote+next.Client+quote, quote+previous.Peer+quote, quote+next.Peer+quote)
-	}
-	if err := disk.WriteFileAtomically(disk.OS{}, path, []byte(strings.NewReplacer(replacements...).Replace(string(document)))); err != nil {
+	if err := disk.WriteFileAtomically(disk.OS{}, path, []byte(editDocument(string(document)))); err != nil {
 		return err
 	}
 	return os.Chmod(path, information.Mode())

@@ -21,13 +21,19 @@ type Topology struct {
 
 // Group lists platform.GroupSize nodes by slot.
 type Group struct {
-	Nodes []Node `toml:"nodes,inline,multiline"`
+	// IsAdded marks a group that the cluster was not created with.
+	IsAdded bool   `toml:"added,omitempty"`
+	Nodes   []Node `toml:"nodes,inline,multiline"`
+	// IsRetired comes from the cluster registry. The group has been removed, and its nodes need not run.
+	IsRetired bool `toml:"-"`
 }
 
 // Node holds the host:port addresses of one node.
 type Node struct {
 	Peer   string `toml:"peer"`
 	Client string `toml:"client"`
+	// Zone names the machines that can fail together with this one. It may be empty.
+	Zone string `toml:"zone,omitempty"`
 	// Generation is zero for the addresses of a file, and the revision of the entry for those of the cluster registry.
 	Generation int64 `toml:"-"`
 }
@@ -120,7 +126,7 @@ func (t *Topology) ListNodeIDs() (ids []platform.NodeID) {
 // Clone returns a copy whose nodes may be modified. It shares the endpoints with t.
 func (t *Topology) Clone() *Topology {
 	cloned := *t
-	cloned.Groups = make([]Group, len(t.Groups))
+	cloned.Groups = slices.Clone(t.Groups)
 	for index, group := range t.Groups {
 		cloned.Groups[index].Nodes = slices.Clone(group.Nodes)
 	}
@@ -135,12 +141,20 @@ func (n Node) HasSameAddresses(other Node) bool {
 // GetNode returns the addresses of the node with the given id.
 func (t *Topology) GetNode(id platform.NodeID) Node { return t.Groups[id.Group].Nodes[id.Slot] }
 
-// GetShardMap returns the shard map that the list of groups implies.
-func (t *Topology) GetShardMap() *keyspace.ShardMap {
-	return keyspace.NewInitialShardMap(len(t.Groups))
+// GetInitialGroupCount returns the number of groups with which the cluster was created.
+func (t *Topology) GetInitialGroupCount() int {
+	if index := slices.IndexFunc(t.Groups, func(group Group) bool { return group.IsAdded }); index >= 0 {
+		return index
+	}
+	return len(t.Groups)
 }
 
-// Conflict is a node with this cluster's ID whose topology has another number of groups.
+// GetShardMap returns the shard map with which the cluster was created.
+func (t *Topology) GetShardMap() *keyspace.ShardMap {
+	return keyspace.NewInitialShardMap(t.GetInitialGroupCount())
+}
+
+// Conflict is a node with this cluster's ID whose topology has another initial number of groups.
 type Conflict struct {
 	Node       platform.NodeID
 	GroupCount int

@@ -61,6 +61,9 @@ func validateGroups(groups []Group) error {
 	}
 	fieldsByAddress := map[string]string{}
 	for groupIndex, group := range groups {
+		if group.IsAdded && groupIndex == 0 || !group.IsAdded && groupIndex > 0 && groups[groupIndex-1].IsAdded {
+			return newFieldError(fmt.Sprintf("groups[%d].added", groupIndex), "is %t, but the added groups must follow the initial ones", group.IsAdded)
+		}
 		nodesField := fmt.Sprintf("groups[%d].nodes", groupIndex)
 		if len(group.Nodes) != platform.GroupSize {
 			return newFieldError(nodesField, "has %d nodes, expected %d", len(group.Nodes), platform.GroupSize)

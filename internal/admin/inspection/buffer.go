@@ -40,7 +40,7 @@ func (c Coordinator) ListMessages(ctx context.Context, request *reprisev1.ListMe
 	}
 	response := &reprisev1.ListMessagesResponse{Messages: share.Messages}
 	if share.NextSequence == 0 {
-		group++
+		group = c.findNextGroup(group + 1)
 	}
 	if group <= lastGroup {
 		response.Cursor = fmt.Sprintf(messagesCursorFormat, group, share.NextSequence)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
@@ -43,21 +44,29 @@ func callGroup[Request, Response any](ctx context.Context, c Coordinator, group 
 func callGroupService[Client, Request, Response any](ctx context.Context, c Coordinator, group int, timeout time.Duration,
 	newClient func(connect.HTTPClient, string, ...connect.ClientOption) Client,
 	method func(Client, context.Context, Request) (Response, error), request Request) (Response, error) {
+	return callOwner(ctx, c, func(*keyspace.ShardMap) int { return group }, timeout, newClient, method, request)
+}
+
+// callOwner is callGroupService for the group that getGroup selects in the present shard map.
+func callOwner[Client, Request, Response any](ctx context.Context, c Coordinator, getGroup func(*keyspace.ShardMap) int, timeout time.Duration,
+	newClient func(connect.HTTPClient, string, ...connect.ClientOption) Client,
+	method func(Client, context.Context, Request) (Response, error), request Request) (Response, error) {
 	startTime := time.Now()
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := routing.CallLeader(callContext, c.Router, group, 0, newClient,
+	response, err := routing.CallOwner(callContext, c.Router, getGroup, newClient,
 		func(ctx context.Context, client Client) (Response, error) { return method(client, ctx, request) })
 	if _, namesCause := errors.AsType[*reprisev1.Error](err); err != nil && !namesCause {
-		err = reprisev1.NewError(rpc.Unavailable, "group %d has not answered within %v", group, time.Since(startTime).Round(100*time.Millisecond))
+		err = reprisev1.NewError(rpc.Unavailable, "group %d has not answered within %v",
+			getGroup(c.Router.GetShardMap()), time.Since(startTime).Round(100*time.Millisecond))
 	}
 	return response, err
 }
 
 // callAllGroups runs invoke for each group concurrently. Its error has the code of the first failure and the messages
 // of the first few, because one group may fail only for waiting on another.
-func (c Coordinator) callAllGroups(invoke func(group int) error) error {
-	failures := slices.DeleteFunc(c.Router.CallAllGroups(invoke), func(err error) bool { return err == nil })
+func (c Coordinator) callAllGroups(shardMap *keyspace.ShardMap, invoke func(group int) error) error {
+	failures := slices.DeleteFunc(routing.CallAllGroups(shardMap, invoke), func(err error) bool { return err == nil })
 	if len(failures) == 0 {
 		return nil
 	}
@@ -70,3 +79,11 @@ func (c Coordinator) callAllGroups(invoke func(group int) error) error {
 
 // getErrorMessage returns the text of an error of callGroup without its code.
 func getErrorMessage(err error) string { return rpc.DecodeError(err).Message }
+
+// findNextGroup returns the first group from group on that is not removed. It may be beyond the last group.
+func (c Coordinator) findNextGroup(group int) int {
+	for shardMap := c.Router.GetShardMap(); shardMap.IsRemoved(group); {
+		group++
+	}
+	return group
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -29,7 +30,7 @@ func (c Coordinator) DescribeTransaction(ctx context.Context, request *reprisev1
 	if err := validation.CheckID(request.Id); err != nil {
 		return nil, err
 	}
-	home, err := callGroup(ctx, c, keyspace.GetHome(request.Id, c.Router.GetGroupCount()), requiredGroupTimeout, groupClient.InspectHome, request)
+	home, err := c.inspectHome(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +78,7 @@ func (d *description) listUnconfirmedGroups(wait *reprisev1.TransactionWait) []u
 	groups := slices.Clone(wait.Groups)
 	for _, key := range wait.Keys {
 		if address := keyspace.NewAddress(keyspace.Topic, key.Name, key.Key...); key.Kind == programtext.FormatAddressKind(address) {
-			groups = append(groups, uint32(keyspace.GetOwner(address, d.Router.GetGroupCount())))
+			groups = append(groups, uint32(d.Router.GetShardMap().GetOwner(address)))
 		}
 	}
 	slices.Sort(groups)
@@ -212,4 +213,9 @@ func describeTimerLag(description *reprisev1.TransactionDescription) string {
 	}
 	lag := time.Duration(*description.TimerLagMicros) * time.Microsecond
 	return fmt.Sprintf(", by the timer clock, which is %v behind after a restore", lag.Round(time.Second))
+}
+
+func (c Coordinator) inspectHome(ctx context.Context, request *reprisev1.DescribeTransactionRequest) (*reprisev1.InspectHomeResponse, error) {
+	getHome := func(shardMap *keyspace.ShardMap) int { return shardMap.GetHome(request.Id) }
+	return callOwner(ctx, c, getHome, requiredGroupTimeout, reprisev1connect.NewGroupInspectionServiceClient, groupClient.InspectHome, request)
 }

@@ -41,13 +41,13 @@ func (c Coordinator) ExportMaps(ctx context.Context, request *reprisev1.ExportMa
 func (c Coordinator) exportValues(
 	ctx context.Context, name string, exportsMaps bool, send func(page *reprisev1.ReadExportResponse, timestamp int64, shardCount uint32) error,
 ) error {
-	id := rand.Uint64()
-	defer c.Router.CallAllGroups(func(group int) error {
+	id, shardMap := rand.Uint64(), c.Router.RefreshShardMap(ctx)
+	defer routing.CallAllGroups(shardMap, func(group int) error {
 		_, err := callGroup(context.WithoutCancel(ctx), c, group, closeTimeout, groupClient.CloseExport, &reprisev1.CloseExportRequest{Id: id})
 		return err
 	})
-	clocks := make([]int64, c.Router.GetGroupCount())
-	if err := c.callAllGroups(func(group int) error {
+	clocks := make([]int64, shardMap.GetGroupCount())
+	if err := c.callAllGroups(shardMap, func(group int) error {
 		response, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.OpenExport, &reprisev1.OpenExportRequest{Id: id, Name: name, ExportsMaps: exportsMaps})
 		clocks[group] = response.GetClock()
 		return err
@@ -57,7 +57,7 @@ func (c Coordinator) exportValues(
 
 	timestamp, pages := slices.Max(clocks), make(chan *reprisev1.ReadExportResponse)
 	tasks, taskContext := errgroup.WithContext(ctx)
-	for group := range clocks {
+	for _, group := range shardMap.ListGroups() {
 		tasks.Go(func() error {
 			return c.readExport(taskContext, group, &reprisev1.ReadExportRequest{Id: id, Timestamp: timestamp}, pages)
 		})

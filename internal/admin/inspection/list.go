@@ -12,8 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
@@ -29,6 +31,7 @@ const (
 // finishes meanwhile may be listed twice, but is not omitted.
 type listing struct {
 	Coordinator
+	shardMap *keyspace.ShardMap
 	filter   *reprisev1.TransactionFilter
 	pageSize int
 	cursor   reprisev1.TransactionListCursor
@@ -40,12 +43,13 @@ type listing struct {
 
 // ListTransactions implements InspectionService.
 func (c Coordinator) ListTransactions(ctx context.Context, request *reprisev1.ListTransactionsRequest) (*reprisev1.ListTransactionsResponse, error) {
-	if err := validation.CheckTransactionFilter(request.Filter, request.PageSize, c.Router.GetGroupCount()); err != nil {
+	shardMap := c.Router.RefreshShardMap(ctx)
+	if err := validation.CheckTransactionFilter(request.Filter, request.PageSize, shardMap.GetGroupCount()); err != nil {
 		return nil, err
 	}
 	l := &listing{
 		Coordinator: c, filter: cmp.Or(request.Filter, &reprisev1.TransactionFilter{}), pageSize: cmp.Or(int(request.PageSize), defaultPageSize),
-		buffers: make([]*reprisev1.ScanTransactionsResponse, c.Router.GetGroupCount()),
+		shardMap: shardMap, buffers: make([]*reprisev1.ScanTransactionsResponse, shardMap.GetGroupCount()),
 	}
 	if err := l.loadCursor(request.Cursor); err != nil {
 		return nil, err
@@ -115,7 +119,7 @@ func (l *listing) beginPhase() {
 	for group := range uint32(len(l.buffers)) {
 		isSelected := len(l.filter.Groups) == 0 || slices.Contains(l.filter.Groups, group)
 		l.cursor.Positions = append(l.cursor.Positions, &reprisev1.ScanPosition{
-			Complete: !isSelected || !l.canMatch() || slices.Contains(l.cursor.UnreachableGroups, group),
+			Complete: !isSelected || l.shardMap.IsRemoved(int(group)) || !l.canMatch() || slices.Contains(l.cursor.UnreachableGroups, group),
 		})
 	}
 }
@@ -144,7 +148,7 @@ func (l *listing) fillBuffers(ctx context.Context) error {
 	missingCount := l.pageSize - len(l.response.Transactions)
 	maxCount := min(missingCount, missingCount/l.countScanningGroups()*9/8+16)
 	responses := make([]*reprisev1.ScanTransactionsResponse, len(l.buffers))
-	failures := l.Router.CallAllGroups(func(group int) (err error) {
+	failures := routing.CallAllGroups(l.shardMap, func(group int) (err error) {
 		if position := l.cursor.Positions[group]; !position.Complete && len(l.buffers[group].GetTransactions()) == 0 {
 			responses[group], err = callGroup(ctx, l.Coordinator, group, optionalGroupTimeout, groupClient.ScanTransactions,
 				&reprisev1.ScanTransactionsRequest{Filter: l.filter, Finished: l.cursor.Finished, Position: position, MaxCount: uint32(maxCount)})

@@ -43,7 +43,7 @@ func (c Coordinator) ListReservations(ctx context.Context, request *reprisev1.Li
 		return nil, err
 	}
 	if response.Cursor == "" {
-		group++
+		group = c.findNextGroup(group + 1)
 	}
 	if group < c.Router.GetGroupCount() {
 		response.Cursor = fmt.Sprintf("%s%d:%s", reservationsCursorVersion, group, response.Cursor)
@@ -52,14 +52,15 @@ func (c Coordinator) ListReservations(ctx context.Context, request *reprisev1.Li
 }
 
 func (c Coordinator) readReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
-	groupCount := c.Router.GetGroupCount()
+	shardMap := c.Router.RefreshShardMap(ctx)
+	groupCount := shardMap.GetGroupCount()
 	keysByGroup, indexesByGroup := make([][]string, groupCount), make([][]int, groupCount)
 	for index, key := range request.Keys {
-		group := keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, request.Counter, key), groupCount)
+		group := shardMap.GetOwner(keyspace.NewAddress(keyspace.Counter, request.Counter, key))
 		keysByGroup[group], indexesByGroup[group] = append(keysByGroup[group], key), append(indexesByGroup[group], index)
 	}
 	response := &reprisev1.ListReservationsResponse{Keys: make([]*reprisev1.CounterReservations, len(request.Keys))}
-	if err := c.callAllGroups(func(group int) error {
+	if err := c.callAllGroups(shardMap, func(group int) error {
 		keys := keysByGroup[group]
 		if len(keys) == 0 {
 			return nil

@@ -129,7 +129,7 @@ func (c *Cluster) advanceGroups(ctx context.Context, request *reprisev1.AdvanceU
 			return groups[:1], err
 		}
 	}
-	err = cmp.Or(c.Router.CallAllGroups(func(group int) (err error) {
+	err = cmp.Or(routing.CallAllGroups(c.Router.GetShardMap(), func(group int) (err error) {
 		if group != 0 {
 			groups[group], err = c.advanceGroup(ctx, group, request)
 		}
@@ -207,7 +207,7 @@ func (c *Cluster) reportSealedGroups(groups []*reprisev1.UpgradeStatus) {
 // waitUntilServing follows the commit.
 func (c *Cluster) waitUntilServing(ctx context.Context) error {
 	c.reportProgress("Waiting until every group serves.")
-	err := cmp.Or(c.Router.CallAllGroups(func(group int) error {
+	err := cmp.Or(routing.CallAllGroups(c.Router.GetShardMap(), func(group int) error {
 		for {
 			// No group has sealed attempt 0, so a bridge ignores the request.
 			status, err := c.advanceGroup(ctx, group, &reprisev1.AdvanceUpgradeRequest{Phase: phaseCommitted})

@@ -182,6 +182,18 @@ func IssueNodes(directory string, cluster *topology.Topology, ids []platform.Nod
 	return nil
 }
 
+// IssueMissingNodes is IssueNodes for those of ids that have no certificate.
+func IssueMissingNodes(directory string, cluster *topology.Topology, ids []platform.NodeID, options NodeOptions) error {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id platform.NodeID) bool {
+		_, err := os.Stat(filepath.Join(GetNodeDirectory(directory, id), nodeFileName))
+		return err == nil
+	})
+	if len(ids) == 0 {
+		return nil
+	}
+	return IssueNodes(directory, cluster, ids, options)
+}
+
 func newNodeTemplate(cluster *topology.Topology, id platform.NodeID, options NodeOptions, authorityExpiry time.Time) (*x509.Certificate, error) {
 	lifetime := cmp.Or(options.Lifetime, DefaultNodeLifetime)
 	if limit := time.Until(authorityExpiry).Truncate(time.Hour); lifetime < time.Second || lifetime > limit {

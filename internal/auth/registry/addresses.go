@@ -2,6 +2,7 @@ package registry
 
 import (
 	"encoding/json"
+	"strconv"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -9,8 +10,10 @@ import (
 )
 
 const (
-	// AddressPrefix starts the name of each entry that overrides a node's addresses in the topology file.
+	// AddressPrefix starts the name of each entry that overrides or extends the groups of the topology file.
 	AddressPrefix        = "address/"
+	groupPrefix          = AddressPrefix + "group/"
+	retirementPrefix     = AddressPrefix + "retired/"
 	addressFormatVersion = 1
 )
 
@@ -18,27 +21,64 @@ type addressValue struct {
 	Version int    `json:"version"`
 	Client  string `json:"client"`
 	Peer    string `json:"peer"`
+	Zone    string `json:"zone,omitempty"`
+}
+
+func newAddressValue(node topology.Node) addressValue {
+	return addressValue{addressFormatVersion, node.Client, node.Peer, node.Zone}
+}
+
+func (v addressValue) getNode(generation int64) topology.Node {
+	return topology.Node{Client: v.Client, Peer: v.Peer, Zone: v.Zone, Generation: generation}
 }
 
 // NewAddressEntry returns the entry that gives the node id the addresses and the generation of node.
 func NewAddressEntry(id platform.NodeID, node topology.Node) *reprisev1.RegistryEntry {
-	value, _ := json.Marshal(addressValue{addressFormatVersion, node.Client, node.Peer}) // It cannot fail.
+	value, _ := json.Marshal(newAddressValue(node)) // It cannot fail.
 	return &reprisev1.RegistryEntry{Name: AddressPrefix + id.String(), Revision: node.Generation, Value: string(value)}
 }
 
-// ApplyAddresses returns a copy of base with the addresses in entries. It ignores entries that it cannot decode.
+// NewGroupEntry returns the entry that announces the added group with the given index.
+func NewGroupEntry(index int, group topology.Group) *reprisev1.RegistryEntry {
+	var nodes []addressValue
+	for _, node := range group.Nodes {
+		nodes = append(nodes, newAddressValue(node))
+	}
+	value, _ := json.Marshal(nodes) // It cannot fail.
+	return &reprisev1.RegistryEntry{Name: groupPrefix + strconv.Itoa(index), Value: string(value)}
+}
+
+// NewRetirementEntry returns the entry after which the nodes of a removed group answer no request.
+func NewRetirementEntry(group int) *reprisev1.RegistryEntry {
+	return &reprisev1.RegistryEntry{Name: retirementPrefix + strconv.Itoa(group)}
+}
+
+// ApplyAddresses returns a copy of base with the groups and addresses in entries. It ignores entries that it cannot decode.
 func ApplyAddresses(base *topology.Topology, entries []*reprisev1.RegistryEntry) *topology.Topology {
 	entriesByName := map[string]*reprisev1.RegistryEntry{}
 	for _, entry := range entries {
 		entriesByName[entry.Name] = entry
 	}
 	applied := base.Clone()
-	for _, id := range base.ListNodeIDs() {
+	for {
+		var nodes []addressValue
+		entry := entriesByName[groupPrefix+strconv.Itoa(len(applied.Groups))]
+		if json.Unmarshal([]byte(entry.GetValue()), &nodes) != nil || len(nodes) != platform.GroupSize {
+			break
+		}
+		added := topology.Group{IsAdded: true}
+		for _, value := range nodes {
+			added.Nodes = append(added.Nodes, value.getNode(0))
+		}
+		applied.Groups = append(applied.Groups, added)
+	}
+	for _, id := range applied.ListNodeIDs() {
 		var value addressValue
 		entry := entriesByName[AddressPrefix+id.String()]
 		if entry != nil && json.Unmarshal([]byte(entry.Value), &value) == nil && value.Version == addressFormatVersion {
-			applied.Groups[id.Group].Nodes[id.Slot] = topology.Node{Client: value.Client, Peer: value.Peer, Generation: entry.Revision}
+			applied.Groups[id.Group].Nodes[id.Slot] = value.getNode(entry.Revision)
 		}
+		applied.Groups[id.Group].IsRetired = entriesByName[retirementPrefix+strconv.Itoa(id.Group)] != nil
 	}
 	return applied
 }

@@ -25,7 +25,7 @@ func TestWrongLocalClockDecidesNoExpiry(t *testing.T) {
 			testkit.RequireNoError(t, err)
 			entry := &reprisev1.RegistryEntry{Name: "revoked", ExpiryTimeMicros: time.Now().Add(offset + time.Minute).UnixMicro()}
 			testkit.RequireNoError(t, store.Merge([]*reprisev1.RegistryEntry{entry}))
-			node := New(Config{Store: store, GroupCount: 1, GetPeer: func(platform.NodeID) Peer { return offsetPeer(offset) }})
+			node := New(Config{Store: store, GetTopology: newTopologyGetter(1), GetPeer: func(platform.NodeID) Peer { return offsetPeer(offset) }})
 			go node.Run(t.Context())
 			for _, isExpired := range []bool{false, true} {
 				time.Sleep(40 * time.Second)

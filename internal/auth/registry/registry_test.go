@@ -62,7 +62,7 @@ func (c *testCluster) startNodes(group int, slots ...int) {
 		testkit.RequireNoError(c, err)
 		self := platform.NodeID{Group: group, Slot: slot}
 		ctx, cancel := context.WithCancel(c.Context())
-		node := &testNode{stop: cancel, Registry: New(Config{Store: store, Self: self, GroupCount: c.groupCount, GetPeer: func(id platform.NodeID) Peer {
+		node := &testNode{stop: cancel, Registry: New(Config{Store: store, Self: self, GetTopology: newTopologyGetter(c.groupCount), GetPeer: func(id platform.NodeID) Peer {
 			if peer, isRunning := c.running.Load(id); isRunning {
 				return peer.(*testNode)
 			}
@@ -170,4 +170,10 @@ func TestEntriesExpireAndAreBounded(t *testing.T) {
 			c.Fatalf("error = %v, expected the limit", err)
 		}
 	})
+}
+
+func newTopologyGetter(groupCount int) func() *reprisev1.Topology {
+	return func() *reprisev1.Topology {
+		return &reprisev1.Topology{Groups: make([]*reprisev1.GroupAddresses, groupCount)}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -73,10 +74,14 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 	// The entries may revoke the caller's own token, which ends ctx. Each wait below has its own limit.
 	ctx = context.WithoutCancel(ctx)
 	_ = r.Merge(entries) // The node's exchange with itself reports a failure.
-	answers := make([][platform.GroupSize]*reprisev1.ExchangeEntriesResponse, r.config.GroupCount)
+	groups := r.config.GetTopology().Groups
+	answers := make([][platform.GroupSize]*reprisev1.ExchangeEntriesResponse, len(groups))
 	var exchanges errgroup.Group
 	exchanges.SetLimit(maxConcurrentExchanges)
 	for group := range answers {
+		if groups[group].GetIsRetired() {
+			continue
+		}
 		for slot := range platform.GroupSize {
 			exchanges.Go(func() error {
 				answers[group][slot] = r.exchangeWithNode(ctx, platform.NodeID{Group: group, Slot: slot}, entries)
@@ -87,6 +92,9 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 	_ = exchanges.Wait() // No function fails.
 
 	for group := range answers {
+		if groups[group].GetIsRetired() {
+			continue
+		}
 		storedCount := 0
 		for slot, answer := range answers[group] {
 			if answer == nil {
@@ -95,7 +103,7 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 				storedCount++
 			}
 		}
-		if storedCount < platform.Majority {
+		if storedCount < platform.Majority && slices.Contains(r.listQuorumGroups(), group) {
 			return nil, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable,
 				"only %d nodes of group %d stored the change, expected %d; it is in effect on the nodes that were reached; repeat the call",
 				storedCount, group, platform.Majority))

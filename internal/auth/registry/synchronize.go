@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,9 +35,9 @@ type Peer interface {
 
 // Config describes the registry of one node.
 type Config struct {
-	Store      *Store
-	Self       platform.NodeID
-	GroupCount int
+	Store       *Store
+	Self        platform.NodeID
+	GetTopology func() *reprisev1.Topology
 	// GetPeer is called for each exchange, so a node's address may change.
 	GetPeer func(platform.NodeID) Peer
 	// GetOwnEntry, unless nil, returns an entry that this node adds once it is synchronized, or nil.
@@ -112,7 +113,7 @@ func (r *Registry) Run(ctx context.Context) {
 				continue // The next round passes it on.
 			}
 			delay = roundInterval
-			if r.config.GroupCount > 1 {
+			if len(r.listQuorumGroups()) > 1 {
 				gossip.Go(func() {
 					r.exchangeWithNode(ctx, platform.NodeID{Group: r.selectOtherGroup(), Slot: rand.N(platform.GroupSize)}, nil)
 				})
@@ -135,16 +136,35 @@ func (r *Registry) addOwnEntry() (isAdded bool) {
 }
 
 func (r *Registry) selectOtherGroup() int {
-	return (r.config.Self.Group + 1 + rand.N(r.config.GroupCount-1)) % r.config.GroupCount
+	groups := slices.DeleteFunc(r.listQuorumGroups(), func(group int) bool { return group == r.config.Self.Group })
+	if len(groups) == 0 {
+		return 0
+	}
+	return groups[rand.N(len(groups))]
+}
+
+// listQuorumGroups returns the groups of which a majority has every acknowledged entry.
+func (r *Registry) listQuorumGroups() (groups []int) {
+	topology := r.config.GetTopology()
+	for group := range rpc.GetInitialGroupCount(topology) {
+		if !topology.Groups[group].GetIsRetired() {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 // synchronizeStore reads a quorum of the node's group or, if that is not quick, of another, and renews the lease.
 func (r *Registry) synchronizeStore(ctx context.Context) bool {
 	startTime := time.Now()
 	results, pendingCount := make(chan bool, 2), 1
-	go func() { results <- r.readQuorum(ctx, r.config.Self.Group) }()
+	firstGroup := r.config.Self.Group
+	if !slices.Contains(r.listQuorumGroups(), firstGroup) {
+		firstGroup = r.selectOtherGroup()
+	}
+	go func() { results <- r.readQuorum(ctx, firstGroup) }()
 	var fallback <-chan time.Time
-	if r.config.GroupCount > 1 {
+	if len(r.listQuorumGroups()) > 1 {
 		fallback = time.After(retryInterval)
 	}
 	for pendingCount > 0 || fallback != nil {

@@ -82,6 +82,9 @@ func getInitialGroup(shard, groupCount int) int { return shard % groupCount }
 // GetEpoch returns the version of the assignment.
 func (m *ShardMap) GetEpoch() uint64 { return m.epoch }
 
+// IsInitial reports whether m is the map with which the cluster was created.
+func (m *ShardMap) IsInitial() bool { return m.epoch == initialEpoch }
+
 // GetGroupCount returns the number of groups, including the removed ones.
 func (m *ShardMap) GetGroupCount() int { return m.groupCount }
 

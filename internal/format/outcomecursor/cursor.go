@@ -18,6 +18,9 @@ const (
 	maxSequence uint64 = 1 << 42
 )
 
+// Final follows the last outcome of a removed group. It is above every other cursor, and a float64 represents it exactly.
+const Final uint64 = 1<<62 + 1<<61
+
 // NewChecked returns the cursor that follows the block with the given sequence and hash. Every history begins at 0.
 func NewChecked(sequence, blockHash uint64) uint64 {
 	if sequence > maxSequence {

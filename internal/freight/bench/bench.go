@@ -77,7 +77,7 @@ func (c *Config) Validate() error {
 func (c *Config) validateWorkload(workload *generator.Options) error {
 	for _, event := range workload.Events {
 		if event.Fault != nil {
-			if err := c.Environment.ValidateFault(event.Fault); err != nil {
+			if err := c.Environment.ValidateFault(event.Fault, c.Workload.Events); err != nil {
 				return fmt.Errorf("--event: %w", err)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/freight/generator"
+	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/freight/summary"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
@@ -40,11 +41,12 @@ type CaseResult struct {
 // caseRun is the state of a case from its plan until its figures.
 type caseRun struct {
 	CaseResult
-	workload   generator.Options
-	cluster    *client.Client
-	groupCount int
-	maxP99     trace.Time
-	sideLoad   func(context.Context, trace.Clock) error
+	workload    generator.Options
+	cluster     *client.Client
+	groupCount  int
+	environment *runner.Environment
+	maxP99      trace.Time
+	sideLoad    func(context.Context, trace.Clock) error
 }
 
 func (b *benchmark) runCase(ctx context.Context) (result Result, err error) {
@@ -70,6 +72,7 @@ func (b *benchmark) runCase(ctx context.Context) (result Result, err error) {
 }
 
 func (b *benchmark) runCaseTrial(ctx context.Context, definition benchmarkCase, run *caseRun) (Result, error) {
+	run.environment = b.environment
 	run.cluster, run.groupCount = b.environment.GetClient(), b.environment.GetGroupCount()
 	trial := b.newRunConfig("")
 	trial.OnChecked = definition.plan(run)

@@ -68,6 +68,7 @@ var cases = map[string]benchmarkCase{
 	"followers":     {plan: planReturningFollowers, groupCount: 1},
 	"overload":      {plan: planOverload, needsCapacity: true},
 	"overload-json": {plan: planOverload, needsCapacity: true, usesJSON: true},
+	"resize":        {plan: planResize},
 	"wake":          {plan: planWakeUp},
 	"deadlines":     {plan: planDeadlines},
 	"sleeps":        newBurstCase(burst.Sleeps, burstSize),

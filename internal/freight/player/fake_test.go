@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/payload"
@@ -236,4 +237,8 @@ func (f *fakeCluster) WatchOutcomes(ctx context.Context, options client.WatchOpt
 	options.OnEstablished()
 	<-ctx.Done()
 	return ctx.Err()
+}
+
+func (f *fakeCluster) GetTopology() *reprisev1.Topology {
+	return &reprisev1.Topology{Groups: make([]*reprisev1.GroupAddresses, f.GetGroupCount())}
 }

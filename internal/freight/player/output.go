@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/rpc"
+
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -42,11 +44,11 @@ func (p *Player) queryGroup(ctx context.Context, group int, query func(context.C
 // ReportOutcomes queries every contract again, and passes the lines of observation.OutcomesFile to concurrent calls of
 // consume.
 func (p *Player) ReportOutcomes(ctx context.Context, consume func([]observation.OutcomeLine)) {
-	groupCount := p.Cluster.GetGroupCount()
+	shardMap := rpc.GetShardMap(p.Cluster.GetTopology())
 	parallel.VisitRanges(p.Index.Contracts.Len(), linesPerPart, concurrentQueries, func(start, end int) {
-		contractsByGroup := make([][]int, groupCount)
+		contractsByGroup := make([][]int, shardMap.GetGroupCount())
 		for contractIndex := start; contractIndex < end && ctx.Err() == nil; contractIndex++ {
-			group := keyspace.GetHome(p.Index.ContractIDs.Get(contractIndex), groupCount)
+			group := shardMap.GetHome(p.Index.ContractIDs.Get(contractIndex))
 			contractsByGroup[group] = append(contractsByGroup[group], contractIndex)
 		}
 		for group, contracts := range contractsByGroup {
@@ -124,13 +126,13 @@ func (p *Player) ReportReads(consume func([]observation.ReadLine)) {
 // ReportBalances reads the shard's accounts, and passes the lines of observation.BalancesFile to concurrent calls of
 // consume.
 func (p *Player) ReportBalances(ctx context.Context, consume func([]observation.BalanceLine)) {
-	ownAccounts, groupCount := p.listOwnAccounts(), p.Cluster.GetGroupCount()
+	ownAccounts, shardMap := p.listOwnAccounts(), rpc.GetShardMap(p.Cluster.GetTopology())
 	parallel.VisitRanges(len(ownAccounts), linesPerPart, concurrentQueries, func(start, end int) {
-		accountsByGroup := make([][]int32, groupCount)
+		accountsByGroup := make([][]int32, shardMap.GetGroupCount())
 		for _, account := range ownAccounts[start:end] {
 			name := p.Index.AccountNames.Get(int(account))
 			address := keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, name)
-			group := keyspace.GetOwner(address, groupCount)
+			group := shardMap.GetOwner(address)
 			accountsByGroup[group] = append(accountsByGroup[group], account)
 		}
 		for group, accounts := range accountsByGroup {

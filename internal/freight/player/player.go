@@ -10,7 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -24,6 +26,7 @@ type Cluster interface {
 	Lookup(context.Context, ...string) ([]client.Transaction, error)
 	WatchOutcomes(context.Context, client.WatchOptions, func(client.OutcomeBatch) error) error
 	GetGroupCount() int
+	GetTopology() *reprisev1.Topology
 }
 
 // Config describes one player.
@@ -65,7 +68,7 @@ type Player struct {
 func New(config Config) *Player {
 	p := &Player{
 		Config: config, records: newRecordTable(config.Index),
-		groupErrors: make([]atomic.Pointer[error], config.Cluster.GetGroupCount()),
+		groupErrors: make([]atomic.Pointer[error], keyspace.ShardCount),
 	}
 	p.reads = newReader(p)
 	return p

@@ -92,11 +92,17 @@ func (o *Options) BuildIndex(ctx context.Context, source trace.Source) (*trace.I
 }
 
 // ValidateFault refuses a fault that an environment with these options cannot apply.
-func (o *Options) ValidateFault(fault *trace.Fault) error {
+func (o *Options) ValidateFault(fault *trace.Fault, earlierEvents []trace.Event) error {
 	if len(o.ClusterAddresses) > 0 {
 		return errors.New("a fault event needs a cluster that this command starts, but --cluster is set")
 	}
-	if fault.Group >= o.GroupCount {
+	groupCount, removedCount := o.GroupCount, 0
+	for _, event := range earlierEvents {
+		if event.Operation == trace.OperationResize {
+			groupCount, removedCount = event.GroupCount, removedCount+max(0, groupCount-event.GroupCount)
+		}
+	}
+	if fault.Group >= groupCount+removedCount {
 		return fmt.Errorf(`field "group" is %d, but --groups is %d, and groups count from 0`, fault.Group, o.GroupCount)
 	}
 	return nil

@@ -101,6 +101,9 @@ func (e *Environment) RunTrace(ctx context.Context, config RunConfig) (*summary.
 // PlayTrace creates the accounts, plays the trace and waits for due contracts. A failure after time 0
 // is not returned but reported by Finish, which still writes the observations.
 func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, error) {
+	if len(config.Index.Resizes) > 0 && e.cluster == nil {
+		return nil, errResizeOfExternalCluster
+	}
 	r := &Run{RunConfig: config, environment: e, player: player.New(player.Config{
 		Cluster: e.client, Source: config.Source, Index: config.Index, DrainTimeout: config.DrainTimeout, QueryTimeout: queryTimeout,
 		QuoteTimeout: e.quoteTimeout, MaxOutstanding: config.MaxOutstanding,
@@ -143,7 +146,7 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 			applyFaults := func(ctx context.Context, clock trace.Clock) error {
 				return r.applyFaults(ctx, clock, catchUpRecorder{e.cluster, monitorContext, &monitor, clock, r})
 			}
-			schedules := []func(context.Context, trace.Clock) error{r.applyFeedChanges, applyFaults}
+			schedules := []func(context.Context, trace.Clock) error{r.applyFeedChanges, applyFaults, r.applyResizes}
 			if config.SideLoad != nil {
 				schedules = append(schedules, config.SideLoad)
 			}

@@ -25,6 +25,7 @@ const (
 	OperationCancel   Operation = "cancel"
 	OperationRead     Operation = "read"
 	OperationFault    Operation = "fault"
+	OperationResize   Operation = "resize"
 )
 
 // Action is the "action" of a fault event.
@@ -66,6 +67,8 @@ type Event struct {
 	Accounts []string
 	Feed     *FeedChange
 	Fault    *Fault
+	// GroupCount is the number of groups after a resize.
+	GroupCount int
 
 	// IsInherited marks an account or a suspended contract that an earlier trace left in the cluster. Such events
 	// precede all others. They are checked but not sent, and have no form in a file.

@@ -26,7 +26,7 @@ type Index struct {
 	// ReadAccounts holds the account indexes of all reads.
 	ReadAccounts []int32
 	// FeedChanges and Faults are the events that do not go through the cluster's API.
-	FeedChanges, Faults []Event
+	FeedChanges, Faults, Resizes []Event
 	// EndAt is the time of the last event.
 	EndAt Time
 	// IsContinuation means that the accounts and the first InheritedCount contracts come from an earlier trace.
@@ -87,7 +87,7 @@ func (x *Index) GetReadAccounts(readIndex int) []int32 {
 type IndexOptions struct {
 	Shard Shard
 	// ValidateFault, if set, can refuse a fault event.
-	ValidateFault func(*Fault) error
+	ValidateFault func(fault *Fault, earlierEvents []Event) error
 }
 
 const (
@@ -111,7 +111,7 @@ type pendingProof struct {
 
 type indexBuilder struct {
 	*Index
-	validateFault func(*Fault) error
+	validateFault func(fault *Fault, earlierEvents []Event) error
 	hasEvents     bool
 	pendingProofs []pendingProof
 	// earlyProofs and earlyCancels hold the first such events of contracts that have not occurred yet.
@@ -177,10 +177,12 @@ func (b *indexBuilder) addEvent(event *Event) error {
 		}
 	case OperationFeed:
 		b.FeedChanges = append(b.FeedChanges, *event)
+	case OperationResize:
+		b.Resizes = append(b.Resizes, *event)
 	case OperationFault:
 		b.Faults = append(b.Faults, *event)
 		if b.validateFault != nil {
-			return b.validateFault(event.Fault)
+			return b.validateFault(event.Fault, b.Resizes)
 		}
 	}
 	return nil

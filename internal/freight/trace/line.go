@@ -28,6 +28,7 @@ type line struct {
 	Accounts     []string  `json:"accounts,omitzero"`
 	Action       Action    `json:"action,omitzero"`
 	Group        *int64    `json:"group,omitzero"`
+	GroupCount   *int64    `json:"groups,omitzero"`
 	Leader       *bool     `json:"leader,omitzero"`
 	Followers    *int64    `json:"followers,omitzero"`
 	Erase        *bool     `json:"erase,omitzero"`
@@ -63,6 +64,8 @@ func newLine(event *Event) line {
 	case OperationContract:
 		result.ID, result.Contract = event.Contract, ""
 		result.Base, result.FuelLitres, result.Escrow, result.Deadline = &event.Base, &event.FuelLitres, &event.Escrow, &event.Deadline
+	case OperationResize:
+		result.GroupCount = new(int64(event.GroupCount))
 	case OperationFault:
 		fault := event.Fault
 		result.Action, result.Sizes = fault.Action, fault.Sizes

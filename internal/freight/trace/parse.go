@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/freight/jsonl"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -115,10 +116,15 @@ func (p *lineParser) takeEvent(event *Event) {
 		event.Contract = p.takeName("contract", &l.Contract)
 	case OperationRead:
 		event.Accounts = p.takeAccounts()
+	case OperationResize:
+		event.GroupCount = int(takeNumber(p, "groups", &l.GroupCount, keyspace.ShardCount))
+		if event.GroupCount == 0 {
+			p.setError(`field "groups" is 0; expected 1 to %d`, keyspace.ShardCount)
+		}
 	case OperationFault:
 		event.Fault = p.takeFault()
 	default:
-		p.setError(`field "op" is %.40q; expected account, feed, contract, proof, arrival, cancel, read or fault`, event.Operation)
+		p.setError(`field "op" is %.40q; expected account, feed, contract, proof, arrival, cancel, read, fault or resize`, event.Operation)
 	}
 	event.At = takeNumber(p, "at_ms", &l.At, maxTime)
 }

@@ -72,7 +72,7 @@ func TestBuildIndexRefusesMalformedLines(t *testing.T) {
 		strings.Replace(contract, "300", "1.5", 1):                              `field "escrow" is 1.5`,
 		strings.Replace(contract, "300", "9223372036854775808", 1):              `field "escrow" is 9223372036854775808`,
 	} {
-		options := IndexOptions{ValidateFault: func(*Fault) error { return errors.New("no such group") }}
+		options := IndexOptions{ValidateFault: func(*Fault, []Event) error { return errors.New("no such group") }}
 		_, err := BuildIndex(t.Context(), newTextSource(prefix+line), options)
 		if err == nil || !strings.HasPrefix(err.Error(), "line 4: ") || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: the error is %v; expected line 4 and %q", line, err, expected)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 	// nodeTimeout ends a request, which continues in the background after the wait limit.
 	nodeTimeout = 3 * time.Second
 	// maxActivityEpoch keeps an epoch exact in JavaScript. Epochs are random, because nodes can start in the same microsecond.
-	maxActivityEpoch = 1<<53 - 1
+	maxActivityEpoch = 1 << 52
 )
 
 // reportReader requests the report of one node.
@@ -34,7 +35,10 @@ type reportReader func(context.Context, platform.NodeID) (*reprisev1.NodeReport,
 type clusterMonitor struct {
 	epoch       int64
 	getTopology func() *reprisev1.Topology
-	groups      []*groupMonitor
+	read        reportReader
+
+	mutex  sync.Mutex
+	groups []*groupMonitor
 }
 
 // groupMonitor turns the counts of five processes, which restart and become unreachable, into counts that never decrease.
@@ -58,16 +62,23 @@ type nodeAnswer struct {
 }
 
 func newClusterMonitor(getTopology func() *reprisev1.Topology, read reportReader) *clusterMonitor {
-	c := &clusterMonitor{epoch: 1 + rand.Int64N(maxActivityEpoch), getTopology: getTopology}
-	for group := range getTopology().Groups {
+	return &clusterMonitor{epoch: 1 + rand.Int64N(maxActivityEpoch), getTopology: getTopology, read: read}
+}
+
+// listGroups returns the monitors of the groups that are announced and not retired.
+func (c *clusterMonitor) listGroups() []*groupMonitor {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	addresses := c.getTopology().Groups
+	for group := len(c.groups); group < len(addresses); group++ {
 		g := &groupMonitor{cluster: c, group: group, total: activity.New()}
 		for slot := range g.nodes {
-			g.nodes[slot].read = func() nodeAnswer { return g.requestReport(read, slot) }
+			g.nodes[slot].read = func() nodeAnswer { return g.requestReport(c.read, slot) }
 			g.nodes[slot].getWaitLimit = getNodeWaitLimit
 		}
 		c.groups = append(c.groups, g)
 	}
-	return c
+	return slices.DeleteFunc(slices.Clone(c.groups), func(g *groupMonitor) bool { return addresses[g.group].GetIsRetired() })
 }
 
 func getNodeWaitLimit(last nodeAnswer, age time.Duration) (time.Duration, bool) {
@@ -134,12 +145,13 @@ func (g *groupMonitor) getReport() *reprisev1.GroupReport {
 }
 
 func (c *clusterMonitor) getStatus() *reprisev1.ClusterStatus {
+	groups := c.listGroups()
 	status := &reprisev1.ClusterStatus{
-		ClusterId: c.getTopology().ClusterId, TimeMicros: time.Now().UnixMicro(), ActivityEpoch: c.epoch, Activity: activity.New(),
-		BucketBoundsMicros: activity.BucketBoundsMicros, Groups: make([]*reprisev1.GroupReport, len(c.groups)),
+		ClusterId: c.getTopology().ClusterId, TimeMicros: time.Now().UnixMicro(), ActivityEpoch: c.epoch + int64(len(groups)), Activity: activity.New(),
+		BucketBoundsMicros: activity.BucketBoundsMicros, Groups: make([]*reprisev1.GroupReport, len(groups)),
 	}
 	var requests sync.WaitGroup
-	for index, group := range c.groups {
+	for index, group := range groups {
 		requests.Go(func() { status.Groups[index] = group.getReport() })
 	}
 	requests.Wait()

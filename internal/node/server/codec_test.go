@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -54,7 +55,7 @@ func FuzzProtoCodec(f *testing.F) {
 			return
 		}
 		for _, write := range *request {
-			if group := routing.GetGroup(&write, 3); validation.CheckWrite(&write) == nil && (group < 0 || group >= 3) {
+			if group := routing.GetGroup(&write, keyspace.NewInitialShardMap(3)); validation.CheckWrite(&write) == nil && (group < 0 || group >= 3) {
 				t.Fatalf("got group %d", group)
 			}
 		}

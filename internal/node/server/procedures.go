@@ -49,6 +49,8 @@ var accessByProcedure = map[string]access{
 	reprisev1connect.BufferServiceListMessagesProcedure:                 accessInspect,
 	reprisev1connect.GroupBufferServiceScanMessagesProcedure:            accessInspect,
 	reprisev1connect.QuarantineServiceListQuarantineProcedure:           accessInspect,
+	reprisev1connect.PlacementServiceGetPlacementProcedure:              accessInspect,
+	reprisev1connect.PlacementServiceGetShardLoadProcedure:              accessInspect,
 	reprisev1connect.RegistryServiceListEntriesProcedure:                accessInspect,
 	reprisev1connect.RequestServiceListUnresolvedRequestsProcedure:      accessInspect,
 	reprisev1connect.RestoreServiceGetRestoreStatusProcedure:            accessInspect,

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,6 +26,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/indirect"
@@ -66,8 +68,12 @@ type Server struct {
 	guard     *requestGuard
 	relay     *callRelay
 	handler   http.Handler
-	// routers are those that call other nodes.
+	// routers get each change in this order, so a group that passes checkGroup is known to the first two.
 	routers []*routing.Router
+
+	// topologyMutex guards topology, which has the last arguments of SetAddresses and SetShardMap.
+	topologyMutex sync.Mutex
+	topology      *reprisev1.Topology
 }
 
 // New returns a Server. It starts no goroutine and opens no connection.
@@ -77,7 +83,7 @@ func New(config Config) *Server {
 		nodeCredentials.TLS = config.Credentials.NewMutualTLSConfig()
 		relayCredentials.TLS = config.Credentials.NewAnonymousTLSConfig()
 	}
-	server := &Server{logger: cmp.Or(config.Logger, slog.Default()), transport: rpc.NewTransport(nodeCredentials)}
+	server := &Server{logger: cmp.Or(config.Logger, slog.Default()), transport: rpc.NewTransport(nodeCredentials), topology: convertTopology(config.Topology)}
 	routes := routing.Config{
 		Topology:     convertTopology(config.Topology),
 		Transport:    server.transport,
@@ -85,7 +91,7 @@ func New(config Config) *Server {
 		LocalID:      config.Self,
 		RetryTimeout: cmp.Or(config.ForwardTimeout, defaultForwardTimeout),
 	}
-	api := &service{backend: config.Backend, topology: routes.Topology, forwardingRouter: routing.New(routes)}
+	api := &service{backend: config.Backend, forwardingRouter: routing.New(routes)}
 	server.relay = &callRelay{
 		routes:        indirect.NewRouteTable(config.Self, server.transport, api.forwardingRouter.GetTopology),
 		nodeTransport: server.transport, clientTransport: rpc.NewTransport(relayCredentials),
@@ -113,7 +119,7 @@ func New(config Config) *Server {
 	table.addRoute(rpc.HopPathPrefix, accessRelay, server.relay)
 	if config.RegistryStore != nil {
 		registryConfig := registry.Config{
-			Store: config.RegistryStore, Self: config.Self, GroupCount: len(config.Topology.Groups),
+			Store: config.RegistryStore, Self: config.Self, GetTopology: table.Router.GetTopology,
 			GetPeer: func(id platform.NodeID) registry.Peer {
 				return routing.GetNodeClient(table.Router, id, reprisev1connect.NewRegistryServiceClient)
 			},
@@ -136,7 +142,7 @@ func New(config Config) *Server {
 	if config.AddRoutes != nil {
 		config.AddRoutes(table)
 	}
-	server.routers = []*routing.Router{api.forwardingRouter, table.Router}
+	server.routers = []*routing.Router{api.localRouter, api.forwardingRouter, table.Router}
 	server.guard = newRequestGuard(routes.Topology, config.Self.Group, &authenticator{
 		next: uploads.joinParts(newRequestLimiter(table)), routes: table, credentials: config.Credentials, registry: server.registry,
 	})
@@ -147,12 +153,26 @@ func New(config Config) *Server {
 // GetRegistry returns nil without Config.RegistryStore. The caller must call its Run method while it serves.
 func (s *Server) GetRegistry() *registry.Registry { return s.registry }
 
-// SetAddresses makes the server call and announce the addresses that have a higher generation than its own.
+// SetAddresses makes the server call and announce the further groups, and the addresses of a higher generation.
 func (s *Server) SetAddresses(addresses *topology.Topology) {
-	converted := convertTopology(addresses)
-	s.guard.setAllowedHosts(converted)
+	s.topologyMutex.Lock()
+	defer s.topologyMutex.Unlock()
+	s.topology.Groups = convertTopology(addresses).Groups
+	s.guard.setAllowedHosts(s.topology)
+	s.updateRoutersLocked()
+}
+
+// SetShardMap makes the server route by shardMap and announce it, as soon as it has the addresses of all its groups.
+func (s *Server) SetShardMap(shardMap *keyspace.ShardMap) {
+	s.topologyMutex.Lock()
+	defer s.topologyMutex.Unlock()
+	s.topology.ShardMap = rpc.EncodeShardMap(shardMap)
+	s.updateRoutersLocked()
+}
+
+func (s *Server) updateRoutersLocked() {
 	for _, router := range s.routers {
-		router.MergeTopology(converted)
+		router.MergeTopology(s.topology)
 	}
 }
 
@@ -160,9 +180,9 @@ func (s *Server) SetAddresses(addresses *topology.Topology) {
 func (s *Server) SetRefusal(reason string) { s.guard.refusal.Store(&reason) }
 
 func convertTopology(source *topology.Topology) *reprisev1.Topology {
-	converted := &reprisev1.Topology{ClusterId: source.ClusterID}
+	converted := &reprisev1.Topology{ClusterId: source.ClusterID, InitialGroupCount: new(uint32(source.GetInitialGroupCount()))}
 	for _, group := range source.Groups {
-		addresses := new(reprisev1.GroupAddresses)
+		addresses := &reprisev1.GroupAddresses{IsRetired: rpc.ToOptionalFlag(group.IsRetired)}
 		for _, node := range group.Nodes {
 			addresses.Addresses = append(addresses.Addresses, node.Client)
 			addresses.Generations = append(addresses.Generations, node.Generation)

@@ -25,8 +25,7 @@ type service struct {
 	refusals refusalDelayer
 	// The embedded Submit is never called; see newHandler.
 	reprisev1connect.UnimplementedRepriseServiceHandler
-	backend  routing.Node
-	topology *reprisev1.Topology
+	backend routing.Node
 	// localRouter serves requests that disable forwarding. Every forwarded request does, so a request is
 	// forwarded at most once.
 	localRouter, forwardingRouter *routing.Router
@@ -55,7 +54,7 @@ func (s *service) selectRouter(ctx context.Context) *routing.Router {
 }
 
 func (s *service) checkGroup(group uint32) *reprisev1.Error {
-	return validation.CheckGroup(group, len(s.topology.Groups))
+	return validation.CheckGroup(group, len(s.forwardingRouter.GetTopology().Groups))
 }
 
 // EncodeResult converts the result of a router's call. A router returns a context's error only if the

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"slices"
+
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -8,9 +10,19 @@ import (
 // A machine that takes over a slot has a higher generation than its predecessor. Once a node has seen a generation,
 // here or in a hello, it exchanges no further message with a process that has a lower one.
 
-// SetAddresses replaces the addresses and generations of all nodes, this one included. addresses must have the
-// groups of Config.Topology, and must not be modified.
+// SetAddresses replaces the addresses and generations of all nodes, this one included. addresses must have at
+// least the groups of the previous call, and must not be modified.
 func (t *Transport) SetAddresses(addresses *topology.Topology) {
+	t.linksMutex.Lock()
+	defer t.linksMutex.Unlock()
+	if t.ctx.Err() != nil {
+		return
+	}
+	links := slices.Clone(*t.links.Load())
+	for _, peer := range addresses.ListNodeIDs()[len(links)/2:] {
+		links = append(links, &link{transport: t, peer: peer}, &link{transport: t, peer: peer, isBulk: true})
+	}
+	t.links.Store(&links)
 	t.addresses.Store(addresses)
 	for _, id := range addresses.ListNodeIDs() {
 		_ = t.admitGeneration(id, addresses.GetNode(id).Generation) // A hello may have brought a higher one.

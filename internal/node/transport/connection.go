@@ -132,7 +132,7 @@ func configureSocket(socket net.Conn) (syscall.RawConn, error) {
 
 func (t *Transport) newHello(peer platform.NodeID, isBulk bool) hello {
 	return hello{
-		clusterID: t.config.Topology.ClusterID, groupCount: len(t.config.Topology.Groups),
+		clusterID: t.config.Topology.ClusterID, groupCount: t.config.Topology.GetInitialGroupCount(),
 		from: t.config.Self, to: peer, isBulk: isBulk, generation: t.getNode(t.config.Self).Generation,
 	}
 }
@@ -151,7 +151,7 @@ func (t *Transport) checkHandshake(stream net.Conn, local, remote hello) error {
 	if identityErr == nil && remote.from == local.to {
 		t.conflicts.recordHandshake(local, remote)
 	}
-	return errors.Join(local.checkCounterpart(remote), identityErr)
+	return errors.Join(local.checkCounterpart(remote, len(t.addresses.Load().Groups)), identityErr)
 }
 
 func (t *Transport) dialPeer(peer platform.NodeID, isBulk bool) (*connection, error) {

@@ -16,7 +16,8 @@ const (
 
 // hello describes a connection from the point of view of the node that sends it.
 type hello struct {
-	clusterID  string
+	clusterID string
+	// groupCount is the number with which the cluster was created.
 	groupCount int
 	from, to   platform.NodeID
 	isBulk     bool
@@ -95,7 +96,7 @@ func readHello(reader io.Reader) (hello, error) {
 }
 
 // checkCounterpart returns an error unless remote describes the other end of the connection of h.
-func (h hello) checkCounterpart(remote hello) error {
+func (h hello) checkCounterpart(remote hello, knownGroupCount int) error {
 	switch {
 	case remote.clusterID != h.clusterID:
 		return newProtocolError("peer has cluster ID %q, expected %q", remote.clusterID, h.clusterID)
@@ -105,7 +106,7 @@ func (h hello) checkCounterpart(remote hello) error {
 		return newProtocolError("peer is node %v, expected %v", remote.from, h.to)
 	case remote.to != h.from:
 		return newProtocolError("peer addresses node %v, but this is node %v", remote.to, h.from)
-	case remote.from == h.from || remote.from.Group >= h.groupCount || remote.from.Slot >= platform.GroupSize:
+	case remote.from == h.from || remote.from.Group >= knownGroupCount || remote.from.Slot >= platform.GroupSize:
 		return newProtocolError("peer is node %v, expected another node of the topology", remote.from)
 	case remote.isBulk != h.isBulk:
 		return newProtocolError("peer has bulk flag %t, expected %t", remote.isBulk, h.isBulk)

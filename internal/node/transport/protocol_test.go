@@ -28,7 +28,7 @@ func FuzzReadHello(f *testing.F) {
 		}
 		// An accepted peer is an index into Transport.links.
 		local := hello{clusterID: "c", groupCount: 2, from: self, to: remote.from, isBulk: remote.isBulk}
-		if peer := remote.from; local.checkCounterpart(remote) == nil && (peer == self || uint(peer.Group) >= 2 || uint(peer.Slot) >= platform.GroupSize) {
+		if peer := remote.from; local.checkCounterpart(remote, local.groupCount) == nil && (peer == self || uint(peer.Group) >= 2 || uint(peer.Slot) >= platform.GroupSize) {
 			t.Fatalf("peer %v was accepted", peer)
 		}
 	})

@@ -18,7 +18,7 @@ var _ platform.Network = (*Sender)(nil)
 
 // NewSender returns a Sender, which is not safe for concurrent use. Different ones may be used concurrently.
 func (t *Transport) NewSender() *Sender {
-	return &Sender{transport: t, unflushedMessages: make([][]message, len(t.links))}
+	return &Sender{transport: t}
 }
 
 // Send implements platform.Network. The message leaves at the next Flush. It is dropped if the peer is
@@ -37,6 +37,12 @@ func (s *Sender) Send(to platform.NodeID, channel platform.Channel, payload []by
 		return
 	}
 	index := getLinkIndex(to, channel.IsBulk())
+	if index >= len(s.unflushedMessages) {
+		if index >= len(*s.transport.links.Load()) {
+			return // The shard map can precede the addresses of an added group.
+		}
+		s.unflushedMessages = append(s.unflushedMessages, make([][]message, index+1-len(s.unflushedMessages))...)
+	}
 	if len(s.unflushedMessages[index]) == 0 {
 		s.unflushedIndexes = append(s.unflushedIndexes, index)
 	}
@@ -48,7 +54,7 @@ func (s *Sender) Flush() {
 	mayWriteDirectly := len(s.unflushedIndexes) <= maxDirectWriteCount
 	for _, index := range s.unflushedIndexes {
 		messages := s.unflushedMessages[index]
-		s.transport.links[index].flushMessages(messages, mayWriteDirectly)
+		(*s.transport.links.Load())[index].flushMessages(messages, mayWriteDirectly)
 		clear(messages)
 		s.unflushedMessages[index] = messages[:0]
 	}

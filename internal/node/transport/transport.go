@@ -69,8 +69,9 @@ type Config struct {
 // concurrent use.
 type Transport struct {
 	config Config
-	// links is indexed by getLinkIndex.
-	links []link
+	// links is indexed by getLinkIndex. It grows under linksMutex, before addresses does.
+	links      atomic.Pointer[[]*link]
+	linksMutex sync.Mutex
 	// addresses starts as config.Topology.
 	addresses atomic.Pointer[topology.Topology]
 	// blockedSlotMask has bit N set if slot N of the own group is blocked.
@@ -91,17 +92,10 @@ func New(config Config) *Transport {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	t := &Transport{config: config, links: make([]link, 2*platform.GroupSize*len(config.Topology.Groups))}
-	t.addresses.Store(config.Topology)
+	t := &Transport{config: config}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	for group := range config.Topology.Groups {
-		for slot := range platform.GroupSize {
-			for _, isBulk := range []bool{false, true} {
-				peer := platform.NodeID{Group: group, Slot: slot}
-				*t.getLink(peer, isBulk) = link{transport: t, peer: peer, isBulk: isBulk}
-			}
-		}
-	}
+	t.links.Store(new([]*link))
+	t.SetAddresses(config.Topology)
 	t.goroutines.Go(t.acceptConnections)
 	return t
 }
@@ -109,8 +103,8 @@ func New(config Config) *Transport {
 // Reset prepares the transport for a new replica instance. It treats all delivered messages as released, because a
 // loop that has stopped drops its callbacks. Call it after Deliver has stopped posting to the old loops.
 func (t *Transport) Reset() {
-	for index := range t.links {
-		t.links[index].window.startGeneration()
+	for _, link := range *t.links.Load() {
+		link.window.startGeneration()
 	}
 }
 
@@ -128,10 +122,12 @@ func (t *Transport) SetBlockedSlots(slots []int) {
 
 // Close closes the listener and all connections. Deliver is not called after it has returned.
 func (t *Transport) Close() error {
+	t.linksMutex.Lock()
 	t.cancel()
+	t.linksMutex.Unlock()
 	err := t.config.Listener.Close()
-	for index := range t.links {
-		t.links[index].markClosed()
+	for _, link := range *t.links.Load() {
+		link.markClosed()
 	}
 	t.goroutines.Wait()
 	if errors.Is(err, net.ErrClosed) {
@@ -145,7 +141,7 @@ func (t *Transport) isBlocked(peer platform.NodeID) bool {
 }
 
 func (t *Transport) getLink(peer platform.NodeID, isBulk bool) *link {
-	return &t.links[getLinkIndex(peer, isBulk)]
+	return (*t.links.Load())[getLinkIndex(peer, isBulk)]
 }
 
 func getLinkIndex(peer platform.NodeID, isBulk bool) int {

@@ -61,6 +61,14 @@ func (l *Leader) DeleteMessages(sequences []uint64, done func(isApplied bool)) {
 	}, done)
 }
 
+// ChangePlacement proposes change in a new entry. done is as for ProposeEntry.
+func (l *Leader) ChangePlacement(change *enginepb.PlacementChange, done func(isApplied bool)) {
+	callDispatcher(l, func(d *dispatcher, answer func(bool)) {
+		d.proposals.SealEntry()
+		d.proposals.ReserveEntryWithCallback(change.SizeVT(), answer).PlacementChange = change
+	}, done)
+}
+
 // EndQuarantine proposes release. done is as for ProposeEntry, and must precede the next call.
 func (l *Leader) EndQuarantine(release *enginepb.QuarantineRelease, done func(isApplied bool)) {
 	callDispatcher(l, func(d *dispatcher, answer func(bool)) {

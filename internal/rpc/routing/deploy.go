@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
@@ -42,10 +43,14 @@ func (r *Router) ActivateDeployment(ctx context.Context, group int, id string) (
 
 // StageInAllGroups stores executable in every group.
 func (r *Router) StageInAllGroups(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
-	deployments, failures := make([]*reprisev1.Deployment, len(r.groups)), make([]error, len(r.groups))
+	return r.stageInGroups(ctx, r.RefreshShardMap(ctx), executable)
+}
+
+func (r *Router) stageInGroups(ctx context.Context, shardMap *keyspace.ShardMap, executable []byte) (*reprisev1.Deployment, error) {
+	deployments, failures := make([]*reprisev1.Deployment, shardMap.GetGroupCount()), make([]error, shardMap.GetGroupCount())
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(max(minConcurrentUploads, uploadWindowBytes/max(1, len(executable))))
-	for group := range r.groups {
+	for _, group := range shardMap.ListGroups() {
 		uploads.Go(func() error {
 			deployments[group], failures[group] = r.StageDeployment(uploadContext, group, executable)
 			return failures[group]
@@ -76,15 +81,25 @@ func (r *Router) extendPause(ctx context.Context, id string) error {
 // Deploy stages executable in every group, and only then activates it in every group. The error is
 // OUTCOME_UNKNOWN if the deployment may be active in some groups.
 func (r *Router) Deploy(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
-	staged, err := r.StageInAllGroups(ctx, executable)
+	for shardMap := r.RefreshShardMap(ctx); ; shardMap = r.GetShardMap() {
+		deployment, err := r.deployInGroups(ctx, shardMap, executable)
+		// A group that was added meanwhile may have copied the earlier deployments.
+		if err != nil || r.RefreshShardMap(ctx).GetGroupCount() == shardMap.GetGroupCount() {
+			return deployment, err
+		}
+	}
+}
+
+func (r *Router) deployInGroups(ctx context.Context, shardMap *keyspace.ShardMap, executable []byte) (*reprisev1.Deployment, error) {
+	staged, err := r.stageInGroups(ctx, shardMap, executable)
 	if err != nil {
 		return nil, err
 	}
-	id, deployments := staged.GetId(), make([]*reprisev1.Deployment, len(r.groups))
+	id, deployments := staged.GetId(), make([]*reprisev1.Deployment, shardMap.GetGroupCount())
 	if err := r.checkMapFields(ctx, id); err != nil {
 		return nil, err
 	}
-	failures := r.CallAllGroups(func(group int) (err error) {
+	failures := CallAllGroups(shardMap, func(group int) (err error) {
 		deployments[group], err = r.ActivateDeployment(ctx, group, id)
 		return err
 	})

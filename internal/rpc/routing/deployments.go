@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -27,21 +28,23 @@ func runChange[Response any](ctx context.Context, r *Router, group int, timeout 
 
 // ListDeployments returns the merged deployments of all groups, or of request.Group if it is set.
 func (r *Router) ListDeployments(ctx context.Context, request *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
-	lists := make([]*reprisev1.ListDeploymentsResponse, len(r.groups))
-	err := cmp.Or(r.CallAllGroups(func(group int) error {
-		if request.Group != nil && int(*request.Group) != group {
-			return nil
-		}
-		return r.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
-			lists[group], err = node.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{Group: new(uint32(group))})
-			return err
-		}})
-	})...)
-	if err != nil {
-		return nil, err
+	groups := []int{int(request.GetGroup())}
+	if request.Group == nil {
+		groups = r.RefreshShardMap(ctx).ListGroups()
 	}
-	if request.Group != nil {
-		lists = lists[*request.Group:][:1]
+	lists, failures := make([]*reprisev1.ListDeploymentsResponse, len(groups)), make([]error, len(groups))
+	var calls sync.WaitGroup
+	for index, group := range groups {
+		calls.Go(func() {
+			failures[index] = r.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+				lists[index], err = node.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{Group: new(uint32(group))})
+				return err
+			}})
+		})
+	}
+	calls.Wait()
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
 	}
 	return &reprisev1.ListDeploymentsResponse{Deployments: deploy.MergeLists(lists), MapFields: deploy.MergeMapFields(lists)}, nil
 }
@@ -62,7 +65,7 @@ func (r *Router) selectDeployment(ctx context.Context, request *reprisev1.Change
 		status, refusal = deploy.FindPrevious(list.Deployments)
 	}
 	if refusal == nil && request.Action == deploy.RollBack {
-		refusal = deploy.CheckStored(status, len(r.groups))
+		refusal = deploy.CheckStored(status, len(r.GetShardMap().ListGroups()))
 	} else if refusal == nil && request.Action == deploy.Remove {
 		refusal = deploy.CheckRemoval(status)
 	}
@@ -91,7 +94,7 @@ func (r *Router) checkMapFields(ctx context.Context, id string) error {
 
 // copyDeployment stores a deployment in the groups that have removed it.
 func (r *Router) copyDeployment(ctx context.Context, status *reprisev1.DeploymentStatus) error {
-	return cmp.Or(r.CallAllGroups(func(group int) error {
+	return cmp.Or(CallAllGroups(r.GetShardMap(), func(group int) error {
 		if slices.ContainsFunc(status.Groups, func(stored *reprisev1.GroupDeploymentStatus) bool { return int(stored.Group) == group }) {
 			return nil
 		}
@@ -119,8 +122,9 @@ func (r *Router) ChangeDeployment(ctx context.Context, request *reprisev1.Change
 	if err != nil {
 		return nil, err
 	}
-	deployments := make([]*reprisev1.Deployment, len(r.groups))
-	failures := r.CallAllGroups(func(group int) (err error) {
+	shardMap := r.RefreshShardMap(ctx)
+	deployments := make([]*reprisev1.Deployment, shardMap.GetGroupCount())
+	failures := CallAllGroups(shardMap, func(group int) (err error) {
 		deployment, err := r.ChangeDeployment(ctx, &reprisev1.ChangeDeploymentRequest{Id: id, Action: request.Action, Group: new(uint32(group))})
 		if err == nil {
 			deployments[group] = deployment

@@ -5,19 +5,28 @@ import "github.com/gendry-freight/reprise/internal/rpc/indirect"
 // SetGateway sends calls through the node at address, which forwards them. It is for a caller that reaches no address
 // of the topology. "" ends that. It relays the calls for particular nodes.
 func (r *Router) SetGateway(address string) {
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	r.gatewayAddress = address
 	if address == "" {
-		r.gateways.Store(nil)
 		r.config.Transport.SetSender(nil)
-		return
+	} else {
+		r.config.Transport.SetSender(indirect.NewGateway(address))
 	}
-	r.config.Transport.SetSender(indirect.NewGateway(address))
-	gateways := make([]*watchdog, len(r.groups))
-	for index := range gateways {
-		gateways[index] = &watchdog{group: &group{index: index, watchdogs: gateways[index : index+1]}}
-		gateways[index].setNode(r.config.Transport.NewForwarder(address, r.config.Topology.ClusterId, index))
+	for _, members := range r.table.Load().groups {
+		r.applyGatewayLocked(members)
 	}
-	r.gateways.Store(&gateways)
+}
+
+func (r *Router) applyGatewayLocked(members *group) {
+	var gateway *watchdog
+	if r.gatewayAddress != "" {
+		gateway = new(watchdog)
+		gateway.group = &group{index: members.index, watchdogs: []*watchdog{gateway}}
+		gateway.setNode(r.config.Transport.NewForwarder(r.gatewayAddress, r.config.Topology.ClusterId, members.index))
+	}
+	members.gateway.Store(gateway)
 }
 
 // HasGateway reports whether calls go through the node of SetGateway.
-func (r *Router) HasGateway() bool { return r.gateways.Load() != nil }
+func (r *Router) HasGateway() bool { return r.table.Load().groups[0].gateway.Load() != nil }

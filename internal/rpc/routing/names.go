@@ -79,8 +79,9 @@ func (c *NameChecker) checkName(ctx context.Context, name objectName) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	isUnsupported := make([]bool, c.router.GetGroupCount())
-	failures := c.router.CallAllGroups(func(group int) error {
+	shardMap := c.router.GetShardMap()
+	isUnsupported := make([]bool, shardMap.GetGroupCount())
+	failures := CallAllGroups(shardMap, func(group int) error {
 		exists, isSupported, err := c.findName(ctx, group, name)
 		isUnsupported[group] = !isSupported
 		if exists {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
@@ -30,18 +32,32 @@ func (r *Router) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (
 // node. If checkChunk is nil, it splits a chunk whose response is too large for a node.
 func (r *Router) LookupWithLimit(ctx context.Context, request *reprisev1.LookupRequest,
 	checkChunk func(*reprisev1.LookupResponse) error) (*reprisev1.LookupResponse, error) {
-	indexesByGroup := make([][]int, len(r.groups))
+	transactions := make([]*reprisev1.Transaction, len(request.Ids))
+	for slices.Contains(transactions, nil) {
+		if err := r.lookUpMissing(ctx, request, checkChunk, transactions); err != nil {
+			return nil, err
+		}
+	}
+	return &reprisev1.LookupResponse{Transactions: transactions}, nil
+}
+
+// lookUpMissing sets the nil elements of transactions, except those of a group from which one of them has moved.
+func (r *Router) lookUpMissing(ctx context.Context, request *reprisev1.LookupRequest,
+	checkChunk func(*reprisev1.LookupResponse) error, transactions []*reprisev1.Transaction) error {
+	shardMap := r.GetShardMap()
+	indexesByGroup := make([][]int, shardMap.GetGroupCount())
 	for index, id := range request.Ids {
-		group := keyspace.GetHome(id, len(r.groups))
-		indexesByGroup[group] = append(indexesByGroup[group], index)
+		if transactions[index] == nil {
+			group := shardMap.GetHome(id)
+			indexesByGroup[group] = append(indexesByGroup[group], index)
+		}
 	}
 	chunkSize := lookupChunkSize
 	if request.IncludeAudit {
 		chunkSize = auditLookupChunkSize
 	}
-	transactions := make([]*reprisev1.Transaction, len(request.Ids))
 	tasks, ctx := errgroup.WithContext(ctx)
-	failures := make([]error, len(r.groups))
+	failures := make([]error, len(indexesByGroup))
 	for group, indexes := range indexesByGroup {
 		if len(indexes) == 0 {
 			continue
@@ -50,6 +66,9 @@ func (r *Router) LookupWithLimit(ctx context.Context, request *reprisev1.LookupR
 			for size := chunkSize; len(indexes) > 0 && failures[group] == nil; {
 				size = min(size, len(indexes))
 				response, err := r.lookupChunk(ctx, group, request, indexes[:size], transactions)
+				if errors.Is(err, errShardMoved) {
+					return nil
+				}
 				// The IDs have passed validation, so only the size of the response can be invalid.
 				if checkChunk == nil && size > 1 && rpc.DecodeError(err).GetCode() == rpc.InvalidArgument {
 					size /= 2
@@ -64,9 +83,9 @@ func (r *Router) LookupWithLimit(ctx context.Context, request *reprisev1.LookupR
 		})
 	}
 	if err := tasks.Wait(); err != nil {
-		return nil, selectError(err, failures)
+		return selectError(err, failures)
 	}
-	return &reprisev1.LookupResponse{Transactions: transactions}, nil
+	return nil
 }
 
 // lookupChunk sets transactions[index] for each of indexes.
@@ -75,7 +94,10 @@ func (r *Router) lookupChunk(ctx context.Context, group int, request *reprisev1.
 	for chunkIndex, index := range indexes {
 		chunk.Ids[chunkIndex] = request.Ids[index]
 	}
-	err = r.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+	hasMoved := func(shardMap *keyspace.ShardMap) bool {
+		return slices.ContainsFunc(chunk.Ids, func(id string) bool { return shardMap.GetHome(id) != group })
+	}
+	err = r.runCall(ctx, call{group: group, hasMoved: hasMoved, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
 		response, err = node.Lookup(ctx, chunk)
 		if err != nil {
 			return err
@@ -95,8 +117,7 @@ func (r *Router) lookupChunk(ctx context.Context, group int, request *reprisev1.
 // NOT_FOUND error.
 func (r *Router) Wait(ctx context.Context, id string, timeout time.Duration, includeAudit bool) (transaction *reprisev1.Transaction, err error) {
 	deadline := time.Now().Add(timeout)
-	err = r.runCall(ctx, call{
-		group:      keyspace.GetHome(id, len(r.groups)),
+	err = r.runKeyedCall(ctx, func(shardMap *keyspace.ShardMap) int { return shardMap.GetHome(id) }, call{
 		timeout:    timeout + defaultAttemptTimeout,
 		isLongPoll: true,
 		invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
@@ -119,18 +140,20 @@ func (r *Router) Read(ctx context.Context, request *reprisev1.ReadRequest) (resp
 	if first.Counter == "" {
 		address = keyspace.NewAddress(keyspace.Map, first.Map, first.Key)
 	}
-	group := keyspace.GetOwner(address, len(r.groups))
-	if r.config.LocalOnly {
-		group = r.config.LocalID.Group
+	getGroup := func(shardMap *keyspace.ShardMap) int {
+		if r.config.LocalOnly {
+			return r.config.LocalID.Group
+		}
+		return shardMap.GetOwner(address)
 	}
 	// A coordinator's answer names the group that has failed. A later attempt without an answer must not replace it,
 	// because the watchdog cancels each slow attempt on a follower.
 	var lastAnswer *reprisev1.Error
 	var networkErr *net.OpError // It belongs to the latest attempt.
-	err = r.runCall(ctx, call{group: group, acceptsFollower: true, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+	err = r.runKeyedCall(ctx, getGroup, call{acceptsFollower: true, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
 		response, err = node.Read(ctx, request)
 		if err == nil && len(response.Values) != len(request.Keys) {
-			return reprisev1.NewError(rpc.Internal, "group %d returned %d values for %d keys", group, len(response.Values), len(request.Keys))
+			return reprisev1.NewError(rpc.Internal, "group %d returned %d values for %d keys", getGroup(r.GetShardMap()), len(response.Values), len(request.Keys))
 		}
 		networkErr, _ = errors.AsType[*net.OpError](err)
 		if decoded := rpc.DecodeError(err); decoded.GetCode() == rpc.Unavailable && networkErr == nil {
@@ -140,7 +163,7 @@ func (r *Router) Read(ctx context.Context, request *reprisev1.ReadRequest) (resp
 	}})
 	if lastAnswer != nil && rpc.DecodeError(err).GetCode() == rpc.Unavailable {
 		if networkErr != nil {
-			return nil, reprisev1.NewError(rpc.Unavailable, "%s; a later attempt at group %d failed: %v", lastAnswer.Message, group, networkErr)
+			return nil, reprisev1.NewError(rpc.Unavailable, "%s; a later attempt at group %d failed: %v", lastAnswer.Message, getGroup(r.GetShardMap()), networkErr)
 		}
 		return nil, lastAnswer
 	}
@@ -148,17 +171,33 @@ func (r *Router) Read(ctx context.Context, request *reprisev1.ReadRequest) (resp
 }
 
 // StreamOutcomes passes the batches of one group to send, and resumes after the last one that it passed
-// when the leader changes. It always ends with an error; an error of send is returned unchanged.
+// when the leader changes. It returns nil only after a final batch. An error of send is returned unchanged.
 func (r *Router) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
 	cursor, fromLatest := request.Cursor, request.FromLatest
 	var sendErr error
+	// isFinished reports whether the stream's end is known without asking its group, whose nodes may have stopped.
+	isFinished := func(shardMap *keyspace.ShardMap) bool {
+		return shardMap.IsRemoved(int(request.Group)) &&
+			(fromLatest || cursor == outcomecursor.Final || r.GetTopology().Groups[request.Group].GetIsRetired())
+	}
+	finishStream := func() error {
+		if !fromLatest && cursor != 0 && cursor != outcomecursor.Final {
+			return reprisev1.NewError(rpc.FailedPrecondition, "cursor: group %d was retired, so its outcomes after %d are gone", request.Group, cursor)
+		}
+		return send(NewFinalBatch(r.GetGroupCount()))
+	}
+	if isFinished(r.GetShardMap()) {
+		return finishStream()
+	}
 	err := r.runCall(ctx, call{
 		group:      int(request.Group),
+		hasMoved:   isFinished,
 		timeout:    heartbeatTimeout,
 		isLongPoll: true,
 		invoke: func(ctx context.Context, node Node, progress *attempt) error {
 			resumption := &reprisev1.StreamOutcomesRequest{
 				Group: request.Group, Cursor: cursor, FromLatest: fromLatest, IncludeAudit: request.IncludeAudit,
+				FollowsAddedGroups: request.FollowsAddedGroups,
 			}
 			err := node.StreamOutcomes(ctx, resumption, func(batch *reprisev1.OutcomeBatch) error {
 				progress.stopWaiting()
@@ -167,7 +206,7 @@ func (r *Router) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOu
 				sendErr = send(batch)
 				return sendErr
 			})
-			if sendErr != nil {
+			if sendErr != nil || err == nil && cursor == outcomecursor.Final {
 				return nil
 			}
 			if err == nil {
@@ -179,5 +218,13 @@ func (r *Router) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOu
 	if sendErr != nil {
 		return sendErr
 	}
+	if errors.Is(err, errShardMoved) {
+		return finishStream()
+	}
 	return err
+}
+
+// NewFinalBatch returns the last batch in the outcome stream of a removed group.
+func NewFinalBatch(groupCount int) *reprisev1.OutcomeBatch {
+	return &reprisev1.OutcomeBatch{Cursor: outcomecursor.Final, GroupCount: uint32(groupCount), IsFinal: new(true)}
 }

@@ -2,11 +2,14 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -22,6 +25,8 @@ const (
 	immediateRetryCount = 2
 	minRetryDelay       = 5 * time.Millisecond
 	maxRetryDelay       = 100 * time.Millisecond
+	// RedirectRetryDelay is the longest interval between two attempts on a moving shard.
+	RedirectRetryDelay = 20 * time.Millisecond
 )
 
 // Backoff computes exponential, jittered delays between retries. The zero value is ready for use.
@@ -37,6 +42,9 @@ func (b *Backoff) RecordFailure(err *reprisev1.Error) time.Duration {
 	}
 	exponent := min(max(b.failureCount-immediateRetryCount-1, 0), 16)
 	delay := min(minRetryDelay<<exponent, maxRetryDelay)
+	if err.ShardMapEpoch != nil {
+		delay = min(delay, RedirectRetryDelay)
+	}
 	retryAfter := time.Duration(err.GetRetryAfterMs()) * time.Millisecond
 	return max(delay/2+rand.N(delay/2), retryAfter+rand.N(retryAfter/2+1))
 }
@@ -49,6 +57,8 @@ func (b *Backoff) Wait(ctx context.Context, err *reprisev1.Error) bool {
 // call is one request to one group.
 type call struct {
 	group int
+	// hasMoved is set for a request about keys or IDs. It reports whether one of them is no longer in group.
+	hasMoved func(*keyspace.ShardMap) bool
 	// timeout limits the time that an attempt waits without progress. Zero selects the default.
 	timeout    time.Duration
 	isLongPoll bool
@@ -65,31 +75,35 @@ type call struct {
 // runAttempt makes one attempt on the node slotOffset slots after the presumed leader.
 func (r *Router) runAttempt(ctx context.Context, current call, slotOffset int) *reprisev1.Error {
 	if r.config.LocalOnly {
-		if current.group != r.config.LocalID.Group {
+		// Once shards move, only the replica can tell a redirect from a wrong node.
+		if current.group != r.config.LocalID.Group && (current.hasMoved == nil || r.GetShardMap().IsInitial()) {
 			return reprisev1.NewError(rpc.NotLeader, "node %s is not in group %d", r.config.LocalID, current.group)
 		}
 		return rpc.DecodeError(current.invoke(ctx, r.config.Local, new(attempt)))
 	}
-	if gateways := r.gateways.Load(); gateways != nil && !current.bypassesGateway {
-		err := rpc.DecodeError((*gateways)[current.group].runAttempt(ctx, current))
+	members := r.table.Load().groups[current.group]
+	if gateway := members.gateway.Load(); gateway != nil && !current.bypassesGateway {
+		err := rpc.DecodeError(gateway.runAttempt(ctx, current))
 		if isNodeFailure(ctx, err) {
 			r.signalFailure()
 			contexttime.Sleep(ctx, maxRetryDelay) // An immediate retry would precede the change of the gateway.
 		}
 		return err
 	}
-	members := r.groups[current.group]
 	slot := (members.getLeaderSlot() + slotOffset) % len(members.watchdogs)
 	err := rpc.DecodeError(members.watchdogs[slot].runAttempt(ctx, current))
 	if isNodeFailure(ctx, err) && !current.acceptsFollower {
 		members.recordFailure(slot, err)
 		r.signalFailure()
 	}
+	if err.GetShardMapEpoch() > r.GetShardMap().GetEpoch() {
+		r.followRedirect(ctx, platform.NodeID{Group: current.group, Slot: slot}, err.GetShardMapEpoch())
+	}
 	return err
 }
 
 func isNodeFailure(ctx context.Context, err *reprisev1.Error) bool {
-	return rpc.IsRetryable(err) && err.Code != rpc.Overloaded && ctx.Err() == nil
+	return rpc.IsRetryable(err) && err.Code != rpc.Overloaded && err.ShardMapEpoch == nil && ctx.Err() == nil
 }
 
 func (r *Router) signalFailure() {
@@ -103,6 +117,20 @@ func (r *Router) signalFailure() {
 func (r *Router) shouldRetry(code request.Code, retriesOverload bool) bool {
 	return code.IsRetryable() && !r.config.LocalOnly &&
 		(code != request.Overloaded || retriesOverload || r.config.RetryTimeout == 0)
+}
+
+// errShardMoved is the result of runCall once call.hasMoved holds. The caller routes its request again.
+var errShardMoved = errors.New("a shard has moved to another group")
+
+// runKeyedCall is runCall for a request to the group that getGroup selects in the present shard map.
+func (r *Router) runKeyedCall(ctx context.Context, getGroup func(*keyspace.ShardMap) int, current call) error {
+	current.hasMoved = func(shardMap *keyspace.ShardMap) bool { return getGroup(shardMap) != current.group }
+	for {
+		current.group = getGroup(r.GetShardMap())
+		if err := r.runCall(ctx, current); !errors.Is(err, errShardMoved) {
+			return err
+		}
+	}
 }
 
 // runCall makes attempts until one succeeds or retrying ends. It reports a missing answer as
@@ -138,6 +166,9 @@ func (r *Router) runCall(ctx context.Context, current call) error {
 		}
 		if ctx.Err() != nil {
 			break
+		}
+		if current.hasMoved != nil && current.hasMoved(r.GetShardMap()) {
+			return errShardMoved
 		}
 		if lastErr == nil {
 			firstFailureTime = time.Now()

@@ -3,6 +3,9 @@
 // A call is a sequence of attempts, each on one node. A failed attempt moves the group's presumed leader
 // to the hinted slot or to the next one. A slow attempt is not given up merely for being slow: a watchdog
 // probes its node, and cancels the attempt if the node is silent or has been replaced.
+//
+// A leader answers with a redirect if a shard is moving or has moved. The router then fetches that leader's shard map
+// if it is newer, and repeats the request at the shard's present group.
 package routing
 
 import (
@@ -11,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -24,6 +28,8 @@ type Config struct {
 	// merged into batches.
 	Local   Node
 	LocalID platform.NodeID
+	// IsClient is set if nobody passes each new shard map to MergeTopology.
+	IsClient bool
 	// LocalOnly limits each call to one attempt on Local. Other groups fail with NOT_LEADER.
 	LocalOnly bool
 	// RetryTimeout, if positive, is the time after a call's first failure at which it stops retrying, and
@@ -36,44 +42,32 @@ type Config struct {
 // or the context's error if the context ended before any attempt failed.
 type Router struct {
 	config Config
-	groups []*group
-	// topology is immutable, and replaced under topologyMutex.
-	topology      atomic.Pointer[reprisev1.Topology]
-	topologyMutex sync.Mutex
-	failures      chan struct{}
-	// gateways is nil, or has a watchdog for each group. See SetGateway.
-	gateways atomic.Pointer[[]*watchdog]
+	// table is replaced under tableMutex, which also guards gatewayAddress.
+	table          atomic.Pointer[routingTable]
+	tableMutex     sync.Mutex
+	gatewayAddress string
+	failures       chan struct{}
 }
 
 // New returns a Router. It opens no connection.
 func New(config Config) *Router {
 	router := &Router{config: config, failures: make(chan struct{}, 1)}
-	router.topology.Store(config.Topology)
-	for index, addresses := range config.Topology.Groups {
-		members := &group{index: index}
-		router.groups = append(router.groups, members)
-		if config.LocalOnly {
-			continue
-		}
-		for slot, address := range addresses.Addresses {
-			id := platform.NodeID{Group: index, Slot: slot}
-			if config.Local != nil && config.LocalID == id {
-				members.leaderSlot = slot
-			}
-			members.watchdogs = append(members.watchdogs, &watchdog{group: members, slot: slot})
-			members.watchdogs[slot].setNode(router.newNode(id, address))
-		}
-	}
+	router.table.Store(&routingTable{
+		topology: &reprisev1.Topology{ClusterId: config.Topology.ClusterId},
+		shardMap: keyspace.NewInitialShardMap(rpc.GetInitialGroupCount(config.Topology)),
+	})
+	router.MergeTopology(config.Topology)
 	return router
 }
-
-// GetGroupCount returns the number of groups.
-func (r *Router) GetGroupCount() int { return len(r.groups) }
 
 // group caches which node of a group leads it. The cache affects only latency.
 type group struct {
 	index     int
 	watchdogs []*watchdog // By slot.
+	// gateway, unless nil, replaces watchdogs. See SetGateway.
+	gateway atomic.Pointer[watchdog]
+	// refreshMutex serializes followRedirect.
+	refreshMutex sync.Mutex
 
 	mutex      sync.Mutex
 	leaderSlot int
@@ -111,11 +105,11 @@ func (g *group) recordFailure(failedSlot int, err *reprisev1.Error) {
 	g.leaderSlot = g.rotationSlot
 }
 
-// CallAllGroups runs invoke for each group concurrently, and returns the errors by group.
-func (r *Router) CallAllGroups(invoke func(group int) error) []error {
-	failures := make([]error, len(r.groups))
+// CallAllGroups runs invoke concurrently for each group of shardMap that is not removed, and returns the errors by group.
+func CallAllGroups(shardMap *keyspace.ShardMap, invoke func(group int) error) []error {
+	failures := make([]error, shardMap.GetGroupCount())
 	var calls sync.WaitGroup
-	for group := range r.groups {
+	for _, group := range shardMap.ListGroups() {
 		calls.Go(func() { failures[group] = invoke(group) })
 	}
 	calls.Wait()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -20,6 +21,13 @@ func CallLeader[Client, Response any](ctx context.Context, r *Router, group int,
 	return response, err
 }
 
+// CallOwner is CallLeader for the group that getGroup selects in the present shard map. It follows redirects.
+func CallOwner[Client, Response any](ctx context.Context, r *Router, getGroup func(*keyspace.ShardMap) int,
+	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) (response Response, err error) {
+	err = r.runKeyedCall(ctx, getGroup, newServiceCall(0, 0, newClient, invoke, &response))
+	return response, err
+}
+
 // newServiceCall returns a call whose attempts store the result of invoke in response.
 func newServiceCall[Client, Response any](group int, timeout time.Duration,
 	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error), response *Response) call {
@@ -31,7 +39,7 @@ func newServiceCall[Client, Response any](group int, timeout time.Duration,
 
 // GetNodeClient returns a client for one node. Its calls are not retried.
 func GetNodeClient[Client any](r *Router, id platform.NodeID, newClient rpc.ClientConstructor[Client]) Client {
-	return rpc.NewServiceClient(r.groups[id.Group].watchdogs[id.Slot].getNode().(*rpc.Node), newClient)
+	return rpc.NewServiceClient(r.table.Load().groups[id.Group].watchdogs[id.Slot].getNode().(*rpc.Node), newClient)
 }
 
 // CallAnyNode is like CallLeader for a call that every node serves. It moves on to the next group after as many
@@ -49,7 +57,8 @@ func CallAnyNodeWithRetryTimeout[Client, Response any](ctx context.Context, r *R
 	var backoff Backoff
 	var lastErr *reprisev1.Error
 	for attemptCount := 0; ; attemptCount++ {
-		group := attemptCount / platform.GroupSize % len(r.groups)
+		groups := r.GetShardMap().ListGroups()
+		group := groups[attemptCount/platform.GroupSize%len(groups)]
 		current := newServiceCall(group, timeout, newClient, invoke, &response)
 		current.bypassesGateway = false
 		attemptErr := r.runAttempt(ctx, current, 0)
@@ -70,13 +79,14 @@ func CallAnyNodeWithRetryTimeout[Client, Response any](ctx context.Context, r *R
 const leaderTimeout = 30 * time.Second
 
 // CallAllLeaders is CallLeader for every group, concurrently. It returns the responses by group, and the error of
-// the lowest group that has failed. A failure does not cancel the other calls.
+// the lowest group that has failed. A failure does not cancel the other calls. A removed group has the zero response.
 func CallAllLeaders[Client, Response any](ctx context.Context, r *Router,
 	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) ([]Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
-	responses := make([]Response, r.GetGroupCount())
-	failures := r.CallAllGroups(func(group int) (err error) {
+	shardMap := r.RefreshShardMap(ctx)
+	responses := make([]Response, shardMap.GetGroupCount())
+	failures := CallAllGroups(shardMap, func(group int) (err error) {
 		responses[group], err = CallLeader(ctx, r, group, 0, newClient, invoke)
 		return err
 	})

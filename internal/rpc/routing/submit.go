@@ -17,7 +17,17 @@ import (
 // of each write at its index in results. It skips a write whose result already has an Error. A leader may still read
 // writes after Submit has returned, so the caller must not modify them.
 func (r *Router) Submit(ctx context.Context, writes []request.Write, results []request.WriteResult) {
-	batches := r.splitByGroup(writes, results)
+	pending := make([]pendingWrite, 0, len(writes))
+	for index := range writes {
+		if results[index].Error == nil {
+			pending = append(pending, pendingWrite{index: index})
+		}
+	}
+	r.submitToOwners(ctx, pending, writes, results)
+}
+
+func (r *Router) submitToOwners(ctx context.Context, pending []pendingWrite, writes []request.Write, results []request.WriteResult) {
+	batches := splitByGroup(r.GetShardMap(), pending, writes)
 	if len(batches) == 0 {
 		return
 	}
@@ -41,35 +51,41 @@ type pendingWrite struct {
 	failures WriteFailures
 }
 
-func (r *Router) splitByGroup(writes []request.Write, results []request.WriteResult) (batches []*groupBatch) {
-	openBatches := make([]*groupBatch, len(r.groups))
-	for index := range writes {
-		if results[index].Error != nil {
-			continue
-		}
-		group, byteCount := GetGroup(&writes[index], len(r.groups)), rpc.GetWriteSize(&writes[index])
+// splitByGroup reuses the memory of pending.
+func splitByGroup(shardMap *keyspace.ShardMap, pending []pendingWrite, writes []request.Write) (batches []*groupBatch) {
+	openBatches := make([]*groupBatch, shardMap.GetGroupCount())
+	for _, write := range pending {
+		group, byteCount := GetGroup(&writes[write.index], shardMap), rpc.GetWriteSize(&writes[write.index])
 		batch := openBatches[group]
 		// A request that arrived as JSON can be larger as protobuf.
 		if batch == nil || batch.byteCount+byteCount > limits.MaxRequestBytes {
 			batch = &groupBatch{group: group}
 			if len(batches) == 0 {
 				// A request of the Go client, or a forwarded one, has only one batch.
-				batch.pending = make([]pendingWrite, 0, len(writes))
+				batch.pending = pending[:0]
 			}
 			batches, openBatches[group] = append(batches, batch), batch
 		}
 		batch.byteCount += byteCount
-		batch.pending = append(batch.pending, pendingWrite{index: index})
+		batch.pending = append(batch.pending, write)
 	}
 	return batches
 }
 
 // GetGroup returns the owner of a validated message, or the home of the transaction of another write.
-func GetGroup(write *request.Write, groupCount int) int {
-	if write.IsMessage() {
-		return keyspace.GetOwner(write.NewAddress(), groupCount)
+func GetGroup(write *request.Write, shardMap *keyspace.ShardMap) int {
+	if shardMap.GetGroupCount() == 1 {
+		return 0
 	}
-	return keyspace.GetHome(write.ID, groupCount)
+	return shardMap.GetGroup(GetShard(write))
+}
+
+// GetShard returns the shard of a validated write.
+func GetShard(write *request.Write) int {
+	if write.IsMessage() {
+		return keyspace.GetShard(write.NewAddress())
+	}
+	return keyspace.GetTransactionShard(write.ID)
 }
 
 // submitWithRetries sets the result of each write of batch. An attempt repeats only the writes that are still pending.
@@ -105,8 +121,15 @@ func (r *Router) submitWithRetries(
 		batch.pending = remaining
 		return retryErr
 	}
-	submission := call{group: batch.group, retriesOverload: retriesOverload, invoke: submitPending}
-	callErr, _ := errors.AsType[*reprisev1.Error](r.runCall(ctx, submission))
+	hasMoved := func(shardMap *keyspace.ShardMap) bool {
+		return slices.ContainsFunc(batch.pending, func(write pendingWrite) bool { return GetGroup(&writes[write.index], shardMap) != batch.group })
+	}
+	err := r.runCall(ctx, call{group: batch.group, hasMoved: hasMoved, retriesOverload: retriesOverload, invoke: submitPending})
+	if errors.Is(err, errShardMoved) {
+		r.submitToOwners(ctx, batch.pending, writes, results)
+		return
+	}
+	callErr, _ := errors.AsType[*reprisev1.Error](err)
 	lastErr := rpc.FromAPIError(callErr)
 	for _, write := range batch.pending {
 		results[write.index] = r.newFailure(writes[write.index].Kind, batch.group, write.failures, lastErr)
@@ -158,13 +181,16 @@ func (r *Router) SubmitOnce(ctx context.Context, group int, writes []request.Wri
 		if err != nil {
 			return err
 		}
-		// runAttempt moves the group's presumed leader only if the attempt as a whole fails.
+		// runAttempt moves the group's presumed leader, or follows a redirect, only if the attempt as a whole fails.
 		for _, result := range results {
 			if code := getRoutingError(result.Error).GetCode(); code.IsRetryable() && code != request.Overloaded {
-				return result.Error
+				err = result.Error
+				if result.Error.ShardMapEpoch == 0 {
+					break
+				}
 			}
 		}
-		return nil
+		return err
 	}}, 0)
 	if results == nil {
 		return slices.Repeat([]request.WriteResult{{Error: rpc.FromAPIError(err)}}, len(writes))

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+)
+
+type placementService = reprisev1connect.PlacementServiceClient
+
+// GetPlacement returns the assignment of shards to groups, and the progress of a resize. c then routes by that
+// assignment. It needs the scope inspect.
+func (c *Client) GetPlacement(ctx context.Context) (*reprisev1.Placement, error) {
+	placement, err := callLeaderService(ctx, c, 0, reprisev1connect.NewPlacementServiceClient, placementService.GetPlacement, &reprisev1.GetPlacementRequest{})
+	if err == nil && placement.ShardMap.GetEpoch() > c.router.GetShardMap().GetEpoch() {
+		var topology *reprisev1.Topology
+		topology, err = callLeaderService(ctx, c, 0, reprisev1connect.NewRepriseServiceClient,
+			reprisev1connect.RepriseServiceClient.GetTopology, &reprisev1.GetTopologyRequest{})
+		if err == nil {
+			c.router.MergeTopology(topology)
+		}
+	}
+	return placement, err
+}
+
+// ChangePlacement sets the target towards which shards move, or pauses the moves. It needs the scope admin.
+func (c *Client) ChangePlacement(ctx context.Context, request *reprisev1.ChangePlacementRequest) (*reprisev1.Placement, error) {
+	return callLeaderService(ctx, c, 0, reprisev1connect.NewPlacementServiceClient, placementService.ChangePlacement, request)
+}
+
+// MeasureShardLoad returns the writes per second of each shard during the next interval. It needs the scope inspect.
+func (c *Client) MeasureShardLoad(ctx context.Context, interval time.Duration) ([]float64, error) {
+	measureGroup := func(leader placementService, ctx context.Context, request *reprisev1.GetShardLoadRequest) ([]float64, error) {
+		first, err := leader.GetShardLoad(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		startTime := time.Now()
+		contexttime.Sleep(ctx, interval)
+		second, err := leader.GetShardLoad(ctx, request)
+		seconds, rates := time.Since(startTime).Seconds(), make([]float64, keyspace.ShardCount)
+		for shard := range min(len(rates), len(first.WriteCounts), len(second.GetWriteCounts())) {
+			rates[shard] = float64(second.WriteCounts[shard]-first.WriteCounts[shard]) / seconds
+		}
+		return rates, err
+	}
+	ratesByGroup, err := callAllLeaders(ctx, c, reprisev1connect.NewPlacementServiceClient, measureGroup, &reprisev1.GetShardLoadRequest{})
+	total := make([]float64, keyspace.ShardCount)
+	for _, rates := range ratesByGroup {
+		for shard, rate := range rates {
+			total[shard] += rate
+		}
+	}
+	return total, err
+}
