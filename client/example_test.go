@@ -76,7 +76,13 @@ func ExampleClient_StartAsync() {
 
 func ExampleClient_WatchOutcomes() {
 	cursors := make([]uint64, cluster.GetGroupCount()) // Store these to resume after a restart.
+	var mutex sync.Mutex
 	err := cluster.WatchOutcomes(context.Background(), client.WatchOptions{Cursors: cursors}, func(batch client.OutcomeBatch) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for len(cursors) <= batch.Group { // A resize has added groups.
+			cursors = append(cursors, 0)
+		}
 		for _, transaction := range batch.Transactions {
 			fmt.Println(transaction.ID, transaction.Status)
 		}

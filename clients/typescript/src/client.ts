@@ -6,7 +6,7 @@ import { Batcher } from "./batcher.js";
 import { type AttemptResult, convertError, RepriseError, WriteAttempts } from "./errors.js";
 import { encodeJson } from "./json.js";
 import { OverloadControl } from "./overload.js";
-import { GroupStream, mergeStreams } from "./stream.js";
+import { GroupStream, mergeStreams, type Topology } from "./stream.js";
 import { computeBackoffMs, computeDelayMs, Transport } from "./transport.js";
 import type {
   CallOptions,
@@ -135,17 +135,17 @@ export class Client {
     if (cursors.length > 0 && fromLatest) {
       throw new RepriseError("invalid_argument", "cursors must be empty with fromLatest");
     }
-    const { groups } = await this.#runQuery<{ groups: unknown[] }>("GetTopology", {});
-    if (cursors.length > 0 && cursors.length !== groups.length) {
-      throw new RepriseError("invalid_argument", `cursors has ${cursors.length} entries for ${groups.length} groups`);
+    const topology = await this.#runQuery<Topology>("GetTopology", {});
+    const knownCount = topology.groups.length;
+    if (cursors.length > 0 && (cursors.length < (topology.initial_group_count ?? knownCount) || cursors.length > knownCount)) {
+      throw new RepriseError("invalid_argument", `cursors has ${cursors.length} entries for ${knownCount} groups`);
     }
-    const requests = groups.map((_, group) => ({
-      group,
-      cursor: cursors[group] ?? 0n,
-      from_latest: fromLatest,
-      include_audit: includeAudit,
-    }));
-    yield* mergeStreams(requests.map((request) => new GroupStream<Result>(this.#transport, request, this.#timeoutMs)));
+    const groupCount = cursors.length || Number(topology.shard_map?.group_count ?? knownCount);
+    yield* mergeStreams(groupCount, (group) => {
+      const position = { cursor: cursors[group] ?? 0n, from_latest: fromLatest && group < groupCount };
+      const request = { group, ...position, include_audit: includeAudit, follows_added_groups: true };
+      return new GroupStream<Result>(this.#transport, request, this.#timeoutMs);
+    });
   }
 
   #computeDeadline(options?: CallOptions): number {

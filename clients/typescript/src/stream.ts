@@ -7,6 +7,14 @@ import type { Outcome, OutcomeBatch } from "./types.js";
 interface GroupBatch<Result> {
   transactions: Outcome<Result>[];
   cursor: bigint;
+  group_count?: bigint;
+  is_final?: boolean;
+}
+
+export interface Topology {
+  groups: unknown[];
+  initial_group_count?: bigint;
+  shard_map?: { group_count: bigint };
 }
 
 /** Reads the batches of one group, and reconnects at the last cursor. */
@@ -43,7 +51,11 @@ export class GroupStream<Result> {
 }
 
 /** Reads at most one batch per group ahead of the consumer. The cursors cover only the batches that it has yielded. */
-export async function* mergeStreams<Result>(streams: GroupStream<Result>[]): AsyncGenerator<OutcomeBatch<Result>, void> {
+export async function* mergeStreams<Result>(
+  groupCount: number,
+  openStream: (group: number) => GroupStream<Result>,
+): AsyncGenerator<OutcomeBatch<Result>, void> {
+  const streams = Array.from({ length: groupCount }, (_, group) => openStream(group));
   // Promise.race prefers the oldest entry, so no group starves another.
   const reads = new Map<number, Promise<{ group: number; stream: GroupStream<Result>; batch: GroupBatch<Result> }>>();
   const startRead = (stream: GroupStream<Result>, group: number) => {
@@ -55,12 +67,25 @@ export async function* mergeStreams<Result>(streams: GroupStream<Result>[]): Asy
   };
   try {
     // The first batch of each group is empty.
-    const cursors = await Promise.all(streams.map(async (stream) => (await stream.readBatch()).cursor));
+    const firstBatches = await Promise.all(streams.map((stream) => stream.readBatch()));
+    const cursors = firstBatches.map((batch) => batch.cursor);
     yield { transactions: [], cursors: [...cursors] };
-    streams.forEach(startRead);
+    for (const [group, stream] of streams.entries()) {
+      if (!firstBatches[group]?.is_final) {
+        startRead(stream, group);
+      }
+    }
     for (;;) {
       const { group, stream, batch } = await Promise.race(reads.values());
-      startRead(stream, group);
+      if (!batch.is_final) {
+        startRead(stream, group);
+      }
+      while (streams.length < (batch.group_count ?? 0)) {
+        const added = openStream(streams.length);
+        startRead(added, streams.length);
+        streams.push(added);
+        cursors.push(0n);
+      }
       if (batch.transactions.length > 0 || batch.cursor !== cursors[group]) {
         cursors[group] = batch.cursor;
         yield { transactions: batch.transactions, cursors: [...cursors] };

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -13,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
 const (
@@ -155,12 +157,18 @@ func receiveExport[Batch any](
 func (e *exporter) findLatestCursors(ctx context.Context, cluster Cluster) ([]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.SilenceTimeout)
 	defer cancel()
-	cursors, isEstablished := make([]uint64, len(cluster.GetTopology().Groups)), false
+	cursors, isEstablished := make([]uint64, rpc.GetShardMap(cluster.GetTopology()).GetGroupCount()), false
+	var mutex sync.Mutex
 	options := client.WatchOptions{FromLatest: true, OnEstablished: func() {
 		isEstablished = true
 		cancel()
 	}}
 	err := cluster.WatchOutcomes(ctx, options, func(batch client.OutcomeBatch) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for len(cursors) <= batch.Group {
+			cursors = append(cursors, 0)
+		}
 		cursors[batch.Group] = batch.Cursor
 		return nil
 	})

@@ -26,6 +26,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
 const (
@@ -118,7 +119,7 @@ func (e *exporter) copyCluster(ctx context.Context, cluster Cluster) error {
 	if err != nil {
 		return err
 	}
-	positions, err := e.database.loadPositions(ctx, len(cluster.GetTopology().Groups))
+	positions, err := e.database.loadPositions(ctx, rpc.GetShardMap(cluster.GetTopology()).GetGroupCount())
 	if err != nil {
 		return err
 	}

@@ -23,12 +23,16 @@ const (
 	maxConcurrentSegments = 4
 )
 
+// finalWatermark is that of a removed group, which holds no other group's progress back.
+var finalWatermark = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // copyStreams copies each group from its position. It always returns an error.
 func (e *exporter) copyStreams(ctx context.Context, cluster Cluster, positions []position, state copyState) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	options := client.WatchOptions{IncludeAudit: true, IncludeHeartbeats: true}
 	var writers []*streamWriter
 	var groupNames []string
+	hasBatch := make([]bool, len(positions))
 	for group, start := range positions {
 		writer := &streamWriter{
 			target: e.database, claim: state.claim, group: group, tasks: tasks, slots: semaphore.NewWeighted(maxConcurrentSegments),
@@ -41,8 +45,22 @@ func (e *exporter) copyStreams(ctx context.Context, cluster Cluster, positions [
 	tasks.Go(func() error {
 		streamContext, watchdog := startSilenceWatchdog(ctx, e.SilenceTimeout, groupNames...)
 		err := watchdog.stopWatching(cluster.WatchOutcomes(streamContext, options, func(batch client.OutcomeBatch) error {
-			if batch.GroupCount > len(writers) {
-				return fmt.Errorf("the cluster has grown from %d to %d groups", len(writers), batch.GroupCount)
+			if groupCount := max(batch.GroupCount, batch.Group+1); groupCount > len(writers) {
+				return fmt.Errorf("the cluster has grown from %d to %d groups", len(writers), groupCount)
+			}
+			// A running group begins with an empty batch, so this one has been retired with all its outcomes unread.
+			isUnread := batch.IsFinal && !hasBatch[batch.Group] && positions[batch.Group].cursor == 0
+			hasBatch[batch.Group] = true
+			if isUnread && state.hasOpeningRows {
+				return newPermanentError("group %d was retired before its outcomes were copied, so %s", batch.Group, newSchemaAdvice)
+			}
+			if batch.IsFinal {
+				final := &segment{end: position{batch.Cursor, finalWatermark.UnixMicro()}}
+				if isUnread {
+					final.lastOmittedTime = state.counterSnapshotTime.UnixMicro()
+				}
+				watchdog.timers[batch.Group].Stop()
+				return writers[batch.Group].addSegment(ctx, final)
 			}
 			converted, err := convertBatch(batch, state.counterSnapshotTime.UnixMicro())
 			if err != nil {

@@ -161,14 +161,19 @@ class Client:
         """
         if cursors and from_latest:
             raise RepriseError("invalid_argument", "cursors must be empty with from_latest")
-        group_count = len((await self._run_query("GetTopology", {}, None))["groups"])
-        cursors = cursors or [0] * group_count
-        if len(cursors) != group_count:
-            raise RepriseError("invalid_argument", f"cursors has {len(cursors)} entries for {group_count} groups")
-        options = {"from_latest": from_latest, "include_audit": include_audit}
-        requests = [{"group": group, "cursor": cursor, **options} for group, cursor in enumerate(cursors)]
-        streams = [GroupStream(self._transport, request, self._timeout_ms / 1000) for request in requests]
-        async with aclosing(merge_streams(streams)) as batches:
+        topology = await self._run_query("GetTopology", {}, None)
+        known_count = len(topology["groups"])
+        if cursors and not topology.get("initial_group_count", known_count) <= len(cursors) <= known_count:
+            raise RepriseError("invalid_argument", f"cursors has {len(cursors)} entries for {known_count} groups")
+        first_cursors = cursors or [0] * topology.get("shard_map", {}).get("group_count", known_count)
+
+        def open_stream(group: int) -> GroupStream:
+            request = {"group": group, "include_audit": include_audit, "follows_added_groups": True}
+            if group < len(first_cursors):
+                request.update(cursor=first_cursors[group], from_latest=from_latest)
+            return GroupStream(self._transport, request, self._timeout_ms / 1000)
+
+        async with aclosing(merge_streams(len(first_cursors), open_stream)) as batches:
             async for batch in batches:
                 yield batch
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from typing import Any
 
 from ._errors import RepriseError
@@ -37,27 +37,30 @@ class GroupStream:
             raise
 
 
-async def merge_streams(streams: list[GroupStream]) -> AsyncGenerator[OutcomeBatch, None]:
+async def merge_streams(group_count: int, open_stream: Callable[[int], GroupStream]) -> AsyncGenerator[OutcomeBatch, None]:
     """Reads at most one batch per group ahead of the consumer. The cursors cover only the batches that it has yielded."""
-    reads = [asyncio.create_task(stream.read_batch()) for stream in streams]
+    streams = [open_stream(group) for group in range(group_count)]
+    reads = {group: asyncio.create_task(stream.read_batch()) for group, stream in enumerate(streams)}
     try:
-        # The first batch of each group is empty.
-        cursors = [batch["cursor"] for batch in await asyncio.gather(*reads)]
+        # The first batch of each group is empty, so the loop yields none of them again.
+        cursors = [batch["cursor"] for batch in await asyncio.gather(*reads.values())]
         yield OutcomeBatch([], cursors.copy())
-        reads = [asyncio.create_task(stream.read_batch()) for stream in streams]
         while True:
-            await asyncio.wait(reads, return_when=asyncio.FIRST_COMPLETED)
-            for group, stream in enumerate(streams):
-                if not reads[group].done():
-                    continue
-                batch = reads[group].result()
-                reads[group] = asyncio.create_task(stream.read_batch())
+            await asyncio.wait(reads.values(), return_when=asyncio.FIRST_COMPLETED)
+            for group in [group for group, read in reads.items() if read.done()]:
+                batch = reads.pop(group).result()
+                if not batch.get("is_final"):
+                    reads[group] = asyncio.create_task(streams[group].read_batch())
+                for added_group in range(len(streams), batch.get("group_count", 0)):
+                    streams.append(open_stream(added_group))
+                    cursors.append(0)
+                    reads[added_group] = asyncio.create_task(streams[added_group].read_batch())
                 if batch["transactions"] or batch["cursor"] != cursors[group]:
                     cursors[group] = batch["cursor"]
                     yield OutcomeBatch([decode_transaction(fields) for fields in batch["transactions"]], cursors.copy())
     finally:
-        for read in reads:
+        for read in reads.values():
             read.cancel()
-        await asyncio.gather(*reads, return_exceptions=True)
+        await asyncio.gather(*reads.values(), return_exceptions=True)
         for stream in streams:
             await stream.close()
