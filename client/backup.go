@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/admin/backup"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 // BackupOptions configures CreateBackup. Its functions may be nil, and are never called concurrently.
@@ -37,4 +38,18 @@ func (c *Client) CreateBackup(ctx context.Context, directory string, options Bac
 		return "", err
 	}
 	return manifest.ID, nil
+}
+
+// WaitForArchive returns once a restore from the cluster's archive would have every write that was acknowledged, and every
+// outcome that was reported, before the call. Keep writes until then, to repeat them after a disaster. Also call it before
+// replacing an aborted payment under a new ID: a restore could otherwise undo the abort, and pay both.
+//
+// It fails if the cluster has no archive, or if that stays unavailable. One call covers any number of writes.
+func (c *Client) WaitForArchive(ctx context.Context) error {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	if err := routing.WaitForArchive(ctx, c.router); err != nil {
+		return convertError(ctx, err)
+	}
+	return nil
 }

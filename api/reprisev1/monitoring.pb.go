@@ -612,8 +612,10 @@ type ReplicaState struct {
 	ConfigurationHash string `protobuf:"bytes,50,opt,name=configuration_hash,json=configurationHash,proto3" json:"configuration_hash,omitempty"`
 	// On the leader: one for each class of its scheduler.
 	SchedulerQueues []*SchedulerQueue `protobuf:"bytes,60,rep,name=scheduler_queues,json=schedulerQueues,proto3" json:"scheduler_queues,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On the leader of a group with an archive.
+	Archive       *ArchiveStatus `protobuf:"bytes,70,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -828,6 +830,67 @@ func (x *ReplicaState) GetSchedulerQueues() []*SchedulerQueue {
 	return nil
 }
 
+func (x *ReplicaState) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type ArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time to which a restore would return the group, in microseconds since the Unix epoch. Zero if it is not known yet.
+	CutTimeMicros int64 `protobuf:"varint,1,opt,name=cut_time_micros,json=cutTimeMicros,proto3" json:"cut_time_micros,omitempty"`
+	// How far the group's log is ahead of that.
+	LagMicros     int64 `protobuf:"varint,2,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ArchiveStatus) GetCutTimeMicros() int64 {
+	if x != nil {
+		return x.CutTimeMicros
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLagMicros() int64 {
+	if x != nil {
+		return x.LagMicros
+	}
+	return 0
+}
+
 type SchedulerQueue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// step, control, message, backlog or start.
@@ -843,7 +906,7 @@ type SchedulerQueue struct {
 
 func (x *SchedulerQueue) Reset() {
 	*x = SchedulerQueue{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[6]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +918,7 @@ func (x *SchedulerQueue) String() string {
 func (*SchedulerQueue) ProtoMessage() {}
 
 func (x *SchedulerQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[6]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +931,7 @@ func (x *SchedulerQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerQueue.ProtoReflect.Descriptor instead.
 func (*SchedulerQueue) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SchedulerQueue) GetClass() string {
@@ -910,7 +973,7 @@ type ReplicaAlarm struct {
 
 func (x *ReplicaAlarm) Reset() {
 	*x = ReplicaAlarm{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[7]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +985,7 @@ func (x *ReplicaAlarm) String() string {
 func (*ReplicaAlarm) ProtoMessage() {}
 
 func (x *ReplicaAlarm) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[7]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +998,7 @@ func (x *ReplicaAlarm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAlarm.ProtoReflect.Descriptor instead.
 func (*ReplicaAlarm) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaAlarm) GetKind() string {
@@ -964,7 +1027,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[8]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1039,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[8]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1052,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskUsage) GetDataDirectoryBytes() uint64 {
@@ -1033,7 +1096,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[9]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1108,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[9]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1121,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Activity) GetStartCount() uint64 {
@@ -1121,7 +1184,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[10]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1196,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[10]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1209,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -1171,7 +1234,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[11]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1246,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[11]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1259,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 type NodeReport struct {
@@ -1212,7 +1275,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[12]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1287,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[12]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1300,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeReport) GetState() *ReplicaState {
@@ -1271,7 +1334,7 @@ type IndexedStateHash struct {
 
 func (x *IndexedStateHash) Reset() {
 	*x = IndexedStateHash{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[13]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1346,7 @@ func (x *IndexedStateHash) String() string {
 func (*IndexedStateHash) ProtoMessage() {}
 
 func (x *IndexedStateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[13]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1359,7 @@ func (x *IndexedStateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexedStateHash.ProtoReflect.Descriptor instead.
 func (*IndexedStateHash) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexedStateHash) GetIndex() uint64 {
@@ -1361,7 +1424,7 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x0eSkippedReplica\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12.\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x16.reprise.v1.SkipReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xbc\b\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xf1\b\n" +
 	"\fReplicaState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
 	"\x11start_time_micros\x18\x02 \x01(\x03R\x0fstartTimeMicros\x12\x12\n" +
@@ -1391,8 +1454,13 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\bsettings\x18\x17 \x01(\tR\bsettings\x12E\n" +
 	"\x10skipped_replicas\x18\x1e \x03(\v2\x1a.reprise.v1.SkippedReplicaR\x0fskippedReplicas\x12-\n" +
 	"\x12configuration_hash\x182 \x01(\tR\x11configurationHash\x12E\n" +
-	"\x10scheduler_queues\x18< \x03(\v2\x1a.reprise.v1.SchedulerQueueR\x0fschedulerQueuesB\x0e\n" +
-	"\f_leader_slot\"\x84\x01\n" +
+	"\x10scheduler_queues\x18< \x03(\v2\x1a.reprise.v1.SchedulerQueueR\x0fschedulerQueues\x123\n" +
+	"\aarchive\x18F \x01(\v2\x19.reprise.v1.ArchiveStatusR\aarchiveB\x0e\n" +
+	"\f_leader_slot\"V\n" +
+	"\rArchiveStatus\x12&\n" +
+	"\x0fcut_time_micros\x18\x01 \x01(\x03R\rcutTimeMicros\x12\x1d\n" +
+	"\n" +
+	"lag_micros\x18\x02 \x01(\x03R\tlagMicros\"\x84\x01\n" +
 	"\x0eSchedulerQueue\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x1f\n" +
@@ -1459,7 +1527,7 @@ func file_reprise_v1_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_reprise_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_reprise_v1_monitoring_proto_goTypes = []any{
 	(Health)(0),                     // 0: reprise.v1.Health
 	(SkipReason)(0),                 // 1: reprise.v1.SkipReason
@@ -1469,43 +1537,45 @@ var file_reprise_v1_monitoring_proto_goTypes = []any{
 	(*ReplicaReport)(nil),           // 5: reprise.v1.ReplicaReport
 	(*SkippedReplica)(nil),          // 6: reprise.v1.SkippedReplica
 	(*ReplicaState)(nil),            // 7: reprise.v1.ReplicaState
-	(*SchedulerQueue)(nil),          // 8: reprise.v1.SchedulerQueue
-	(*ReplicaAlarm)(nil),            // 9: reprise.v1.ReplicaAlarm
-	(*DiskUsage)(nil),               // 10: reprise.v1.DiskUsage
-	(*Activity)(nil),                // 11: reprise.v1.Activity
-	(*LatencyHistogram)(nil),        // 12: reprise.v1.LatencyHistogram
-	(*GetNodeReportRequest)(nil),    // 13: reprise.v1.GetNodeReportRequest
-	(*NodeReport)(nil),              // 14: reprise.v1.NodeReport
-	(*IndexedStateHash)(nil),        // 15: reprise.v1.IndexedStateHash
+	(*ArchiveStatus)(nil),           // 8: reprise.v1.ArchiveStatus
+	(*SchedulerQueue)(nil),          // 9: reprise.v1.SchedulerQueue
+	(*ReplicaAlarm)(nil),            // 10: reprise.v1.ReplicaAlarm
+	(*DiskUsage)(nil),               // 11: reprise.v1.DiskUsage
+	(*Activity)(nil),                // 12: reprise.v1.Activity
+	(*LatencyHistogram)(nil),        // 13: reprise.v1.LatencyHistogram
+	(*GetNodeReportRequest)(nil),    // 14: reprise.v1.GetNodeReportRequest
+	(*NodeReport)(nil),              // 15: reprise.v1.NodeReport
+	(*IndexedStateHash)(nil),        // 16: reprise.v1.IndexedStateHash
 }
 var file_reprise_v1_monitoring_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.ClusterStatus.health:type_name -> reprise.v1.Health
-	11, // 1: reprise.v1.ClusterStatus.activity:type_name -> reprise.v1.Activity
+	12, // 1: reprise.v1.ClusterStatus.activity:type_name -> reprise.v1.Activity
 	4,  // 2: reprise.v1.ClusterStatus.groups:type_name -> reprise.v1.GroupReport
 	0,  // 3: reprise.v1.GroupReport.health:type_name -> reprise.v1.Health
-	11, // 4: reprise.v1.GroupReport.activity:type_name -> reprise.v1.Activity
+	12, // 4: reprise.v1.GroupReport.activity:type_name -> reprise.v1.Activity
 	5,  // 5: reprise.v1.GroupReport.replicas:type_name -> reprise.v1.ReplicaReport
 	7,  // 6: reprise.v1.ReplicaReport.state:type_name -> reprise.v1.ReplicaState
 	6,  // 7: reprise.v1.ReplicaReport.skipped:type_name -> reprise.v1.SkippedReplica
 	1,  // 8: reprise.v1.SkippedReplica.reason:type_name -> reprise.v1.SkipReason
-	9,  // 9: reprise.v1.ReplicaState.alarms:type_name -> reprise.v1.ReplicaAlarm
-	10, // 10: reprise.v1.ReplicaState.disk:type_name -> reprise.v1.DiskUsage
+	10, // 9: reprise.v1.ReplicaState.alarms:type_name -> reprise.v1.ReplicaAlarm
+	11, // 10: reprise.v1.ReplicaState.disk:type_name -> reprise.v1.DiskUsage
 	6,  // 11: reprise.v1.ReplicaState.skipped_replicas:type_name -> reprise.v1.SkippedReplica
-	8,  // 12: reprise.v1.ReplicaState.scheduler_queues:type_name -> reprise.v1.SchedulerQueue
-	12, // 13: reprise.v1.Activity.outcome_latency:type_name -> reprise.v1.LatencyHistogram
-	12, // 14: reprise.v1.Activity.log_commit_latency:type_name -> reprise.v1.LatencyHistogram
-	7,  // 15: reprise.v1.NodeReport.state:type_name -> reprise.v1.ReplicaState
-	11, // 16: reprise.v1.NodeReport.activity:type_name -> reprise.v1.Activity
-	15, // 17: reprise.v1.NodeReport.state_hashes:type_name -> reprise.v1.IndexedStateHash
-	2,  // 18: reprise.v1.MonitoringService.GetClusterStatus:input_type -> reprise.v1.GetClusterStatusRequest
-	13, // 19: reprise.v1.MonitoringService.GetNodeReport:input_type -> reprise.v1.GetNodeReportRequest
-	3,  // 20: reprise.v1.MonitoringService.GetClusterStatus:output_type -> reprise.v1.ClusterStatus
-	14, // 21: reprise.v1.MonitoringService.GetNodeReport:output_type -> reprise.v1.NodeReport
-	20, // [20:22] is the sub-list for method output_type
-	18, // [18:20] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	9,  // 12: reprise.v1.ReplicaState.scheduler_queues:type_name -> reprise.v1.SchedulerQueue
+	8,  // 13: reprise.v1.ReplicaState.archive:type_name -> reprise.v1.ArchiveStatus
+	13, // 14: reprise.v1.Activity.outcome_latency:type_name -> reprise.v1.LatencyHistogram
+	13, // 15: reprise.v1.Activity.log_commit_latency:type_name -> reprise.v1.LatencyHistogram
+	7,  // 16: reprise.v1.NodeReport.state:type_name -> reprise.v1.ReplicaState
+	12, // 17: reprise.v1.NodeReport.activity:type_name -> reprise.v1.Activity
+	16, // 18: reprise.v1.NodeReport.state_hashes:type_name -> reprise.v1.IndexedStateHash
+	2,  // 19: reprise.v1.MonitoringService.GetClusterStatus:input_type -> reprise.v1.GetClusterStatusRequest
+	14, // 20: reprise.v1.MonitoringService.GetNodeReport:input_type -> reprise.v1.GetNodeReportRequest
+	3,  // 21: reprise.v1.MonitoringService.GetClusterStatus:output_type -> reprise.v1.ClusterStatus
+	15, // 22: reprise.v1.MonitoringService.GetNodeReport:output_type -> reprise.v1.NodeReport
+	21, // [21:23] is the sub-list for method output_type
+	19, // [19:21] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_monitoring_proto_init() }
@@ -1521,7 +1591,7 @@ func file_reprise_v1_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_monitoring_proto_rawDesc), len(file_reprise_v1_monitoring_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -214,7 +214,12 @@ func printNodeInstructions(output io.Writer, cluster *topology.Topology, id plat
 	case startEmpty:
 		fmt.Fprintln(output, "  Leave the data directory empty, and do not run 'reprise node init'")
 	case startRestored:
-		fmt.Fprintf(output, "  Run once: reprise restore node BACKUP %s\n", flags)
+		source, planPath := "BACKUP", filepath.Join(filepath.Dir(topologyPath), planFileName)
+		if hasPlan, _ := disk.Exists(disk.OS{}, planPath); hasPlan {
+			source = "/etc/reprise/" + planFileName
+			fmt.Fprintf(output, "  Copy %s to %s\n", planPath, source)
+		}
+		fmt.Fprintf(output, "  Run once: reprise restore node %s %s\n", source, flags)
 	default:
 		fmt.Fprintf(output, "  Run once: reprise node init %s\n", flags)
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
@@ -59,6 +60,7 @@ func printClusterStatus(output io.Writer, status *reprisev1.ClusterStatus, lists
 			printNodeRows(table, group)
 		}
 	}
+	printArchiveStatus(table, status)
 	printSkippedReplicas(table, status)
 	printDifferentSettings(table, status)
 	printProblems(table, status)
@@ -114,6 +116,26 @@ func printNodeRows(table io.Writer, group *reprisev1.GroupReport) {
 			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%s\n", state.Role, words[state.UnreadyCause == ""], state.AppliedIndex, replica.Lag,
 				cmp.Or(replica.StateHash, "-"), words[replica.SafeToStop], state.Version)
 		}
+	}
+}
+
+// printArchiveStatus describes the leader whose archive lags most.
+func printArchiveStatus(output io.Writer, status *reprisev1.ClusterStatus) {
+	var worst *reprisev1.ArchiveStatus
+	for _, group := range status.Groups {
+		for _, replica := range group.Replicas {
+			if archive := replica.State.GetArchive(); archive != nil && archive.LagMicros >= worst.GetLagMicros() {
+				worst = archive
+			}
+		}
+	}
+	switch {
+	case worst == nil:
+	case worst.CutTimeMicros == 0:
+		fmt.Fprintln(output, "\nThe archive's cut is not known yet.")
+	default:
+		fmt.Fprintf(output, "\nThe archive's cut is at %s, and lags by %.1fs.\n",
+			time.UnixMicro(worst.CutTimeMicros).UTC().Format(time.RFC3339), float64(worst.LagMicros)/1e6)
 	}
 }
 

@@ -1,7 +1,12 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"io"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -11,22 +16,27 @@ import (
 	"github.com/gendry-freight/reprise/internal/admin/restore"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/token"
+	"github.com/gendry-freight/reprise/internal/format/storeurl"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
+
+const planFileName = "plan.json"
 
 type restorePlanOptions struct {
 	machines                                          clusterInitOptions
 	outputDirectory, sourceTopologyPath, stopTimeText string
 	sourceCredentialsDirectory, revocationsPath       string
+	cutTimeText                                       string
+	isRehearsal                                       bool
 }
 
 func newRestorePlanCommand() *cobra.Command {
 	options := &restorePlanOptions{}
 	command := &cobra.Command{
-		Use:   "plan BACKUP [HOST... | --machines FILE] --source-topology FILE --source-stopped-at TIME --output DIRECTORY",
+		Use:   "plan URL|BACKUP [HOST... | --machines FILE] --source-topology FILE --source-stopped-at TIME --output DIRECTORY",
 		Short: "Create the topology file, the credentials and the instructions for a restore",
 		Long: `Create the topology file, the credentials and the instructions for a restore, and report what the restore loses.
-It reads only the manifest of BACKUP, contacts no machine, and overwrites nothing.
+It only reads the archive at URL, or the manifest of BACKUP. It contacts no node, and overwrites nothing.
 
 The new cluster has the source's settings and endpoints, and its addresses unless machines are given. Clients need new
 credentials, unless --source-credentials and --revocations are given.`,
@@ -38,35 +48,58 @@ credentials, unless --source-credentials and --revocations are given.`,
 	flags.StringVar(&options.stopTimeText, "source-stopped-at", "", "the `TIME` since which no node of the source runs, as in 2027-01-04T09:30:00Z, or now")
 	flags.StringVar(&options.sourceCredentialsDirectory, "source-credentials", "", "the source's credentials `DIRECTORY`; its ca.crt and tokens stay valid")
 	flags.StringVar(&options.revocationsPath, "revocations", "", "a `FILE` with the source's latest output of 'reprise token revocations --json'")
+	flags.StringVar(&options.cutTimeText, "time", "", "restore the archive's latest cut up to this `TIME`")
+	flags.BoolVar(&options.isRehearsal, "rehearsal", false, "leave the source running; the new cluster has no archive and no endpoint with effects")
 	options.machines.registerMachineFlags(flags)
-	for _, name := range []string{"output", "source-topology", "source-stopped-at"} {
+	for _, name := range []string{"output", "source-topology"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
+	command.MarkFlagsOneRequired("source-stopped-at", "rehearsal")
 	command.MarkFlagsRequiredTogether("source-credentials", "revocations")
 	return command
 }
 
-func (o *restorePlanOptions) writePlan(command *cobra.Command, arguments []string) error {
-	stopTime, err := time.Parse(time.RFC3339, o.stopTimeText)
-	if strings.EqualFold(o.stopTimeText, "now") {
-		stopTime = time.Now()
-	} else if err != nil {
-		return fmt.Errorf("--source-stopped-at is %q, expected a time such as 2027-01-04T09:30:00Z, or now", o.stopTimeText)
+// parseTimeFlag returns the zero time for an empty text.
+func parseTimeFlag(name, text string) (time.Time, error) {
+	if strings.EqualFold(text, "now") {
+		return time.Now(), nil
 	}
-	manifest, err := backup.ReadManifest(arguments[0])
-	if err != nil {
-		return err
+	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	if err != nil && text != "" {
+		return parsed, fmt.Errorf("--%s is %q, expected a time such as 2027-01-04T09:30:00Z, or now", name, text)
 	}
+	return parsed, nil
+}
+
+func (o *restorePlanOptions) createPlan(ctx context.Context, location string) (*restore.Plan, error) {
+	stopTime, stopTimeErr := parseTimeFlag("source-stopped-at", cmp.Or(o.stopTimeText, "now"))
+	cutTime, cutTimeErr := parseTimeFlag("time", o.cutTimeText)
 	source, err := topology.Load(o.sourceTopologyPath)
+	if err := cmp.Or(stopTimeErr, cutTimeErr, err); err != nil {
+		return nil, err
+	}
+	if storeurl.IsURL(location) {
+		return restore.NewArchivePlan(ctx, location, source, restore.ArchiveOptions{Time: cutTime, StopTime: stopTime, IsRehearsal: o.isRehearsal})
+	}
+	manifest, err := backup.ReadManifest(location)
+	if err != nil {
+		return nil, fmt.Errorf("%w; an archive needs its URL, such as file:///DIRECTORY", err)
+	} else if !cutTime.IsZero() {
+		return nil, errors.New("--time needs an archive, because a backup has only one cut")
+	}
+	return restore.NewPlan(manifest, source, stopTime)
+}
+
+func (o *restorePlanOptions) writePlan(command *cobra.Command, arguments []string) error {
+	plan, err := o.createPlan(command.Context(), arguments[0])
 	if err != nil {
 		return err
 	}
-	plan, err := restore.NewPlan(manifest, source, stopTime)
-	if err != nil {
-		return err
+	if o.isRehearsal {
+		plan.IsolateRehearsal()
 	}
 	if hosts, machines := arguments[1:], o.machines; len(hosts) > 0 || machines.machinesPath != "" {
-		machines.clusterID, machines.groupCount = plan.Topology.ClusterID, len(source.Groups)
+		machines.clusterID, machines.groupCount = plan.Topology.ClusterID, len(plan.Topology.Groups)
 		placement, err := machines.createTopology(hosts)
 		if err != nil {
 			return err
@@ -75,21 +108,53 @@ func (o *restorePlanOptions) writePlan(command *cobra.Command, arguments []strin
 	} else {
 		o.machines.allowsSharedHosts = true // The operator has accepted this placement for the source.
 	}
-	if err := o.machines.writeCluster(command, o.outputDirectory, plan.Topology, 0, o.createCredentials); err != nil {
+	planPath := filepath.Join(o.outputDirectory, planFileName)
+	err = o.machines.writeCluster(command, o.outputDirectory, plan.Topology, 0, func(directory string, cluster *topology.Topology, options credentials.NodeOptions) error {
+		if err := o.createCredentials(directory, cluster, options); err != nil || plan.Archive == nil {
+			return err
+		}
+		return plan.Archive.WritePlan(planPath) // The nodes' instructions follow, and name it.
+	})
+	switch output := command.OutOrStdout(); {
+	case err != nil:
 		return err
+	case o.isRehearsal:
+		fmt.Fprintf(output, "\nThis rehearsal has the state of %s. It has no archive and no endpoint with effects.\n", formatCutTime(plan.CutTime))
+	case plan.Archive != nil:
+		printRestoreSteps(output, plan.Summary)
+		fmt.Fprintf(output, "\nNothing has changed yet. Before the nodes' steps, stop the source for good:\n  reprise restore seal %s\n", quoteShellWord(planPath))
+	default:
+		printRestoreSteps(output, plan.Summary)
 	}
-	output := command.OutOrStdout()
-	fmt.Fprintf(output, "\nThe restore is lossy: clients must repeat their writes from %s to %s.\n",
-		manifest.StartTime.UTC().Format(time.RFC3339), stopTime.UTC().Format(time.RFC3339))
-	if len(plan.HeldEndpoints) > 0 {
+	return nil
+}
+
+func formatCutTime(cutTime time.Time) string {
+	return cutTime.UTC().Truncate(time.Millisecond).Format(time.RFC3339Nano)
+}
+
+func printRestoreSteps(output io.Writer, summary restore.Summary) {
+	if summary.LossCause == "" {
+		fmt.Fprintln(output, "\nThe restore is exact: it has every request with effects that the source has sent.")
+	} else {
+		fmt.Fprintf(output, "\nThe restore is lossy: %s.\n", summary.LossCause)
+	}
+	fmt.Fprintf(output, "Clients must repeat their writes from %s.\n", formatCutTime(summary.CutTime))
+	if len(summary.HeldEndpoints) > 0 {
 		fmt.Fprintf(output, "Requests with effects are held. Get the requests that each service has processed from %s to %s, and run:\n",
-			plan.ListStartTime.Format(time.RFC3339), plan.ListEndTime.Format(time.RFC3339))
+			summary.ListStartTime.Format(time.RFC3339), summary.ListEndTime.Format(time.RFC3339))
 	}
-	for _, name := range plan.HeldEndpoints {
+	for _, name := range summary.HeldEndpoints {
 		fmt.Fprintf(output, "  reprise restore release %s --processed FILE\n", quoteShellWord(name))
 	}
-	fmt.Fprintln(output, "Timers are stopped until:\n  reprise restore resume")
-	return nil
+	if len(summary.HeldEndpoints) > 0 && summary.HasOrphanList {
+		fmt.Fprintln(output, "'reprise restore orphans' writes that file from the archive.")
+	}
+	if summary.LossCause == "" {
+		fmt.Fprintln(output, "Timers are stopped, and new requests with effects wait, until:\n  reprise restore resume")
+	} else {
+		fmt.Fprintln(output, "Timers are stopped until:\n  reprise restore resume")
+	}
 }
 
 func (o *restorePlanOptions) createCredentials(directory string, cluster *topology.Topology, options credentials.NodeOptions) error {

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -28,8 +29,9 @@ type event struct {
 type nodeView struct {
 	status Status
 	// lease and proposalGate are nil unless the node leads.
-	lease        *platform.Lease
-	proposalGate *proposalGate
+	lease          *platform.Lease
+	proposalGate   *proposalGate
+	latestSnapshot *consensuspb.SnapshotManifest
 	tickSample
 }
 
@@ -67,6 +69,7 @@ func (q *deliveryQueue) isFull() bool { return q.unappliedBudgetCount >= maxUnap
 func (n *Node) buildView() nodeView {
 	return nodeView{
 		status: n.getStatus(), lease: n.lease.own, proposalGate: n.proposals.gate, tickSample: n.deliveries.sample,
+		latestSnapshot: n.snapshots.latest,
 	}
 }
 

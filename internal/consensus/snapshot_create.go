@@ -41,6 +41,8 @@ type snapshotState struct {
 	jitterPercent int64
 	// requestedIndex is the index that the application, a peer or the replay time requires of latest.
 	requestedIndex uint64
+	// retainedIndex, unless nil, is the argument of Client.RetainLogAfter.
+	retainedIndex *uint64
 	// termEnds is SnapshotManifest.TermEnds as of the applied entry.
 	termEnds []*consensuspb.LogPosition
 	// retired are the older snapshots, which are deleted when no follower downloads them.
@@ -217,6 +219,9 @@ func (n *Node) getCompactionIndex() uint64 {
 	s := &n.snapshots
 	index := n.findIndexByTailBytes(n.log.GetBytesAfter(s.latest.Index) + n.getSnapshotIntervalBytes()/2)
 	lowestIndex := n.findIndexByTailBytes(max(retainedIntervals*n.config.SnapshotLogBytes, retainedSnapshotSizes*s.latestBytes))
+	if s.retainedIndex != nil {
+		index = min(index, max(lowestIndex, *s.retainedIndex))
+	}
 	n.visitFollowers(func(raftID uint64, progress tracker.Progress) {
 		if progress.State == tracker.StateSnapshot {
 			index = min(index, max(lowestIndex, progress.PendingSnapshot))

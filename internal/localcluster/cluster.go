@@ -35,6 +35,8 @@ type Config struct {
 	Endpoints  map[string]topology.Endpoint
 	// Settings, if zero, are those of the cluster in Directory.
 	Settings topology.Settings
+	// Archive, if zero, is that of the cluster in Directory.
+	Archive topology.Archive
 	// PreferredClientPort is the client port of node 0/0 if it is positive and free.
 	PreferredClientPort int
 	// DisableFaultInjection omits --enable-fault-injection, which Partition requires.

@@ -60,6 +60,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) error {
 		return fmt.Errorf("group count is %d, but the cluster in %s was created with %d",
 			c.config.GroupCount, c.config.Directory, len(previous.Groups))
 	}
+	c.config.Archive = cmp.Or(c.config.Archive, previous.Archive)
 	c.config.Settings = cmp.Or(c.config.Settings, previous.Settings)
 	if err := c.createTopology(previous.ClusterID, previous.GetInitialGroupCount(), len(previous.Groups)); err != nil {
 		return err
@@ -91,7 +92,7 @@ func (c *Cluster) unlockDirectory() {
 }
 
 func (c *Cluster) createTopology(clusterID string, initialGroupCount, groupCount int) error {
-	empty := &members{topology: &topology.Topology{ClusterID: clusterID, Endpoints: c.config.Endpoints, Settings: c.config.Settings}}
+	empty := &members{topology: &topology.Topology{ClusterID: clusterID, Endpoints: c.config.Endpoints, Settings: c.config.Settings, Archive: c.config.Archive}}
 	created, err := c.extendMembers(empty, initialGroupCount, groupCount)
 	c.members.Store(created)
 	return err

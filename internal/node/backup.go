@@ -19,6 +19,7 @@ const backupDataBytes = 512 << 10
 
 func (n *node) addBackupRoutes(routes *server.Routes) {
 	routes.Handle(reprisev1connect.NewBackupServiceHandler(backupService{n}, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewArchiveServiceHandler(archiveService{n}, routes.HandlerOptions))
 	routes.Handle(reprisev1connect.NewRestoreServiceHandler(restoreService{n}, routes.HandlerOptions))
 }
 

@@ -19,6 +19,9 @@ func Initialize(config Config) error {
 		return fmt.Errorf("cluster_id %q is that of a restored cluster; run 'reprise restore node BACKUP' before its first start, "+
 			"and start a node whose disk was lost later with an empty directory", id)
 	}
+	if err := checkArchiveIsUnused(config); err != nil {
+		return err
+	}
 	unlock, err := lockDataDirectory(&config)
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ type configuration struct {
 	secretReading
 	// settings has the replicated settings of that file, and the others as the node started with them.
 	settings topology.Settings
+	archive  topology.Archive
 	// hash covers endpoints.
 	hash string
 	// alarm, unless empty, says why the node does not run as the file describes.
@@ -38,7 +39,7 @@ func (c *configuration) newSuccessor() *configuration {
 func (c *configuration) getAlarm() string { return cmp.Or(c.alarm, c.failure) }
 
 // newConfiguration reads the secrets and certificates of endpoints.
-func newConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings) (*configuration, error) {
+func newConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings, archive topology.Archive) (*configuration, error) {
 	hash := sha256.New()
 	secrets, err := topology.ReadSecrets(endpoints)
 	if err != nil {
@@ -50,7 +51,7 @@ func newConfiguration(endpoints map[string]topology.Endpoint, settings topology.
 		}
 	}
 	return &configuration{
-		endpoints: endpoints, secretReading: secretReading{secrets: secrets}, settings: settings,
+		endpoints: endpoints, secretReading: secretReading{secrets: secrets}, settings: settings, archive: archive,
 		hash: fmt.Sprintf("%.4x", hash.Sum(nil)), replaced: make(chan struct{}),
 	}, nil
 }
@@ -105,7 +106,7 @@ func (n *node) loadConfiguration() (*configuration, error) {
 	}
 	settings := running.Settings
 	settings.Retention, settings.AttestationTimeout = loaded.Settings.Retention, loaded.Settings.AttestationTimeout
-	next, err := newConfiguration(loaded.Endpoints, settings)
+	next, err := newConfiguration(loaded.Endpoints, settings, loaded.Archive)
 	if err == nil && loaded.Settings != settings {
 		next.alarm = "the [settings] of " + n.config.TopologyPath + " have changed, which takes effect at a restart"
 	}
@@ -135,7 +136,7 @@ func (n *node) followConfiguration(
 			activate()
 			fingerprints := fetcher.GetFingerprints()
 			scheduling.PostTo(platform.StageState, func() {
-				target.replica.SetFileConfiguration(topology.DeclareEndpoints(next.endpoints), fingerprints, next.settings)
+				target.replica.SetFileConfiguration(topology.DeclareEndpoints(next.endpoints), fingerprints, next.settings, next.archive)
 			})
 		})
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/platform/eventloop"
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
+	"github.com/gendry-freight/reprise/internal/platform/objectstore"
 	"github.com/gendry-freight/reprise/internal/program/workerpool"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/executables"
@@ -73,6 +74,14 @@ func (n *node) runInstance(ctx context.Context) error {
 			loop.Post(func() { loop.Restart(errors.New("another machine has replaced this one")) })
 		}
 	})
+	watchers.Go(func() {
+		// The loop waits for its jobs, among them the calls to the archive.
+		select {
+		case <-loop.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	})
 	workers := workerpool.New(workerpool.Config{
 		Post: loop.Post, Logger: config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart,
 		VerifyExecutable: func(path string) error { return executables.VerifyContent(disk.OS{}, path) },
@@ -83,6 +92,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	opened, err := replica.Open(replica.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: config.Topology.GetInitialGroupCount(),
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints), Fingerprints: fetcher.GetFingerprints(),
+		Archive: configured.archive, OpenStore: func(url string) (platform.ObjectStore, error) { return objectstore.Open(ctx, url) },
 		StoreShardMap: n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
 		Stages: stages, Loop: loop, Network: loop, Logger: config.Logger,
 		Executor: workers, SchedulingExecutor: workers.BindTo(scheduling.Post),

@@ -133,7 +133,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	if err != nil {
 		return err
 	}
-	initialConfiguration, err := newConfiguration(config.Topology.Endpoints, config.Topology.Settings)
+	initialConfiguration, err := newConfiguration(config.Topology.Endpoints, config.Topology.Settings, config.Topology.Archive)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 func TestSecretFileAppliesAfterTwoEqualReadings(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key")
 	testkit.RequireNoError(t, os.WriteFile(path, []byte("first-key"), 0o600))
-	current, err := newConfiguration(map[string]topology.Endpoint{"bank": {HeaderFiles: map[string]string{"Key": path}}}, topology.Settings{})
+	current, err := newConfiguration(map[string]topology.Endpoint{"bank": {HeaderFiles: map[string]string{"Key": path}}}, topology.Settings{}, topology.Archive{})
 	testkit.RequireNoError(t, err)
 	var watcher secretWatcher
 	for index, step := range []struct {

@@ -36,16 +36,19 @@ type Queue uint8
 
 // The background queues of a replica.
 const (
-	QueueLog         Queue = iota // Raft log appends.
-	QueueSnapshot                 // Writing and loading snapshots.
-	QueueTransfer                 // File reads and writes for transfers between nodes.
-	QueueData                     // Writes of committed data.
-	QueueHistory                  // Writes of history.
-	QueueLookup                   // History look-ups that writes wait for.
-	QueueMaintenance              // Backfill, retention, scrubbing and file deletion.
-	QueueRead                     // Reads of committed data for clients.
-	QueueDeadlock                 // Searches of the wait-for graph.
-	QueueLoad                     // The first of the queues that read the committed data for which Apply waits.
+	QueueLog             Queue = iota // Raft log appends.
+	QueueSnapshot                     // Writing and loading snapshots.
+	QueueTransfer                     // File reads and writes for transfers between nodes.
+	QueueData                         // Writes of committed data.
+	QueueHistory                      // Writes of history.
+	QueueLookup                       // History look-ups that writes wait for.
+	QueueMaintenance                  // Backfill, retention, scrubbing and file deletion.
+	QueueRead                         // Reads of committed data for clients.
+	QueueDeadlock                     // Searches of the wait-for graph.
+	QueueArchiveLog                   // Uploads of the log.
+	QueueArchiveSnapshot              // Uploads of snapshots and history, and the archive's retention.
+	QueueArchiveRead                  // Other accesses to the archive.
+	QueueLoad                         // The first of the queues that read the committed data for which Apply waits.
 
 	// QueueQuery is the first of the queues for reads of history other than those of QueueLookup.
 	QueueQuery = QueueLoad + LoadQueueCount

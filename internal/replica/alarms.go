@@ -29,6 +29,7 @@ const (
 	alarmHeld
 	alarmOverdue
 	alarmQuarantine
+	alarmArchive
 	alarmKindCount
 )
 
@@ -37,7 +38,7 @@ var AlarmKinds = [alarmKindCount]string{
 	"diverged", "dissent", "executor", "lost_state", "shard_map", "exclusion", "storage", "restore",
 	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature", "unresolved_request",
 	"stalled", "memory",
-	"held", "overdue", "quarantine",
+	"held", "overdue", "quarantine", "archive",
 }
 
 const (

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/archive"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -26,6 +27,8 @@ type appliedEntry struct {
 	blockSequence        uint64
 	encodedBlock         []byte
 	entryTime, stateTime int64
+	// archivePoint is nil without an archive.
+	archivePoint *archive.Point
 	// notifyObserver may be nil.
 	notifyObserver func()
 }
@@ -168,7 +171,7 @@ func (r *Replica) distributeResult(position logPosition, entry *enginepb.Entry, 
 	}
 	applied := appliedEntry{
 		index: index, stateHash: stateHash, blockSequence: result.Block.Sequence, encodedBlock: result.EncodedBlock,
-		entryTime: entry.Time, stateTime: state.GetTime(),
+		entryTime: entry.Time, stateTime: state.GetTime(), archivePoint: r.archive.describeEntry(index, entry),
 	}
 	if r.config.Observer != nil {
 		applied.notifyObserver = r.config.Observer.ObserveApplied(index)
@@ -245,6 +248,7 @@ func (r *Replica) recordCommit(committed appliedEntry) {
 		r.history.Append(committed.blockSequence, committed.encodedBlock)
 	}
 	r.history.VerifyNotAhead(committed.stateTime)
+	r.archive.handleCommit(committed.archivePoint)
 }
 
 // sendConfirmation tells the leader the state hash after the last applied entry. A replica that is far behind

@@ -19,6 +19,9 @@ type Config struct {
 	Settings     topology.Settings
 	Endpoints    []*enginepb.EndpointDeclaration
 	Fingerprints map[string]topology.Fingerprint
+	// Archive is that of the file too. OpenStore does not block, and is needed only if the group has an archive.
+	Archive   topology.Archive
+	OpenStore func(url string) (platform.ObjectStore, error)
 	// StoreShardMap is nil if Directory is known to have the shard map of GroupCount. Otherwise the replica calls it
 	// once it has verified that.
 	StoreShardMap func() error

@@ -22,6 +22,8 @@ type configurationManager struct {
 	history    *history.Store
 	statuses   *peerStatuses
 	leadership *leadership
+	// keepArchive is archiveHost.keepUntilDetached.
+	keepArchive func(agreed *enginepb.Configuration) *enginepb.Configuration
 
 	votes    configurationVotes
 	handover configurationHandover
@@ -74,12 +76,13 @@ func addDefaultFingerprints(
 
 // setFile replaces this node's vote.
 func (c *configurationManager) setFile(
-	endpoints []*enginepb.EndpointDeclaration, fingerprints map[string]topology.Fingerprint, settings topology.Settings,
+	endpoints []*enginepb.EndpointDeclaration, fingerprints map[string]topology.Fingerprint, settings topology.Settings, archive topology.Archive,
 ) {
 	endpoints = addDefaultFingerprints(endpoints, fingerprints)
 	c.prepareHandover() // A difference begins now, not at the last tick.
 	configuration := newFileConfiguration(endpoints, settings)
 	configuration.ClusterId = c.clusterID
+	configuration.ArchiveUrl, configuration.ArchiveRetention = archive.URL, archive.GetRetention().GetMicroseconds()
 	c.votes.fingerprints = fingerprints
 	c.votes.file = newDigestedConfiguration(configuration)
 }
@@ -88,7 +91,7 @@ func (c *configurationManager) setFile(
 func (c *configurationManager) updateConfiguration() {
 	c.votes.countVotes(c.statuses.listStatuses())
 	if serving := c.leadership.leader; serving != nil && c.votes.agreed.content != nil {
-		serving.SetConfiguration(c.votes.agreed.content)
+		serving.SetConfiguration(c.keepArchive(c.votes.agreed.content))
 	}
 	c.propagateSettings()
 	c.prepareHandover()

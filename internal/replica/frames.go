@@ -74,6 +74,9 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, frame *peerpb.Frame) {
 	if len(frame.AttemptQueries) > 0 && from.Group == r.config.Self.Group {
 		r.reportAttempts(frame.AttemptQueries)
 	}
+	if len(frame.ArchivePoints) > 0 {
+		r.archive.receivePoints(from.Group, frame)
+	}
 	for _, reply := range frame.ReadReplies {
 		r.readCoordinator.ReceiveReply(from.Group, reply)
 	}

@@ -36,6 +36,7 @@ type Replica struct {
 	Deployments  *DeploymentService
 	Backups      *BackupService
 	Restores     *RestoreService
+	Archive      *ArchiveService
 	Inspection   *InspectionService
 
 	config Config
@@ -76,6 +77,7 @@ type Replica struct {
 	handover      *handoverPolicy
 	lostState     *lostStateDetector
 	checkpoints   *checkpointer
+	archive       *archiveHost
 
 	isHeartbeatScheduled bool
 	directProposal       *directProposal
@@ -201,8 +203,10 @@ func (r *Replica) createComponents(env environment) {
 		return !r.replayCheck.isPending() && r.divergence.hasPeerHash(index, hash)
 	})
 	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
+	r.archive = newArchiveHost(env, config, r.consensus, r.machine, r.history, r.executables, r.peers, r.leadership)
 	r.configuration = newConfigurationManager(env, clusterid.GetOrigin(r.config.ClusterID), r.machine, r.history, r.statuses, r.leadership)
-	r.configuration.setFile(config.Endpoints, config.Fingerprints, config.Settings)
+	r.configuration.keepArchive = r.archive.keepUntilDetached
+	r.configuration.setFile(config.Endpoints, config.Fingerprints, config.Settings, config.Archive)
 	r.handover = newHandoverPolicy(env, r.consensus, r.statuses, r.leadership)
 	r.lostState = newLostStateDetector(env, config.GroupCount, r.machine, r.peers, r.alarms, r.leadership)
 	r.checkpoints = newCheckpointer(
@@ -237,6 +241,7 @@ func (r *Replica) createServices(env environment) {
 	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Stages, r.config.Fetcher)
 	r.Backups = newBackupService(env, r.leadership, r.machine, r.history, r.checkpoints)
 	r.Restores = &RestoreService{environment: env, leadership: r.leadership, machine: r.machine, clock: r.clock}
+	r.Archive = &ArchiveService{r.archive}
 	r.Inspection = newInspectionService(env, r.leadership, r.machine, r.history, r.shardMap, r.replayTasks)
 }
 

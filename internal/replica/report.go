@@ -46,6 +46,8 @@ type Report struct {
 	WriteBacklog, TransactionBacklog int
 	Queues                           []leader.QueueReport
 	SkippedReplicas                  []attestation.SkippedReplica
+	// Archive is nil unless the replica leads a group with an archive.
+	Archive *ArchiveReport
 }
 
 // Alarm is an active alarm. The kinds of a replica's alarms are in AlarmKinds.
@@ -73,6 +75,7 @@ func (r *Replica) GetReport() *Report {
 	}
 	if serving := r.leadership.leader; serving != nil {
 		scheduler := serving.GetReport()
+		report.Archive = r.archive.getReport()
 		report.WriteBacklog, report.TransactionBacklog = scheduler.WriteBacklog, scheduler.TransactionBacklog
 		report.Queues, report.SkippedReplicas = scheduler.Queues, scheduler.SkippedReplicas
 	}
@@ -153,6 +156,7 @@ func (r *Replica) listAlarms() (list alarmList) {
 	// Only the leader reports the alarms that concern the whole group.
 	if r.IsLeading() {
 		list.addGroupAlarms(state, r.leadership.leader)
+		list.addCause(alarmArchive, r.archive.findFault())
 		list.addCause(alarmMemory, admission.NewMemoryLimits(r.config.MemoryBytes).CheckUsage(state.GetUsage(), state.GetLargestBufferShare()))
 	}
 	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.

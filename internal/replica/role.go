@@ -70,6 +70,7 @@ func (r *Replica) startLeading(term uint64) {
 			Logger:   config.Logger, Log: newObservedLog(proposer, config.Observer),
 			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryBytes: config.MemoryBytes,
 			InheritsRevocation: r.revocations.HasUncoveredRevocation(),
+			ArchiveEpoch:       r.archive.getLatestPoint().GetEpoch(), ArchiveLease: r.archive.lease,
 		},
 		Stage: config.Stages[platform.StageState], Scheduling: r.scheduling,
 		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock, Peers: r.peers,
@@ -112,7 +113,7 @@ func (r *Replica) checkEligibility() error {
 		return errors.New("it lacks an executable")
 	}
 	return cmp.Or(r.findStoreFault(), r.checkCertificate(), r.configuration.checkEligibility(),
-		r.alarms.getCause(alarmExecutor), r.handover.shutdown.checkEligibility())
+		r.alarms.getCause(alarmExecutor), r.handover.shutdown.checkEligibility(), r.archive.checkEligibility())
 }
 
 // CanVote implements consensus.Application. It lets a rebuilt replica vote before its history is complete, as long as

@@ -20,6 +20,7 @@ func (r *Replica) WriteSnapshot(directory string, done func(error)) {
 	frozen := r.machine.state.Freeze()
 	r.machine.data.Checkpoint(filepath.Join(directory, checkpointDirectoryName), finishPart)
 	r.history.Sync(finishPart)
+	r.archive.recordSnapshot(r.appliedIndex)
 	r.confirmation.awaitConfirmation(r.appliedIndex, frozen.GetHash(), finishPart)
 	r.config.Loop.Submit(platform.QueueSnapshot, func() func() {
 		err := r.loader.dumpMemory(frozen, directory)
@@ -79,6 +80,7 @@ func (r *Replica) installState(loaded stateMachine) {
 	r.divergence.forgetOwnHashes()
 	r.replayCheck.handleSnapshot(r.consensus.GetStatus().AppliedIndex)
 	r.revocations.HandleSnapshot(r.consensus.GetStatus().AppliedIndex)
+	r.archive.handleInstalledState()
 	r.announceState()
 }
 

@@ -38,6 +38,9 @@ func (r *Replica) handleTick() {
 	}
 	r.handover.handleTick()
 	r.lostState.handleTick()
+	if !r.divergence.isDiverged && !r.replayCheck.isPending() {
+		r.archive.handleTick()
+	}
 	r.relays.HandleTick(r.config.Stages[platform.StageState])
 	// The statuses come last, so that they include the changes of this tick.
 	r.broadcastStatus()
@@ -85,6 +88,7 @@ func (r *Replica) sendStatus(slot int) {
 		status.LeaderDeploymentRevision = r.machine.state.GetDeploymentRevision()
 	}
 	r.clock.FillStatus(slot, status)
+	r.archive.fillStatus(status)
 	r.handover.fillStatus(status)
 	r.configuration.votes.fillStatus(status)
 	r.peers.Send(platform.NodeID{Group: r.config.Self.Group, Slot: slot}, &peerpb.Frame{Status: status})
@@ -95,6 +99,7 @@ func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
 	r.clock.ReceiveStatus(slot, status)
 	r.statuses.recordStatus(slot, status, r.appliedIndex)
 	r.divergence.recordPeerHashes(slot, status.StateHashes)
+	r.archive.receiveStatus(status)
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
 	if !r.IsLeading() {
 		// An elected replica may be waiting for this peer's clock.
@@ -110,10 +115,10 @@ func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
 // SetFileConfiguration takes the endpoints and the replicated settings of a reloaded file. They take effect once a
 // majority of the group has them.
 func (r *Replica) SetFileConfiguration(
-	endpoints []*enginepb.EndpointDeclaration, fingerprints map[string]topology.Fingerprint, settings topology.Settings,
+	endpoints []*enginepb.EndpointDeclaration, fingerprints map[string]topology.Fingerprint, settings topology.Settings, archive topology.Archive,
 ) {
 	settings = settings.ApplyDefaults()
-	r.configuration.setFile(endpoints, fingerprints, settings)
+	r.configuration.setFile(endpoints, fingerprints, settings, archive)
 	r.configuration.updateConfiguration()
 	// Nodes that are reloaded together must not count as a minority until the next regular status.
 	if !r.isStopped {

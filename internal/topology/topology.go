@@ -16,6 +16,7 @@ type Topology struct {
 	ClusterID string              `toml:"cluster_id"`
 	Groups    []Group             `toml:"groups"`
 	Endpoints map[string]Endpoint `toml:"endpoints,omitempty"`
+	Archive   Archive             `toml:"archive,omitempty"`
 	Settings  Settings            `toml:"settings,omitempty"`
 }
 

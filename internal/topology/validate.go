@@ -52,6 +52,9 @@ func (t *Topology) Validate() error {
 	if err := ValidateEndpoints(t.Endpoints); err != nil {
 		return err
 	}
+	if err := t.Archive.validateFields(); err != nil {
+		return err
+	}
 	return t.Settings.validateFields()
 }
 

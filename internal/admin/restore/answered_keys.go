@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
@@ -28,7 +29,7 @@ func addAnsweredKeys(options *engine.RestoreOptions, encoded []byte) error {
 	reader := wire.NewReader(encoded)
 	for reader.Next() && reader.Tag != blockTimeTag {
 	}
-	if int64(reader.Number) < options.BackupTime-answeredKeyAge.Microseconds() {
+	if options.IsExact || int64(reader.Number) < cmp.Or(options.EarliestTime, options.BackupTime)-answeredKeyAge.Microseconds() {
 		return nil
 	}
 	var block historypb.Block

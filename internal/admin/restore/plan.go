@@ -2,6 +2,7 @@ package restore
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"maps"
@@ -20,14 +21,27 @@ const (
 	listMargin = time.Minute
 )
 
-// Plan describes a new cluster for a backup.
+// Plan describes a new cluster for a backup or an archive.
 type Plan struct {
 	// Topology has the addresses, settings and endpoints of the source, and a cluster ID that no other plan has.
 	Topology *topology.Topology
-	// HeldEndpoints are the endpoints with effects.
+	// Archive is nil for a backup.
+	Archive *ArchiveSource
+	Summary
+}
+
+// Summary is what a restore asks of clients and operators.
+type Summary struct {
+	// CutTime precedes every write that the restore loses.
+	CutTime time.Time
+	// LossCause is empty if the restore is exact.
+	LossCause string
+	// HeldEndpoints are the endpoints with effects, unless the restore is exact.
 	HeldEndpoints []string
 	// The services of HeldEndpoints must list the requests that they have processed between these times.
 	ListStartTime, ListEndTime time.Time
+	// HasOrphanList is set if ArchiveSource.ListOrphans can replace those lists.
+	HasOrphanList bool
 }
 
 // NewPlan returns the plan for a backup of the cluster with the topology source, whose last node stopped at stopTime.
@@ -40,20 +54,55 @@ func NewPlan(manifest *backup.Manifest, source *topology.Topology, stopTime time
 	case stopTime.Before(manifest.StartTime.Truncate(time.Second)):
 		return nil, fmt.Errorf("the source's stop time %s precedes the backup of %s",
 			stopTime.UTC().Format(time.RFC3339), manifest.StartTime.UTC().Format(time.RFC3339))
-	case stopTime.After(time.Now()):
-		return nil, fmt.Errorf("the source's stop time %s is in the future; stop the source first", stopTime.UTC().Format(time.RFC3339))
 	}
-	plan := &Plan{Topology: source.Clone(), ListStartTime: GetListStartTime(manifest.StartTime)}
+	endpoints, maxTimeout := listEndpointsWithEffects(source)
+	plan := &Plan{Topology: source.Clone(), Summary: Summary{
+		CutTime: manifest.StartTime.Truncate(time.Second), LossCause: "a backup cannot show what its source has sent", HeldEndpoints: endpoints,
+		ListStartTime: GetListStartTime(manifest.StartTime), ListEndTime: stopTime.Add(maxTimeout).UTC(),
+	}}
 	plan.Topology.ClusterID = clusterid.NewRestored(manifest.ClusterID, manifest.ID) + "-" + strings.ToLower(rand.Text()[:labelLength])
-	var maxTimeout time.Duration
+	return plan, checkStopTime(stopTime)
+}
+
+// NewArchivePlan returns the plan for the archive at url. It sets options.SourceID.
+func NewArchivePlan(ctx context.Context, url string, source *topology.Topology, options ArchiveOptions) (*Plan, error) {
+	options.SourceID = source.ClusterID
+	opened, err := OpenArchive(ctx, url, options)
+	if err != nil {
+		return nil, err
+	}
+	if len(source.Groups) < opened.GetGroupCount() {
+		return nil, fmt.Errorf("the source's topology has %d groups, but the archive's cut has %d", len(source.Groups), opened.GetGroupCount())
+	}
+	opened.plan.Endpoints, opened.plan.MaxTimeout = listEndpointsWithEffects(source)
+	opened.plan.AreEndpointsIdempotent = !slices.ContainsFunc(opened.plan.Endpoints, func(name string) bool { return !source.Endpoints[name].Idempotent })
+	plan := &Plan{Topology: source.Clone(), Archive: opened, Summary: opened.GetSummary()}
+	plan.Topology.ClusterID, plan.Topology.Archive.URL = opened.GetRestoredClusterID(), url
+	plan.Topology.Groups = plan.Topology.Groups[:opened.GetGroupCount()]
+	return plan, checkStopTime(options.StopTime)
+}
+
+func checkStopTime(stopTime time.Time) error {
+	if stopTime.After(time.Now()) {
+		return fmt.Errorf("the source's stop time %s is in the future; stop the source first", stopTime.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+func listEndpointsWithEffects(source *topology.Topology) (names []string, maxTimeout time.Duration) {
 	for _, name := range slices.Sorted(maps.Keys(source.Endpoints)) {
 		if endpoint := source.Endpoints[name]; !endpoint.IsReadOnly() {
-			plan.HeldEndpoints = append(plan.HeldEndpoints, name)
+			names = append(names, name)
 			maxTimeout = max(maxTimeout, cmp.Or(time.Duration(endpoint.Timeout), topology.DefaultEndpointTimeout))
 		}
 	}
-	plan.ListEndTime = stopTime.Add(maxTimeout).UTC()
-	return plan, nil
+	return names, maxTimeout
+}
+
+// IsolateRehearsal removes everything from the topology through which the new cluster could affect its source.
+func (p *Plan) IsolateRehearsal() {
+	p.Topology.Archive, p.Topology.Endpoints = topology.Archive{}, maps.Clone(p.Topology.Endpoints)
+	maps.DeleteFunc(p.Topology.Endpoints, func(_ string, endpoint topology.Endpoint) bool { return !endpoint.IsReadOnly() })
 }
 
 // GetListStartTime returns the time at which a service's list of processed requests must begin.

@@ -1,4 +1,4 @@
-// Package restore verifies a backup, and builds the data directory of a new cluster's node from it.
+// Package restore verifies a backup, and builds the data directory of a new cluster's node from one or from an archive.
 package restore
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -61,7 +62,10 @@ func Open(directory string) (*Source, error) {
 // GetRestoredClusterID returns the ID that a cluster restored from the backup has, apart from an optional label.
 func (s *Source) GetRestoredClusterID() string { return clusterid.NewRestored(s.ClusterID, s.ID) }
 
-// GetNodeBytes returns the stored bytes that RestoreNode processes for a node of group.
+// GetGroupCount returns the number of groups in the backup.
+func (s *Source) GetGroupCount() int { return len(s.Groups) }
+
+// GetNodeBytes returns the stored bytes that FillDataDirectory processes for a node of group.
 func (s *Source) GetNodeBytes(group int) int64 {
 	return backup.SumStoredBytes(s.Groups[group].ListFiles()) + backup.SumStoredBytes(s.ListExecutables(group))
 }
@@ -84,20 +88,66 @@ func (s *Source) CheckTopology(target *topology.Topology) error {
 		return fmt.Errorf("the topology's cluster_id is %q, but a cluster that is restored from this backup needs the new ID %q, optionally followed by \"-LABEL\"",
 			target.ClusterID, s.GetRestoredClusterID())
 	}
-	if retention := s.GetRetention(); target.Settings.Retention == 0 && retention > topology.DefaultRetention {
+	return checkRetention(target, s.GetRetention())
+}
+
+func checkRetention(target *topology.Topology, retention time.Duration) error {
+	if target.Settings.Retention == 0 && retention > topology.DefaultRetention {
 		return fmt.Errorf("the source cluster had the retention %v, and the default of %v would delete older results; set retention in the topology's [settings]",
 			retention, topology.DefaultRetention)
 	}
 	return nil
 }
 
-// RestoreNode fills the empty dataDirectory of the node self, which the caller has locked. It reads only the
+func (s *Source) writeReplica(ctx context.Context, target *topology.Topology, self platform.NodeID, stagingDirectory string) (err error) {
+	options, historyDone := s.newRestoreOptions(self.Group), make(chan struct{})
+	s, err = s.exportEarlierFormat(ctx, stagingDirectory)
+	if err != nil {
+		return err
+	}
+
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error { return s.restoreExecutables(ctx, self.Group, stagingDirectory) })
+	parts.Go(func() error {
+		defer close(historyDone)
+		return importHistory(target, stagingDirectory, options, func(add func([]byte) error) error { return s.readHistory(ctx, self.Group, add) })
+	})
+	parts.Go(func() error {
+		return consensus.InitializeFromSnapshot(disk.OS{}, stagingDirectory, target.ClusterID, self, func(stateDirectory string) error {
+			return s.loadState(ctx, self.Group, stateDirectory, stagingDirectory, func(loaded *replica.LoadedCheckpoint) error {
+				<-historyDone
+				return loaded.MarkRestored(*options)
+			})
+		})
+	})
+	return parts.Wait()
+}
+
+// NodeSource is a Source or an ArchiveSource.
+type NodeSource interface {
+	CheckTopology(target *topology.Topology) error
+	GetGroupCount() int
+	GetRestoredClusterID() string
+	GetRetention() time.Duration
+	// writeReplica creates the directories of the replica self in stagingDirectory.
+	writeReplica(ctx context.Context, target *topology.Topology, self platform.NodeID, stagingDirectory string) error
+}
+
+func importHistory(target *topology.Topology, stagingDirectory string, options *engine.RestoreOptions, read func(add func([]byte) error) error) error {
+	config := history.Config{FileSystem: disk.OS{}, Directory: filepath.Join(stagingDirectory, history.Subdirectory)}
+	config.Retention = time.Duration(target.Settings.ApplyDefaults().Retention)
+	return history.Import(config, func(add func([]byte) error) error {
+		return read(func(block []byte) error { return cmp.Or(addAnsweredKeys(options, block), add(block)) })
+	})
+}
+
+// FillDataDirectory fills the empty dataDirectory of the node self, which the caller has locked. It reads only the
 // files of that node's group. After a failure or a crash, the directory holds no replica and the call can be repeated.
 // Files with keptNames may exist, and stay unchanged.
-func (s *Source) RestoreNode(
-	ctx context.Context, target *topology.Topology, self platform.NodeID, dataDirectory string, keptNames ...string,
+func FillDataDirectory(
+	ctx context.Context, source NodeSource, target *topology.Topology, self platform.NodeID, dataDirectory string, keptNames ...string,
 ) (err error) {
-	if err := s.CheckTopology(target); err != nil {
+	if err := source.CheckTopology(target); err != nil {
 		return err
 	}
 	stagingDirectory := filepath.Join(dataDirectory, stagingName)
@@ -116,31 +166,7 @@ func (s *Source) RestoreNode(
 		return err
 	}
 	defer func() { err = errors.Join(err, removeIncompleteReplica(dataDirectory)) }()
-	options, historyDone := s.newRestoreOptions(self.Group), make(chan struct{})
-	s, err = s.exportEarlierFormat(ctx, stagingDirectory)
-	if err != nil {
-		return err
-	}
-
-	parts, ctx := errgroup.WithContext(ctx)
-	parts.Go(func() error { return s.restoreExecutables(ctx, self.Group, stagingDirectory) })
-	parts.Go(func() error {
-		defer close(historyDone)
-		config := history.Config{FileSystem: disk.OS{}, Directory: filepath.Join(stagingDirectory, history.Subdirectory)}
-		config.Retention = time.Duration(target.Settings.ApplyDefaults().Retention)
-		return history.Import(config, func(add func([]byte) error) error {
-			return s.readHistory(ctx, self.Group, func(block []byte) error { return cmp.Or(addAnsweredKeys(options, block), add(block)) })
-		})
-	})
-	parts.Go(func() error {
-		return consensus.InitializeFromSnapshot(disk.OS{}, stagingDirectory, target.ClusterID, self, func(stateDirectory string) error {
-			return s.loadState(ctx, self.Group, stateDirectory, stagingDirectory, func(loaded *replica.LoadedCheckpoint) error {
-				<-historyDone
-				return loaded.MarkRestored(*options)
-			})
-		})
-	})
-	if err := parts.Wait(); err != nil {
+	if err := source.writeReplica(ctx, target, self, stagingDirectory); err != nil {
 		return err
 	}
 	for _, name := range consensus.ListReplicaDirectories() {
@@ -230,9 +256,7 @@ func (s *Source) restoreExecutables(ctx context.Context, group int, dataDirector
 // bridge has made that comparison for an exported state.
 func (s *Source) loadState(ctx context.Context, group int, stateDirectory, workingDirectory string, use func(*replica.LoadedCheckpoint) error) error {
 	part := &s.Groups[group]
-	config := replica.Config{
-		Self: platform.NodeID{Group: group}, GroupCount: len(s.Groups), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: workingDirectory,
-	}
+	config := newReplicaConfig(group, len(s.Groups), workingDirectory)
 	var err error
 	if s.exportDirectory == "" {
 		err = s.extractFiles(ctx, backup.GetGroupDirectory(s.directory, group), part.StateFiles, stateDirectory)
@@ -254,6 +278,12 @@ func (s *Source) loadState(ctx context.Context, group int, stateDirectory, worki
 	return errors.Join(err, loaded.Close())
 }
 
+func newReplicaConfig(group, groupCount int, workingDirectory string) replica.Config {
+	return replica.Config{
+		Self: platform.NodeID{Group: group}, GroupCount: groupCount, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: workingDirectory,
+	}
+}
+
 func newCut(checkpoint *replica.Checkpoint) backup.Cut {
 	cut := backup.NewCut(&reprisev1.Checkpoint{
 		FormatVersion: checkpoint.FormatVersion, TimeMicros: checkpoint.Time, StateHash: checkpoint.StateHash,
@@ -270,11 +300,7 @@ func newCut(checkpoint *replica.Checkpoint) backup.Cut {
 
 func (s *Source) extractFiles(ctx context.Context, sourceDirectory string, files []backup.File, targetDirectory string) error {
 	for _, file := range files {
-		path := filepath.Join(targetDirectory, file.Name)
-		if err := disk.MakeDirectoriesDurably(disk.OS{}, filepath.Dir(path)); err != nil {
-			return err
-		}
-		err := disk.StreamFileAtomically(disk.OS{}, path, func(output io.Writer) error {
+		err := writeFile(targetDirectory, file.Name, func(output io.Writer) error {
 			return file.Read(sourceDirectory, s.newProgressWriter(ctx), func(content io.Reader) error {
 				_, err := io.Copy(output, content)
 				return err
@@ -285,6 +311,17 @@ func (s *Source) extractFiles(ctx context.Context, sourceDirectory string, files
 		}
 	}
 	return nil
+}
+
+func writeFile(directory, name string, produce func(io.Writer) error) error {
+	if !filepath.IsLocal(name) {
+		return fmt.Errorf("the file name %q leaves its directory", name)
+	}
+	path := filepath.Join(directory, name)
+	if err := disk.MakeDirectoriesDurably(disk.OS{}, filepath.Dir(path)); err != nil {
+		return err
+	}
+	return disk.StreamFileAtomically(disk.OS{}, path, produce)
 }
 
 // progressWriter reports the bytes that it gets, and fails once its context has ended.

@@ -80,6 +80,9 @@ func (w metricWriter) writeSizes(state *reprisev1.ReplicaState) {
 		w.writeGauge("reprise_queue_wait_seconds", "Longest expected wait for the leader's scheduler.", float64(queue.WaitMicros)/1e6, "class", queue.Class)
 		w.writeCounter("reprise_queue_refusals_total", "Writes that the leader has refused as overloaded in its term.", queue.RefusalCount, "class", queue.Class)
 	}
+	if archive := state.Archive; archive != nil {
+		w.writeGauge("reprise_archive_lag_seconds", "How far the leader's log is ahead of the archive's cut.", float64(archive.LagMicros)/1e6)
+	}
 	if disk := state.Disk; disk != nil {
 		w.writeGauge("reprise_data_directory_bytes", "Disk space that the data directory uses.", float64(disk.DataDirectoryBytes))
 		w.writeGauge("reprise_disk_size_bytes", "Size of the data directory's file system.", float64(disk.SizeBytes))

@@ -44,6 +44,9 @@ func NewNodeReport(report *replica.Report) *reprisev1.NodeReport {
 			RefusalCount: queue.RefusalCount,
 		})
 	}
+	if archive := report.Archive; archive != nil {
+		state.Archive = &reprisev1.ArchiveStatus{CutTimeMicros: archive.CutTime, LagMicros: archive.Lag.Microseconds()}
+	}
 	if report.ReadinessError != nil {
 		state.UnreadyCause = report.ReadinessError.Error()
 	}

@@ -30,6 +30,9 @@ var accessByProcedure = map[string]access{
 	reprisev1connect.RepriseServiceGetTopologyProcedure:    accessStatus,
 	reprisev1connect.AdminServiceGetNodeStatusProcedure:    accessStatus,
 
+	reprisev1connect.ArchiveServiceWaitForArchiveProcedure:      accessLongPoll,
+	reprisev1connect.ArchiveServiceWaitForGroupArchiveProcedure: accessLongPoll,
+
 	reprisev1connect.MonitoringServiceGetNodeReportProcedure:    accessDiagnosis,
 	reprisev1connect.MonitoringServiceGetClusterStatusProcedure: accessDiagnosis,
 

@@ -43,6 +43,7 @@ var methodClasses = []struct {
 	{[]access{accessScoped, accessLongPoll, accessStatus}, map[string][]string{
 		"RepriseService": {"Wait", "Lookup", "StreamOutcomes", "Read", "GetTopology"},
 		"AdminService":   {"GetNodeStatus"},
+		"ArchiveService": {"WaitForArchive", "WaitForGroupArchive"},
 	}},
 	// Read-only methods that show the data of all users.
 	{[]access{accessInspect, accessDiagnosis}, map[string][]string{

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -36,6 +38,10 @@ type RestoreOptions struct {
 	OriginClusterID string
 	// BackupTime is the highest log time of any group in the backup.
 	BackupTime int64
+	// EarliestTime, unless zero, is the lowest. The source may have sent unknown requests from then on.
+	EarliestTime int64
+	// IsExact means that the source has sent only requests whose claims are in the restored state.
+	IsExact bool
 	// HistorySequence is the last block of the source in the backup. The conversion of an earlier format may have added more.
 	HistorySequence uint64
 	// AnsweredKeys has results of ListAnsweredKeys for the last transactions of the backup's history.
@@ -50,13 +56,30 @@ func (s *State) MarkRestored(options RestoreOptions) {
 	s.shared.Root.Restoration = &enginepb.Restoration{
 		BackupId: options.BackupID, OriginClusterId: options.OriginClusterID, BackupTime: s.shared.GetTimerTime(),
 		HistorySequence: options.HistorySequence, Predecessors: s.restoration.ListRestorations(),
-		HeldEndpoints: s.shared.Root.Restoration.GetHeldEndpoints(),
+		HeldEndpoints: s.shared.Root.Restoration.GetHeldEndpoints(), IsExact: options.IsExact,
 	}
 	s.restoration.HoldNewEndpoints(nil, s.shared.Root.Configuration)
+	if s.IsSealed() {
+		s.shared.Root.Upgrade = nil // No upgrade is in progress that would end the seal.
+	}
 	// The new cluster must not fetch from the source's URLs or expire results by its retention.
 	s.shared.Root.BackupCut, s.shared.Root.Exclusion, s.shared.Root.Configuration = nil, nil, nil
+	if options.IsExact {
+		s.home.HoldUnrepeatableRequests()
+		return
+	}
 	s.home.HoldSourceRequests()
 	s.restoration.RecordAnsweredKeys(options.AnsweredKeys)
+	for _, endpoint := range s.shared.Root.Restoration.HeldEndpoints {
+		endpoint.BackupTime = min(endpoint.BackupTime, cmp.Or(options.EarliestTime, endpoint.BackupTime))
+	}
+}
+
+// AwaitsResumption reports whether new requests with effects must wait after an exact restore, because clients may still repeat
+// the cancellations that the source has acknowledged.
+func (s *State) AwaitsResumption() bool {
+	restoration := s.shared.Root.Restoration
+	return restoration.GetIsExact() && restoration.ResumptionTime == 0
 }
 
 // RestoreStatus shares no mutable memory with the state.

@@ -81,6 +81,7 @@ type dispatcher struct {
 	outputs       *attestation.OutputGate
 	configuration *proposals.ConfigurationWriter
 	backups       *proposals.BackupManager
+	archiveEpochs *proposals.ArchiveEpochs
 	congestion    *streams.CongestionControl
 	inspector     *engine.StepInspector
 	lookahead     *steps.Lookahead
@@ -119,6 +120,7 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	d.blocks.lastSequence = initial.historySequence
 	d.configuration = proposals.NewConfigurationWriter(d.state, d.proposals, initial.unloggedShardMap)
 	d.backups = proposals.NewBackupManager(d.proposals, d.state.BackupEpoch, func() int { return d.status.BackupSlot })
+	d.archiveEpochs = proposals.NewArchiveEpochs(d.proposals, c.ArchiveEpoch, d.publishArchiveEpoch)
 	d.congestion = streams.NewCongestionControl(d.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
 	d.inspector = engine.NewStepInspector(initial.shardMap, c.Self.Group)
 	d.lookahead = steps.NewLookahead(d.link, d.inspector)
@@ -154,7 +156,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 	d.fetches = fetches.New(fetches.Config{
 		ClusterID: c.ClusterID, Term: d.term, Loop: d.stage, Logger: c.Logger, Clock: d.clock, Lease: c.Log.GetLease(),
 		Fetcher: c.Fetcher, State: d.state, Outputs: d.outputs, Proposals: d.proposals,
-		Self: c.Self, Archive: archive,
+		Self: c.Self, Archive: archive, ArchiveLease: c.ArchiveLease,
 		PredictStep: func(t *stateview.Transaction) { d.steps.PredictStep(t, true) },
 		Tasks:       d.tasks, Link: d.link, SendFrame: d.peers.Send,
 	}, attestation.FetchGateConfig[*fetches.Job]{
@@ -191,7 +193,7 @@ func (d *dispatcher) createEntryComponents(c DispatcherConfig, initial *initialS
 	d.allowances = proposals.NewAllowances(d.scheduler)
 	d.proposer = proposals.NewProposer(proposals.ProposerConfig{
 		Loop: d.stage, Propose: c.Log.Propose, Outputs: d.outputs, Clock: d.clock, State: d.state, Proposals: d.proposals,
-		Allowances: d.allowances, Configuration: d.configuration, Backups: d.backups,
+		Allowances: d.allowances, Configuration: d.configuration, Backups: d.backups, ArchiveEpochs: d.archiveEpochs,
 		AppendAcknowledgments: d.streams.AppendAcknowledgments, SelectFetchAttester: d.fetches.GetGate().SelectAttester,
 		DefersTimers: d.fetches.DefersTimers,
 	})
@@ -250,6 +252,7 @@ func (d *dispatcher) flushOutputs() {
 	d.fetches.StartQueuedFetches()
 	d.tasks.Flush()
 	d.streams.FlushStreams()
+	d.endDueArchiveEpoch()
 	d.proposer.ProposeEntries()
 	d.log.DeferCommitNotices(d.proposals.GetDeferrableSlots())
 	d.peers.Flush()
@@ -290,6 +293,7 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 	if from.Group != d.self.Group {
 		// The entry that gets the frame's chunks or acknowledgment must cut for the frame's epoch; see proposals.BackupManager.
 		d.backups.ObserveEpoch(frame.BackupEpoch)
+		d.archiveEpochs.ObserveEpoch(frame.ArchiveEpoch)
 		d.streams.ReceiveFrame(from, frame, d.peers.LearnLeader(from, frame))
 		return
 	}
@@ -319,6 +323,7 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 func (d *dispatcher) handleTick() {
 	now := d.stage.Now()
 	d.recentFetchCount = 0
+	d.endDueArchiveEpoch() // Its entry replaces that of an idle group.
 	d.proposer.HandleTick(now)
 	d.congestion.UpdateQueueDelays(d.streams.GetQueueDelay, d.scheduler.GetMaxWait(scheduler.ClassStart))
 	d.collector.HandleTick(now)

@@ -77,6 +77,9 @@ type DispatcherConfig struct {
 	Fetcher     platform.Fetcher
 	// InheritsRevocation means that an earlier leader may not have applied an entry that revokes one of its requests.
 	InheritsRevocation bool
+	// ArchiveEpoch is that of the last entry, or zero. ArchiveLease is that of archive.Config.
+	ArchiveEpoch uint64
+	ArchiveLease *platform.Lease
 }
 
 // GroupStatus is what the dispatcher needs to know besides the state.

@@ -12,7 +12,7 @@ const (
 	// flushBytes is the size at which a frame leaves before the end of the loop's batch.
 	flushBytes = 1 << 20
 	// maxHeaderBytes covers the fields that Flush adds.
-	maxHeaderBytes = 32 + relay.MaxHeaderBytes
+	maxHeaderBytes = 40 + relay.MaxHeaderBytes
 )
 
 // Directory sends at most one frame per node, stage and loop batch. Concatenated encodings of a protobuf
@@ -27,6 +27,7 @@ type Directory struct {
 	// pending lists the frames that the next Flush sends.
 	pending        []*pendingFrame
 	shardMapDigest uint64
+	archiveEpoch   uint64
 	// relays carries the frames for other groups. It is shared with the clones.
 	relays *relay.Layer
 }
@@ -122,6 +123,9 @@ func (d *Directory) ProbeGroup(group int) {
 // SetShardMapDigest sets the digest that every further frame carries.
 func (d *Directory) SetShardMapDigest(digest uint64) { d.shardMapDigest = digest }
 
+// SetArchiveEpoch sets the epoch that every further frame carries.
+func (d *Directory) SetArchiveEpoch(epoch uint64) { d.archiveEpoch = epoch }
+
 // GetShardMapDigest returns the argument of SetShardMapDigest, or zero.
 func (d *Directory) GetShardMapDigest() uint64 { return d.shardMapDigest }
 
@@ -149,7 +153,7 @@ func (d *Directory) Flush() {
 		return
 	}
 	own := &d.groups[d.self.Group]
-	header := &peerpb.Frame{Term: own.term, ShardMapDigest: &d.shardMapDigest}
+	header := &peerpb.Frame{Term: own.term, ShardMapDigest: &d.shardMapDigest, ArchiveEpoch: d.archiveEpoch}
 	if own.leaderSlot != platform.NoSlot {
 		header.LeaderSlot = new(uint32(own.leaderSlot))
 	}

@@ -15,10 +15,12 @@ type Summary struct {
 	Time  int64
 	Usage engine.Usage
 	// Streams is indexed by group.
-	Streams       []StreamPosition
-	BackupEpoch   uint64
-	Configuration *enginepb.Configuration
-	Exclusion     *enginepb.Exclusion
+	Streams     []StreamPosition
+	BackupEpoch uint64
+	// AwaitsResumption is engine.State.AwaitsResumption.
+	AwaitsResumption bool
+	Configuration    *enginepb.Configuration
+	Exclusion        *enginepb.Exclusion
 	// IsQuiesced is the result of engine.State.IsQuiesced.
 	IsQuiesced bool
 	HasBacklog bool
@@ -84,3 +86,6 @@ func (s *Summary) copyDeployments(state *engine.State) {
 		addRoutes(programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION, deployment.Manifest.Topics)
 	}
 }
+
+// HasArchive reports whether requests with effects wait for an archive.
+func (s *Summary) HasArchive() bool { return s.Configuration.GetArchiveUrl() != "" }

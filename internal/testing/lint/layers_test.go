@@ -71,7 +71,7 @@ var layers = []struct{ name, imports string }{
 	{"admin/inspection", "rpc"},
 	{"admin/upgrade", "rpc"},
 	{"admin/reconcile", "rpc"},
-	{"admin/restore", "admin/upgrade admin/backup replica"},
+	{"admin/restore", "admin/upgrade admin/backup admin/reconcile replica"},
 	{"node", "auth admin/inspection admin/restore"},
 	{"client", "auth admin/backup admin/inspection admin/reconcile admin/upgrade"},
 	{"admin", "client replica/engine"},

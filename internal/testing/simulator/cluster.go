@@ -45,6 +45,8 @@ type Options struct {
 	WorkBudget int
 	// HasProtocol1Programs makes the first deployments report the worker protocol of the first release.
 	HasProtocol1Programs bool
+	// HasArchive gives the cluster an Archive from its start.
+	HasArchive bool
 	// LogOutput, unless nil, receives the logs of all replicas and the simulator's own.
 	LogOutput io.Writer
 }
@@ -85,6 +87,7 @@ type Cluster struct {
 	// FetchFaults and WorkerFaults may be changed at any time.
 	FetchFaults  FetchFaults
 	WorkerFaults WorkerFaults
+	Archive      Archive
 
 	options  Options
 	random   *rand.Rand
@@ -123,6 +126,9 @@ func newCluster(options Options) *Cluster {
 	c := &Cluster{
 		World: world, options: options, random: world.Random(), coverage: checker.Coverage{},
 		runtimes: newRuntimeSet(), replies: map[string]platform.FetchResult{},
+	}
+	if options.HasArchive {
+		c.Archive.Declaration.URL, c.Archive.claimIndexes = ArchiveURL, map[string]uint64{}
 	}
 	c.Checker = checker.New(checker.Config{
 		GroupCount: options.GroupCount, Coverage: c.coverage, Execute: c.runtimes.executeReference,

@@ -18,7 +18,7 @@ type nodeSecrets struct {
 func (n *Node) SetSecrets(endpoint string, own topology.Fingerprint, listed ...uint32) {
 	n.secrets = nodeSecrets{map[string]topology.Fingerprint{endpoint: own}, map[string][]uint32{endpoint: listed}}
 	if n.IsRunning() {
-		n.GetReplica().SetFileConfiguration(n.declareEndpoints(), n.secrets.fingerprints, n.cluster.options.Settings)
+		n.GetReplica().SetFileConfiguration(n.declareEndpoints(), n.secrets.fingerprints, n.cluster.options.Settings, n.cluster.Archive.Declaration)
 	}
 }
 

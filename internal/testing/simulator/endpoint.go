@@ -118,6 +118,7 @@ func (f fetcher) Fetch(request platform.FetchRequest, done func(platform.FetchRe
 
 func (f fetcher) writeRequest(request platform.FetchRequest, done func(platform.FetchResult)) {
 	c := f.node.cluster
+	c.Archive.checkRequestWrite(f.node.ID.Group, request.IdempotencyKey)
 	c.Checker.ObserveRequestWrite(f.node.ID, request, endpoints[request.Endpoint].Idempotent)
 	c.World.After(c.drawDuration(100*time.Microsecond, 2*time.Millisecond), func() {
 		result := f.serveRequest(request)

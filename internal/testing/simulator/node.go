@@ -79,6 +79,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		SchedulingExecutor: newExecutor(n, platform.StageScheduling, fileSystem),
 		Logger:             slog.New(logHandler{n}), Observer: observer{n}, Endpoints: n.declareEndpoints(), Fingerprints: n.secrets.fingerprints,
 		FileSystem: fileSystem, Directory: dataDirectory, Engine: n.newDatabaseEngine(fileSystem),
+		Archive: c.Archive.Declaration, OpenStore: n.openStore,
 		SegmentBytes:     c.options.SegmentBytes,
 		DataCacheBytes:   n.getDataCacheBytes(),
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
@@ -178,6 +179,9 @@ func (o observer) ObserveEntry(index uint64, data []byte) {
 		c.logDetail("commit", "node", o.ID, "index", index, "entry", describeEntry(data))
 	}
 	if isFirst := c.Checker.ObserveEntry(o.ID, index, data); isFirst && len(data) > 0 {
+		if c.options.HasArchive {
+			c.Archive.recordClaims(index, decodeEntry(data), c.Checker.GetState(o.ID.Group))
+		}
 		o.runEntryHook(c.Hooks.OnCommit, data)
 	}
 	o.alterStateBeforeEntry(data)

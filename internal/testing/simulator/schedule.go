@@ -23,7 +23,7 @@ const (
 func RunSchedule(seed uint64, logOutput io.Writer) Result {
 	random := rand.New(rand.NewPCG(seed, 0))
 	options := Options{
-		Seed: seed, LogOutput: logOutput,
+		Seed: seed, LogOutput: logOutput, HasArchive: seed%4 == 1,
 		GroupCount:   drawElement(random, 1, 1, 2, 2, 2, 3),
 		SegmentBytes: drawElement[int64](random, 8<<10, 16<<10, 32<<10),
 		Settings: topology.Settings{
@@ -53,6 +53,9 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 	return Run(options, func(c *Cluster) {
 		c.logDetail("schedule", "groups", options.GroupCount, "settings", options.Settings, "duration", duration, "actions", actionCount)
 		startWorkload(c, duration, actionCount)
+		if options.HasArchive && hasFaults {
+			c.startArchiveFaults(duration)
+		}
 		if isOutageSeed(seed) {
 			startFaults(c, duration, kinds).scheduleOutages()
 		} else if hasFaults {

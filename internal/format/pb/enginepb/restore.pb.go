@@ -38,8 +38,10 @@ type Restoration struct {
 	HeldEndpoints []*HeldEndpoint `protobuf:"bytes,21,rep,name=held_endpoints,json=heldEndpoints,proto3" json:"held_endpoints,omitempty"`
 	// The cluster ID from which idempotency keys derive.
 	OriginClusterId string `protobuf:"bytes,22,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An archive has proven that the source has sent no request which the cut lacks.
+	IsExact       bool `protobuf:"varint,23,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -119,6 +121,13 @@ func (x *Restoration) GetOriginClusterId() string {
 		return x.OriginClusterId
 	}
 	return ""
+}
+
+func (x *Restoration) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
 }
 
 // HeldEndpoint is an endpoint to which the source cluster may have sent requests that this cluster does not know.
@@ -309,7 +318,7 @@ var File_reprise_engine_v1_restore_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\xd7\x02\n" +
+	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\xf2\x02\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -319,7 +328,8 @@ const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\x10history_sequence\x18\a \x01(\x04R\x0fhistorySequence\x12B\n" +
 	"\fpredecessors\x18\v \x03(\v2\x1e.reprise.engine.v1.RestorationR\fpredecessors\x12F\n" +
 	"\x0eheld_endpoints\x18\x15 \x03(\v2\x1f.reprise.engine.v1.HeldEndpointR\rheldEndpoints\x12*\n" +
-	"\x11origin_cluster_id\x18\x16 \x01(\tR\x0foriginClusterId\"C\n" +
+	"\x11origin_cluster_id\x18\x16 \x01(\tR\x0foriginClusterId\x12\x19\n" +
+	"\bis_exact\x18\x17 \x01(\bR\aisExact\"C\n" +
 	"\fHeldEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +

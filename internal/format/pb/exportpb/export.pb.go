@@ -905,6 +905,7 @@ type Restoration struct {
 	// Set exactly in the rows of format version 5, whose timer clock starts at resumption_time. They lack fields 4, 5, 7 and 8.
 	OriginClusterId *string         `protobuf:"bytes,100,opt,name=origin_cluster_id,json=originClusterId,proto3,oneof" json:"origin_cluster_id,omitempty"`
 	HeldEndpoints   []*HeldEndpoint `protobuf:"bytes,101,rep,name=held_endpoints,json=heldEndpoints,proto3" json:"held_endpoints,omitempty"`
+	IsExact         bool            `protobuf:"varint,40,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1007,6 +1008,13 @@ func (x *Restoration) GetHeldEndpoints() []*HeldEndpoint {
 		return x.HeldEndpoints
 	}
 	return nil
+}
+
+func (x *Restoration) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
 }
 
 // Value is a committed counter or map entry. Reserved amounts follow from the holds.
@@ -3248,7 +3256,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0epublic_headers\x18d \x03(\tR\rpublicHeaders\x12/\n" +
 	"\x13secret_fingerprints\x18e \x03(\aR\x12secretFingerprints\x125\n" +
 	"\x17max_requests_per_second\x18f \x01(\x01R\x14maxRequestsPerSecond\x12\x14\n" +
-	"\x05http2\x18g \x01(\bR\x05http2\"\xcb\x03\n" +
+	"\x05http2\x18g \x01(\bR\x05http2\"\xe6\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -3260,7 +3268,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x10repeats_requests\x18\a \x01(\bR\x0frepeatsRequests\x120\n" +
 	"\x14inheritance_end_time\x18\b \x01(\x03R\x12inheritanceEndTime\x12/\n" +
 	"\x11origin_cluster_id\x18d \x01(\tH\x00R\x0foriginClusterId\x88\x01\x01\x12F\n" +
-	"\x0eheld_endpoints\x18e \x03(\v2\x1f.reprise.export.v1.HeldEndpointR\rheldEndpointsB\x14\n" +
+	"\x0eheld_endpoints\x18e \x03(\v2\x1f.reprise.export.v1.HeldEndpointR\rheldEndpoints\x12\x19\n" +
+	"\bis_exact\x18( \x01(\bR\aisExactB\x14\n" +
 	"\x12_origin_cluster_id\"S\n" +
 	"\x05Value\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +

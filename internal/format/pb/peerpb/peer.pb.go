@@ -9,6 +9,7 @@
 package peerpb
 
 import (
+	archivepb "github.com/gendry-freight/reprise/internal/format/pb/archivepb"
 	enginepb "github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -58,6 +59,11 @@ type Frame struct {
 	AcknowledgedSequence uint64 `protobuf:"varint,7,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// The sender's backup epoch. The receiver logs its own cut for it before the chunks and the acknowledgment.
 	BackupEpoch uint64 `protobuf:"varint,10,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	// The receiver logs the chunks and the acknowledgment under at least this epoch of the archive.
+	ArchiveEpoch uint64 `protobuf:"varint,140,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`
+	// Points of the sender's group that are stored in the archive of archive_url.
+	ArchivePoints []*archivepb.Point `protobuf:"bytes,141,rep,name=archive_points,json=archivePoints,proto3" json:"archive_points,omitempty"`
+	ArchiveUrl    string             `protobuf:"bytes,142,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
 	// Counts, from 1, how often the sender has started its stream in its term.
 	Transmission uint64 `protobuf:"varint,50,opt,name=transmission,proto3" json:"transmission,omitempty"`
 	// Asks whether the receiver has all chunks up to this one, which the sender has sent before this frame.
@@ -225,6 +231,27 @@ func (x *Frame) GetBackupEpoch() uint64 {
 		return x.BackupEpoch
 	}
 	return 0
+}
+
+func (x *Frame) GetArchiveEpoch() uint64 {
+	if x != nil {
+		return x.ArchiveEpoch
+	}
+	return 0
+}
+
+func (x *Frame) GetArchivePoints() []*archivepb.Point {
+	if x != nil {
+		return x.ArchivePoints
+	}
+	return nil
+}
+
+func (x *Frame) GetArchiveUrl() string {
+	if x != nil {
+		return x.ArchiveUrl
+	}
+	return ""
 }
 
 func (x *Frame) GetTransmission() uint64 {
@@ -502,8 +529,11 @@ type Status struct {
 	RequiredSlots uint32 `protobuf:"varint,55,opt,name=required_slots,json=requiredSlots,proto3" json:"required_slots,omitempty"`
 	// The nanoseconds within which the sender hears back from a majority, or zero if that is not known.
 	MajorityRoundTrip int64 `protobuf:"varint,56,opt,name=majority_round_trip,json=majorityRoundTrip,proto3" json:"majority_round_trip,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last entry that the sender knows to be in the archive of archive_url.
+	ArchivedIndex uint64 `protobuf:"varint,140,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
+	ArchiveUrl    string `protobuf:"bytes,141,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -681,6 +711,20 @@ func (x *Status) GetMajorityRoundTrip() int64 {
 		return x.MajorityRoundTrip
 	}
 	return 0
+}
+
+func (x *Status) GetArchivedIndex() uint64 {
+	if x != nil {
+		return x.ArchivedIndex
+	}
+	return 0
+}
+
+func (x *Status) GetArchiveUrl() string {
+	if x != nil {
+		return x.ArchiveUrl
+	}
+	return ""
 }
 
 type StateHash struct {
@@ -1481,7 +1525,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xfc\v\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\x87\r\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1502,7 +1546,11 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
 	"\fbackup_epoch\x18\n" +
-	" \x01(\x04R\vbackupEpoch\x12\"\n" +
+	" \x01(\x04R\vbackupEpoch\x12$\n" +
+	"\rarchive_epoch\x18\x8c\x01 \x01(\x04R\farchiveEpoch\x12A\n" +
+	"\x0earchive_points\x18\x8d\x01 \x03(\v2\x19.reprise.archive.v1.PointR\rarchivePoints\x12 \n" +
+	"\varchive_url\x18\x8e\x01 \x01(\tR\n" +
+	"archiveUrl\x12\"\n" +
 	"\ftransmission\x182 \x01(\x04R\ftransmission\x12#\n" +
 	"\rsent_sequence\x183 \x01(\x04R\fsentSequence\x127\n" +
 	"\x17incomplete_transmission\x184 \x01(\x04R\x16incompleteTransmission\x12$\n" +
@@ -1536,7 +1584,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
 	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
-	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xe7\a\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xb1\b\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1559,7 +1607,10 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x14has_accepted_secrets\x18H \x01(\bR\x12hasAcceptedSecrets\x12\x1a\n" +
 	"\bstopping\x186 \x01(\bR\bstopping\x12%\n" +
 	"\x0erequired_slots\x187 \x01(\rR\rrequiredSlots\x12.\n" +
-	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTripB\x10\n" +
+	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTrip\x12&\n" +
+	"\x0earchived_index\x18\x8c\x01 \x01(\x04R\rarchivedIndex\x12 \n" +
+	"\varchive_url\x18\x8d\x01 \x01(\tR\n" +
+	"archiveUrlB\x10\n" +
 	"\x0e_applied_indexJ\x04\b\r\x10\x0eJ\x04\b4\x105J\x04\b5\x106\"I\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1664,9 +1715,10 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*AttemptReference)(nil),       // 12: reprise.peer.v1.AttemptReference
 	(*AttemptReport)(nil),          // 13: reprise.peer.v1.AttemptReport
 	(*enginepb.Chunk)(nil),         // 14: reprise.engine.v1.Chunk
-	(*DeadlockQuery)(nil),          // 15: reprise.peer.v1.DeadlockQuery
-	(*DeadlockReply)(nil),          // 16: reprise.peer.v1.DeadlockReply
-	(*enginepb.Configuration)(nil), // 17: reprise.engine.v1.Configuration
+	(*archivepb.Point)(nil),        // 15: reprise.archive.v1.Point
+	(*DeadlockQuery)(nil),          // 16: reprise.peer.v1.DeadlockQuery
+	(*DeadlockReply)(nil),          // 17: reprise.peer.v1.DeadlockReply
+	(*enginepb.Configuration)(nil), // 18: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -1679,20 +1731,21 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	12, // 7: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
 	13, // 8: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
 	14, // 9: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	10, // 10: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	11, // 11: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	15, // 12: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
-	16, // 13: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
-	1,  // 14: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	3,  // 15: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	17, // 16: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	9,  // 17: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	12, // 18: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 10: reprise.peer.v1.Frame.archive_points:type_name -> reprise.archive.v1.Point
+	10, // 11: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 12: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	16, // 13: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
+	17, // 14: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
+	1,  // 15: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	3,  // 16: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	18, // 17: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	9,  // 18: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	12, // 19: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }

@@ -13,7 +13,10 @@ import (
 // possibly processed, and only a FetchResolution ends its hold. The release of an endpoint concerns only later requests,
 // so no entry sends an unbounded number of them.
 
-const restoreHoldDetail = "the source cluster of a restore may have sent it; see 'reprise restore release'"
+const (
+	restoreHoldDetail = "the source cluster of a restore may have sent it; see 'reprise restore release'"
+	inDoubtDetail     = "the source cluster of a restore may have sent it; see 'reprise restore resolve'"
+)
 
 func isHeldByRestore(pending *enginepb.PendingOperation) bool {
 	return pending.Fetch.GetHold().GetIsFromRestore()
@@ -29,7 +32,7 @@ func (t *Transaction) findRestoreHold() *enginepb.RequestHold {
 
 // checkRestoredRequest is called for a new request with effects in a restored group.
 func (s *State) checkRestoredRequest(t *Transaction, pending *enginepb.PendingOperation) {
-	if s.AreTimersStopped() && s.catalog.FindEndpoint(pending.Endpoint) == nil {
+	if s.AreTimersStopped() && !s.Root.Restoration.IsExact && s.catalog.FindEndpoint(pending.Endpoint) == nil {
 		s.restoration.HoldEndpoint(pending.Endpoint)
 	}
 	if s.holdsRequests(t, pending.Endpoint) {
@@ -90,6 +93,17 @@ func (s *State) HoldSourceRequests() {
 	s.transactions.FlushRecords()
 	s.transactions.ScanRecords(func(t *Transaction) {
 		s.restoration.RecordAnsweredKeys(ListAnsweredKeys(s.catalog.GetClusterID(), t.Id, t.Record))
+	})
+}
+
+// HoldUnrepeatableRequests follows an exact restore, which knows every request that the source may have sent. A leader repeats
+// a claimed one like any lost attempt, so only those to endpoints that are not idempotent need an operator.
+func (s *State) HoldUnrepeatableRequests() {
+	s.visitPendingFetches(func(t *Transaction, pending *enginepb.PendingOperation) {
+		if pending.Claimed && !pending.Fetch.WasIdempotent {
+			s.holdRequest(t, pending)
+			pending.Fetch.Hold.Detail = inDoubtDetail
+		}
 	})
 }
 

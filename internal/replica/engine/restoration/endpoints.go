@@ -30,8 +30,11 @@ func (s *State) ReleaseEndpoint(name string) {
 }
 
 // HoldNewEndpoints holds each endpoint that has effects in next and not in previous. The source may have added it after
-// the backup.
+// the backup. An exact restore holds none.
 func (s *State) HoldNewEndpoints(previous, next *enginepb.Configuration) {
+	if s.Root.Restoration.IsExact {
+		return
+	}
 	for _, endpoint := range next.GetEndpoints() {
 		hadEffects := slices.ContainsFunc(previous.GetEndpoints(), func(other *enginepb.EndpointDeclaration) bool {
 			return other.Name == endpoint.Name && !other.ReadOnly

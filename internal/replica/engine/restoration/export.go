@@ -18,7 +18,7 @@ func (s *State) ExportRestorations() (rows []*exportpb.Restoration) {
 	for _, r := range append(slices.Clip(latest.Predecessors), latest) {
 		row := &exportpb.Restoration{
 			BackupId: r.BackupId, BackupTime: r.BackupTime, HistorySequence: r.HistorySequence,
-			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId),
+			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId), IsExact: r.IsExact,
 		}
 		for _, held := range r.HeldEndpoints {
 			row.HeldEndpoints = append(row.HeldEndpoints, &exportpb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime})
@@ -49,6 +49,7 @@ func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
 	for _, row := range rows {
 		s.Root.Restoration = &enginepb.Restoration{
 			BackupId: row.BackupId, BackupTime: row.BackupTime, HistorySequence: row.HistorySequence, Predecessors: s.ListRestorations(),
+			IsExact: row.IsExact,
 		}
 		if restoration := s.Root.Restoration; row.OriginClusterId != nil {
 			restoration.ResumptionTime, restoration.OriginClusterId = row.ResumptionTime, *row.OriginClusterId

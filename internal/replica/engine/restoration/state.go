@@ -1,7 +1,8 @@
 // Package restoration has what a restored group knows about its source cluster.
 //
 // The source ran on after its backup, and nothing in the backup tells what it sent. So a restored group infers nothing: it holds
-// every endpoint with effects and stops its timers until the operator's RestoreUpdates end that.
+// every endpoint with effects and stops its timers until the operator's RestoreUpdates end that. Only an archive can prove
+// that the source sent nothing more. Such an exact restore holds no endpoint.
 //
 // Invariants:
 //   - Restoration.held_endpoints is sorted by name.

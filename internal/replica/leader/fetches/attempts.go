@@ -19,9 +19,10 @@ type fetchAttempt struct {
 	timeout    time.Duration
 	// entry is nil unless the attempt has a claim.
 	entry *ledgerEntry
-	// Only the next four fields are read off the loop. isRevoked is set once the operation has ended.
-	isRevoked       atomic.Bool
-	revocationCount uint64
+	// Only the next five fields are read off the loop. isRevoked is set once the operation has ended.
+	needsArchiveLease bool
+	isRevoked         atomic.Bool
+	revocationCount   uint64
 	// maxWriteCount is the argument for writes, or zero without a rate limit.
 	writes        *writeLimiter
 	maxWriteCount int
@@ -60,6 +61,7 @@ func (f *Scheduler) sendAttempt(job *Job, endpoint *platform.Endpoint) {
 	attempt := f.takeAttempt()
 	attempt.job, attempt.publicKeys, attempt.timeout = job, endpoint.PublicKeys, endpoint.Timeout
 	attempt.isRevoked.Store(false)
+	attempt.needsArchiveLease = job.ownsClaim && f.State.HasArchive()
 	attempt.revocationCount = f.attempts.revocationCount.Load()
 	attempt.writes, attempt.maxWriteCount = &job.queue.writes, int(math.Ceil(endpoint.MaxRequestsPerSecond/float64(len(f.State.Streams))))
 	job.attempt = attempt
@@ -90,7 +92,7 @@ func (f *Scheduler) newAttempt(lease *platform.Lease) *fetchAttempt {
 	attempt := &fetchAttempt{}
 	attempt.maySend = func() bool {
 		isCurrent := attempt.revocationCount == f.attempts.revocationCount.Load()
-		return isCurrent && !attempt.isRevoked.Load() && lease.IsValid() &&
+		return isCurrent && !attempt.isRevoked.Load() && lease.IsValid() && (!attempt.needsArchiveLease || f.ArchiveLease.IsValid()) &&
 			(attempt.maxWriteCount == 0 || attempt.writes.admitWrite(f.Loop.Now(), attempt.maxWriteCount))
 	}
 	attempt.done = func(result platform.FetchResult) {

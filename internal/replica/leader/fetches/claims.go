@@ -41,7 +41,8 @@ func (f *Scheduler) startClaimedFetches(claims []*enginepb.FetchClaim, claimed [
 }
 
 func (f *Scheduler) startClaimedJobs(queue *endpointQueue, endpoint *platform.Endpoint) {
-	for queue.claimed.Len() > 0 && (queue.usedSlotCount < endpoint.MaxConcurrency || endpoint.Problem != "") {
+	maxConcurrency := newGroupLimits(endpoint, f.Self.Group, len(f.State.Streams)).maxConcurrency
+	for queue.claimed.Len() > 0 && (queue.usedSlotCount < maxConcurrency || endpoint.Problem != "") {
 		f.startFetch(queue.claimed.Pop(), endpoint)
 	}
 }

@@ -11,6 +11,7 @@
 //  2. A request with effects has at most one claim, and each claim permits one attempt.
 //  3. A fetch is recorded as failed only if no attempt may have been processed.
 //  4. The attempts of an ended operation are revoked before any answer reveals that end.
+//  5. With an archive, a claimed request is written only after that has released the claim, and while its lease is valid.
 //
 // # Keys, claims and leases
 //

@@ -40,10 +40,12 @@ type Config struct {
 	Logger    *slog.Logger
 	Clock     *groupclock.Clock
 	Lease     *platform.Lease
-	Fetcher   platform.Fetcher
-	State     *stateview.Summary
-	Outputs   *attestation.OutputGate
-	Proposals *proposals.Queue
+	// ArchiveLease is that of archive.Config.
+	ArchiveLease *platform.Lease
+	Fetcher      platform.Fetcher
+	State        *stateview.Summary
+	Outputs      *attestation.OutputGate
+	Proposals    *proposals.Queue
 	// PredictStep executes the step on a record whose choices are all applied or queued for the log.
 	PredictStep func(*stateview.Transaction)
 }
@@ -68,7 +70,9 @@ type Scheduler struct {
 	recordByteCount int
 	// appliedIndex is that of the last entry, and configurationIndex that of the last change of configuration.
 	appliedIndex, configurationIndex uint64
-	attempts                         attemptSet
+	// releasedIndex is the highest argument of ReleaseClaims.
+	releasedIndex uint64
+	attempts      attemptSet
 	// configuration is the one that the Fetcher has.
 	configuration *enginepb.Configuration
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
@@ -100,7 +104,10 @@ type endpointQueue struct {
 	fresh         fifo.Queue[*Job]
 	backlog       jobBacklog
 	backlogIsNext bool
-	// claimed holds the jobs whose claim is granted and that wait for a slot, after MaxConcurrency was lowered.
+	// The jobs of unclaimable wait for a failed archive, and those of unresumed for the resumption after an exact restore,
+	// before which clients may still repeat a cancellation. Those of unreleased have a claim that is not archived yet.
+	unclaimable, unresumed, unreleased fifo.Queue[*Job]
+	// claimed holds the jobs whose claim is granted and that wait for a slot.
 	claimed            fifo.Queue[*Job]
 	proposedClaimCount int
 	usedSlotCount      int
@@ -113,7 +120,7 @@ type endpointQueue struct {
 
 // getStartedCount counts the jobs that have left fresh and backlog for a claim or a slot.
 func (q *endpointQueue) getStartedCount() int {
-	return q.proposedClaimCount + q.claimed.Len() + q.usedSlotCount
+	return q.proposedClaimCount + q.unreleased.Len() + q.claimed.Len() + q.usedSlotCount
 }
 
 // Job is one pending fetch. It is in the gate, or in exactly one queue, timer, claim, attempt or inheritedClaims.
@@ -339,6 +346,7 @@ func (f *Scheduler) HandleTick(now time.Duration) {
 	if f.resumeAfterEarlierLeases() {
 		f.queryClaimants()
 	}
+	f.resumeArchivedJobs()
 	f.completePause()
 	f.removeEndedJobs()
 }
@@ -388,7 +396,7 @@ func (f *Scheduler) startJobs(queue *endpointQueue) {
 		limits.maxConcurrency = 0
 	}
 	now := gateTime{f.Loop.Now(), time.Duration(f.Loop.WallTime().UnixNano())}
-	for queue.gate.permitsStart(&limits, now, queue.getStartedCount()) || endpoint.Problem != "" {
+	for queue.gate.permitsStart(&limits, now, queue.countSlotUsers(&endpoint)) || endpoint.Problem != "" {
 		startedCount := queue.getStartedCount()
 		queue.backlogIsNext = !queue.backlogIsNext
 		switch {
@@ -436,8 +444,18 @@ func (f *Scheduler) startFetch(job *Job, endpoint *platform.Endpoint) {
 		f.proposeUnknownOutcome(job, fmt.Sprintf(
 			"an earlier attempt may have been processed, and the service remembers its key only for %v",
 			endpoint.KeyRetention))
+	case job.ownsClaim && !f.isArchiveCurrent():
+		f.retryUnsentFetch(job, "the archive has failed")
+	case job.ownsClaim && f.isUnreleased(job):
+		job.queue.unreleased.Push(job)
 	case job.ownsClaim, job.IsReadOnly && endpoint.ReadOnly:
 		f.sendAttempt(job, endpoint)
+	case !endpoint.ReadOnly && !f.isArchiveCurrent():
+		f.compactJob(job)
+		job.queue.unclaimable.Push(job)
+	case !endpoint.ReadOnly && f.State.AwaitsResumption && !job.MayBeProcessed:
+		f.compactJob(job)
+		job.queue.unresumed.Push(job)
 	default:
 		f.proposeClaim(job)
 	}

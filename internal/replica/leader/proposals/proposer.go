@@ -32,6 +32,7 @@ type ProposerConfig struct {
 	Allowances    *Allowances
 	Configuration *ConfigurationWriter
 	Backups       *BackupManager
+	ArchiveEpochs *ArchiveEpochs
 
 	SelectFetchAttester   func() uint32
 	AppendAcknowledgments func([]*enginepb.Acknowledgment) []*enginepb.Acknowledgment
@@ -130,6 +131,7 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.Backups.addCut(entry) // A cut overrides Audit and FullAudit.
+	p.ArchiveEpochs.fillEntry(entry, commandCount)
 	entry.FetchAttesters = p.SelectFetchAttester()
 	p.Configuration.fillEntry(entry)
 	if p.DefersTimers() {

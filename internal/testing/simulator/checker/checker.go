@@ -39,6 +39,7 @@ const (
 	CheckLiveness     Check = "liveness"
 	CheckLeak         Check = "leak"
 	CheckBackup       Check = "backup"
+	CheckArchive      Check = "archive"
 	CheckOrder        Check = "order"
 	CheckConflict     Check = "conflict"
 	CheckInvariant    Check = "invariant"

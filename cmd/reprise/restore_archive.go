@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/internal/admin/restore"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+)
+
+func newRestoreSealCommand() *cobra.Command {
+	var stopsSource bool
+	command := &cobra.Command{
+		Use:   "seal PLAN",
+		Short: "Stop the source of a restore for good, and fix the archive's cut",
+		Long: `Stop the source of a restore for good, and fix the archive's cut. PLAN is the plan.json of 'reprise restore plan'.
+
+A node that still runs sends no request with effects 10s later, and stops serving when it finds the seal. This cannot be
+undone. The command waits for the source's last requests if the restore depends on them, and can be repeated.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			source, err := restore.OpenPlan(command.Context(), arguments[0])
+			if err == nil {
+				err = source.Seal(stopsSource)
+			}
+			if err != nil {
+				return err
+			}
+			if delay := time.Until(source.GetQuietTime()); delay > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "Waiting %v for the source's last requests to end.\n", delay.Round(time.Second))
+				if !contexttime.Sleep(command.Context(), delay) {
+					return context.Cause(command.Context())
+				}
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Sealed the archive for cluster %s. Run 'reprise restore node' on each machine.\n", source.GetRestoredClusterID())
+			printRestoreSteps(command.OutOrStdout(), source.GetSummary())
+			return nil
+		},
+	}
+	command.Flags().BoolVar(&stopsSource, "stop-source", false, "seal even if the archive has advanced in the last minute")
+	return command
+}
+
+func newRestoreOrphansCommand() *cobra.Command {
+	var temporaryDirectory string
+	command := &cobra.Command{
+		Use:   "orphans PLAN ENDPOINT",
+		Short: "List the requests that the source may have sent after the archive's cut, as JSON lines",
+		Long: `List the requests that the source may have sent to an endpoint, and whose replies the cut of a sealed plan lacks.
+
+The output is a file for 'reprise restore release --processed'. A line has no "reply" if the source has recorded none.
+Ask the service about each such key: add its reply, or delete the line if it has not processed the request.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			source, err := restore.OpenPlan(command.Context(), arguments[0])
+			if err == nil {
+				err = source.LoadSeal()
+			}
+			if err != nil {
+				return err
+			}
+			orphans, err := source.ListOrphans(command.Context(), arguments[1], temporaryDirectory)
+			if err != nil {
+				return err
+			}
+			var unansweredCount int
+			for _, orphan := range orphans {
+				if orphan.Reply == nil {
+					unansweredCount++
+				}
+			}
+			fmt.Fprintf(command.ErrOrStderr(), "Found %d requests, of which %d have no reply.\n", len(orphans), unansweredCount)
+			return printJSONLines(command, orphans)
+		},
+	}
+	command.Flags().StringVar(&temporaryDirectory, "temp-dir", os.TempDir(), "the `DIRECTORY` for the state of one group")
+	return command
+}

@@ -1,0 +1,132 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/gendry-freight/reprise/internal/admin/reconcile"
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// ListOrphans returns the requests that the source may have sent to endpoint, and whose replies the cut lacks. It replays one
+// group at a time in a subdirectory of temporaryDirectory.
+func (s *ArchiveSource) ListOrphans(ctx context.Context, endpoint, temporaryDirectory string) ([]reconcile.ProcessedRequest, error) {
+	switch {
+	case s.plan.IsRehearsal || !s.plan.Cut.HasAllRequests:
+		return nil, fmt.Errorf("the archive may lack requests, because %s; get the list from the service", s.plan.Cut.LossCause)
+	case !slices.Contains(s.plan.Endpoints, endpoint):
+		return nil, fmt.Errorf("the source's topology has no endpoint %q with effects, expected one of %q", endpoint, s.plan.Endpoints)
+	}
+	list := NewOrphanList(endpoint)
+	for group := range s.plan.Cut.Groups {
+		directory, err := os.MkdirTemp(temporaryDirectory, "reprise-orphans-")
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(s.addOrphans(ctx, group, directory, list), os.RemoveAll(directory)); err != nil {
+			return nil, fmt.Errorf("%w; get the list from the service", err)
+		}
+	}
+	return list.Requests, nil
+}
+
+func (s *ArchiveSource) addOrphans(ctx context.Context, group int, workingDirectory string, list *OrphanList) error {
+	source, selection := s.getSourceGroup(group), s.plan.Cut.Groups[group]
+	snapshot, err := source.ReadSnapshot(selection.SnapshotNumber)
+	if err != nil {
+		return err
+	}
+	tail, _, err := source.ReadTail()
+	if err != nil {
+		return err
+	}
+	return s.replayToCut(ctx, source, snapshot, workingDirectory, func([]byte) {}, func(replay *replica.LogReplay) error {
+		if replay.GetState().IsEndpointHeld(list.endpoint) {
+			return fmt.Errorf("an earlier restore still holds endpoint %q", list.endpoint)
+		}
+		list.BeginGroup(replay.GetState())
+		entries := entryRange{selection.LastSequence, tail.GetSequence(), selection.Point.Index + 1, tail.GetLastIndex()}
+		return entries.replayEntries(ctx, source, replay, func(index uint64, entry *enginepb.Entry, result *engine.Result) {
+			list.AddEntry(entry, result, index <= selection.LastClaimIndex)
+		})
+	})
+}
+
+// OrphanList collects the requests to one endpoint from the logs after a cut.
+type OrphanList struct {
+	// Requests has no Reply for a request whose fate only the service knows.
+	Requests []reconcile.ProcessedRequest
+	endpoint string
+	state    *engine.State
+	// The maps have indexes of Requests. indexByFetch covers only the present group.
+	indexByKey   map[string]int
+	indexByFetch map[stateview.FetchKey]int
+}
+
+// NewOrphanList returns an empty list.
+func NewOrphanList(endpoint string) *OrphanList {
+	return &OrphanList{endpoint: endpoint, indexByKey: map[string]int{}}
+}
+
+// BeginGroup adds the unanswered requests in state, which is that of a group at the cut.
+func (l *OrphanList) BeginGroup(state *engine.State) {
+	l.state, l.indexByFetch = state, map[stateview.FetchKey]int{}
+	numbers, _ := state.ListLeaderWork()
+	for _, number := range numbers {
+		t := state.FindTransaction(number)
+		for _, pending := range t.Pending {
+			if engine.IsFetch(pending) && (pending.Claimed || pending.Fetch.MayBeProcessed) {
+				l.addRequest(t, pending)
+			}
+		}
+	}
+}
+
+// AddEntry follows the Apply of each later entry to that state.
+func (l *OrphanList) AddEntry(entry *enginepb.Entry, result *engine.Result, areClaimsReleased bool) {
+	for _, claimed := range result.Claimed {
+		if areClaimsReleased {
+			l.addRequest(claimed.Transaction, claimed.Operation)
+		}
+	}
+	for _, reply := range entry.FetchReplies {
+		choice := reply.Choice
+		index, isListed := l.indexByFetch[stateview.FetchKey{Transaction: reply.Transaction, Operation: choice.Operation}]
+		if !isListed || choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN || choice.Number == 0 {
+			continue
+		}
+		request := &l.Requests[index]
+		request.Status, request.ReplyHeaders = uint32(choice.Number), httprequest.FromAttributes(choice.Attributes).ToMap()
+		request.Reply = json.RawMessage("null")
+		if len(choice.Value) > 0 {
+			request.Reply = signing.FormatBody(bytes.Clone(choice.Value))
+		}
+	}
+}
+
+func (l *OrphanList) addRequest(t *engine.Transaction, pending *enginepb.PendingOperation) {
+	if pending.Endpoint != l.endpoint {
+		return
+	}
+	key := l.state.GetIdempotencyKey(t, pending)
+	if _, isListed := l.indexByKey[key]; !isListed {
+		chosen := httprequest.Decode(bytes.Clone(pending.Body))
+		l.indexByKey[key] = len(l.Requests)
+		l.Requests = append(l.Requests, reconcile.ProcessedRequest{
+			Key: key, Method: chosen.Method, Path: chosen.Path, Body: signing.FormatBody(chosen.Body), Transaction: strings.Clone(t.Id),
+		})
+	}
+	l.indexByFetch[stateview.FetchKey{Transaction: t.Number, Operation: pending.Id}] = l.indexByKey[key]
+}

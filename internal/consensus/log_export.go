@@ -1,0 +1,41 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
+)
+
+// ErrCompacted means that the log no longer has an entry.
+var ErrCompacted = raft.ErrCompacted
+
+// ReadStoredEntries returns the applied entries from firstIndex to lastIndex, or the first of them within maxBytes, in the form
+// that DecodeStoredEntry takes. It blocks, and may be called in a job.
+func (c *Client) ReadStoredEntries(firstIndex, lastIndex, maxBytes uint64) ([][]byte, error) {
+	entries, err := c.node.log.GetEntries(firstIndex, lastIndex+1, maxBytes)
+	stored := make([][]byte, len(entries))
+	for position, entry := range entries {
+		if entry.GetType() == raftpb.EntryNormal {
+			stored[position] = entry.Data
+		}
+	}
+	return stored, err
+}
+
+// DecodeStoredEntry returns the argument of Application.Apply.
+func DecodeStoredEntry(index uint64, stored []byte) ([]byte, error) {
+	return decompressEntry(&raftpb.Entry{Index: &index, Data: stored})
+}
+
+// RetainLogAfter keeps the entries after index from being compacted, within the limit that applies to a lagging follower.
+// math.MaxUint64 retains none.
+func (c *Client) RetainLogAfter(index uint64) {
+	c.postToNode(func() { c.node.snapshots.retainedIndex = &index })
+}
+
+// GetLatestSnapshot returns the latest snapshot and the directory of its files, or nil.
+func (c *Client) GetLatestSnapshot() (manifest *snapshot.Manifest, stateDirectory string) {
+	store := snapshot.Store{RootDirectory: c.config.Directory, RelativePath: snapshotDirectory}
+	return c.view.latestSnapshot, store.GetStateDirectory(c.view.latestSnapshot.GetName())
+}

@@ -1,0 +1,59 @@
+// Package storeurl parses the URL of an archive:
+//
+//	file:///DIRECTORY
+//	s3://BUCKET[/PREFIX][?endpoint=https://HOST[:PORT]][&region=REGION]
+package storeurl
+
+import (
+	"cmp"
+	"errors"
+	"net/url"
+	"path"
+	"strings"
+)
+
+const defaultEndpoint = "https://s3.amazonaws.com"
+
+// Location is a directory if Bucket is empty. Equal values name the same store.
+type Location struct {
+	// Path is absolute for a directory, and has no outer slashes for a bucket.
+	Path                 string
+	Bucket, Host, Region string
+	UsesTLS              bool
+}
+
+// IsURL reports whether text is meant as a URL, and not as a path.
+func IsURL(text string) bool { return strings.Contains(text, "://") }
+
+// Parse returns an error that does not quote text, in which a user may have put a secret.
+func Parse(text string) (Location, error) {
+	parsed, err := url.Parse(text)
+	switch {
+	case err != nil || parsed.Fragment != "":
+	case parsed.User != nil:
+		return Location{}, errors.New("the URL has credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead")
+	case parsed.Scheme == "file" && parsed.Host == "" && path.IsAbs(parsed.Path) && parsed.RawQuery == "":
+		return Location{Path: path.Clean(parsed.Path)}, nil
+	case parsed.Scheme == "s3" && parsed.Host != "":
+		return parseBucket(parsed)
+	}
+	return Location{}, errors.New("the URL is invalid, expected file:///DIRECTORY or s3://BUCKET/PREFIX")
+}
+
+func parseBucket(parsed *url.URL) (Location, error) {
+	query, queryErr := url.ParseQuery(parsed.RawQuery)
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), defaultEndpoint))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil || len(endpoint.Path) > 1 {
+		return Location{}, errors.New("the URL's parameter endpoint is invalid, expected https://HOST[:PORT] or http://HOST[:PORT]")
+	}
+	location := Location{
+		Path: strings.Trim(path.Clean("/"+parsed.Path), "/"), Bucket: parsed.Host,
+		Host: endpoint.Host, Region: query.Get("region"), UsesTLS: endpoint.Scheme == "https",
+	}
+	query.Del("endpoint")
+	query.Del("region")
+	if queryErr != nil || len(query) > 0 {
+		return Location{}, errors.New("the URL has a parameter other than endpoint and region")
+	}
+	return location, nil
+}

@@ -1,0 +1,16 @@
+package platform
+
+import "io"
+
+// ObjectStore holds immutable objects under names with slashes. Its methods block, and are safe for concurrent use.
+type ObjectStore interface {
+	// Create stores an object atomically and durably. The error matches fs.ErrExist if the name is taken. After any error,
+	// the object may or may not have been created by this call.
+	Create(name string, content *io.SectionReader) error
+	// Open returns an error that matches fs.ErrNotExist if the store is reachable and lacks the object.
+	Open(name string) (io.ReadCloser, error)
+	// List returns the sorted names of the objects and subdirectories directly in directory, which is "" for the root.
+	List(directory string) ([]string, error)
+	// Delete accepts a missing object.
+	Delete(name string) error
+}

@@ -1,0 +1,295 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// LeaseDuration is for how long after the start of an upload its leader may send requests with effects.
+	LeaseDuration = 10 * time.Second
+	// bypassDelay is how long a stored point stays outside the cut before further ones release their claims themselves.
+	// One failed group would otherwise stop the payments of all.
+	bypassDelay = 5 * time.Second
+	// pollDelay is how long it stays outside before the leader reads the points of silent groups from the store.
+	pollDelay = 300 * time.Millisecond
+	// A replica that does not lead uploads once the archived log has stood still for followerDelay, plus slotDelay for each
+	// slot before its own. So the survivors of a group archive all that they know to be committed.
+	followerDelay = 2 * time.Second
+	slotDelay     = 200 * time.Millisecond
+	// MaxLag is the lag at which the archive counts as failed.
+	MaxLag = 10 * time.Second
+	// detachTimeout is how long a leader tries to mark an archive as abandoned before it continues without the mark. It exceeds
+	// MaxUnarchivedDuration, by which a restore then knows that the archive is outdated.
+	detachTimeout = 5 * time.Minute
+)
+
+// Host is the replica around an Archiver. Its methods are called on the loop.
+type Host interface {
+	IsLeading() bool
+	// ListExecutables returns those that the applied state needs.
+	ListExecutables() []Executable
+	// GetSnapshot returns the latest snapshot. Its Point is nil if there is none.
+	GetSnapshot() LocalSnapshot
+	RequestSnapshot()
+	// ExportHistory is history.Store.ExportBlocks.
+	ExportHistory(firstSequence, lastSequence uint64, done func(data []byte, nextSequence uint64, err error))
+	// GetRetentions returns for how long the archive keeps the log, and the cluster keeps results.
+	GetRetentions() (archive, results time.Duration)
+	// AnnouncePoints passes stored points to ReceivePoints at the leaders of the other groups. It may lose them.
+	AnnouncePoints([]*Point)
+	// HandleRelease takes the last entry in the cut, and the last one whose claims may be sent.
+	HandleRelease(cutIndex, releasedIndex uint64)
+	// Halt takes an error that matches ErrSealed or ErrLostState.
+	Halt(error)
+}
+
+// Config holds the dependencies of an Archiver.
+type Config struct {
+	Group      Group
+	URL        string
+	Slot       int
+	Host       Host
+	Loop       platform.Loop
+	Logger     *slog.Logger
+	FileSystem platform.FileSystem
+	ReadLog    LogReader
+	// Lease is renewed by each upload.
+	Lease *platform.Lease
+}
+
+// Archiver is one replica's part in archiving its group. It is confined to the loop.
+type Archiver struct {
+	Config
+	writer    *logWriter
+	snapshots snapshotUploader
+	cut       cutTracker
+	isStopped bool
+
+	// latest follows the last committed entry. ended has the unarchived ends of epochs before it.
+	latest *Point
+	ended  []*Point
+	// tail is the last segment, if the last attempt has read or created one.
+	tail *Header
+	// archivedIndex is the last entry that any replica has seen in the archive. It last grew at progressTime.
+	archivedIndex uint64
+	progressTime  time.Duration
+	// termStartTime is the log time at which this replica began to lead, or zero.
+	termStartTime int64
+
+	isUploading, isPolling bool
+	// failure is that of the last upload. The next one waits for a tick.
+	failure error
+	detach  detachment
+}
+
+// detachment is the progress of RequestDetachment.
+type detachment struct {
+	isMarking, isMarked bool
+	// The calls have continued from startTime to lastRequestTime.
+	startTime, lastRequestTime time.Duration
+}
+
+// NewArchiver does not access the store.
+func NewArchiver(config Config) *Archiver {
+	return &Archiver{
+		Config: config, cut: cutTracker{self: config.Group.Number}, progressTime: config.Loop.Now(), snapshots: snapshotUploader{Config: config},
+		writer: &logWriter{Group: config.Group, url: config.URL, fileSystem: config.FileSystem, readLog: config.ReadLog, storedExecutables: map[string]bool{}},
+	}
+}
+
+// Stop ends all effects on the Host and the Lease.
+func (a *Archiver) Stop() {
+	a.isStopped, a.snapshots.isStopped = true, true
+	a.Lease.SetExpiryTime(0, time.Time{})
+}
+
+// HandleCommit takes the point after each committed entry with commands. Its LastClaimIndex is zero unless that entry has a claim.
+func (a *Archiver) HandleCommit(point *Point) {
+	previous := a.latest
+	a.latest = point
+	if previous == nil {
+		point.LastClaimIndex = point.Index
+		return
+	}
+	point.LastClaimIndex = max(point.LastClaimIndex, previous.LastClaimIndex)
+	if point.Epoch != previous.Epoch && previous.Index > a.archivedIndex {
+		a.ended = limitPoints(append(a.ended, previous))
+		a.continueUploads()
+	}
+}
+
+// HandleSnapshot is called when a snapshot has replaced the state, so that entries were skipped.
+func (a *Archiver) HandleSnapshot() { a.latest = nil }
+
+// GetLatestPoint returns the last argument of HandleCommit, or nil.
+func (a *Archiver) GetLatestPoint() *Point { return a.latest }
+
+// GetArchivedIndex returns the entry up to which the local log is no longer needed.
+func (a *Archiver) GetArchivedIndex() uint64 { return a.archivedIndex }
+
+// ObserveArchivedIndex takes the GetArchivedIndex of any replica of the group.
+func (a *Archiver) ObserveArchivedIndex(index uint64) {
+	if index > a.archivedIndex {
+		a.archivedIndex, a.progressTime = index, a.Loop.Now()
+		a.ended = slices.DeleteFunc(a.ended, func(point *Point) bool { return point.Index <= index })
+	}
+}
+
+// ReceivePoints takes stored points of group.
+func (a *Archiver) ReceivePoints(group int, points []*Point) {
+	if !a.isStopped && a.Host.IsLeading() {
+		a.cut.addPoints(group, points, a.Loop.Now())
+		cutIndex := a.cut.own.GetIndex()
+		a.Host.HandleRelease(cutIndex, max(cutIndex, a.tail.GetBypassedPoint().GetIndex()))
+	}
+}
+
+// HandleTick must be called several times per second.
+func (a *Archiver) HandleTick() {
+	if a.isStopped || a.latest == nil {
+		return
+	}
+	if a.Host.IsLeading() {
+		a.termStartTime = cmp.Or(a.termStartTime, a.latest.Time)
+		a.startUpload(a.ended)
+		a.pollSilentGroups()
+		a.snapshots.handleTick(a.tail.GetSequence(), a.cut.own, a.latest.Time, errors.Is(a.failure, errNeedsSnapshot))
+		return
+	}
+	a.termStartTime, a.cut = 0, cutTracker{self: a.cut.self}
+	if a.latest.Index > a.archivedIndex && a.Loop.Now()-a.progressTime >= followerDelay+time.Duration(a.Slot)*slotDelay {
+		a.startUpload(append(slices.Clip(a.ended), a.latest))
+	}
+}
+
+func (a *Archiver) continueUploads() {
+	if a.failure == nil && a.Host.IsLeading() {
+		a.startUpload(a.ended)
+	}
+}
+
+func (a *Archiver) startUpload(points []*Point) {
+	if a.isStopped || a.isUploading || len(points) == 0 {
+		return
+	}
+	a.isUploading = true
+	startTime, wallTime := a.Loop.Now(), a.Loop.WallTime()
+	request := appendRequest{
+		archivedIndex: a.archivedIndex, points: slices.Clone(points), executables: a.Host.ListExecutables(),
+		bypassesCut: a.cut.getStallDuration(startTime) >= bypassDelay, uploadTime: wallTime.UnixMicro(),
+	}
+	// Retention may have freed the sequence after an older tail.
+	if a.Lease.IsValid() {
+		request.tail = a.tail
+	}
+	a.Loop.Submit(platform.QueueArchiveLog, func() func() {
+		tail, isCreated, err := a.writer.appendSegment(request)
+		return func() {
+			if a.isStopped {
+				return
+			}
+			if isCreated {
+				a.Lease.SetExpiryTime(startTime+LeaseDuration, wallTime.Add(LeaseDuration))
+			}
+			a.finishUpload(tail, err)
+		}
+	})
+}
+
+func (a *Archiver) finishUpload(tail *Header, err error) {
+	if err != nil && a.failure == nil && !errors.Is(err, errNeedsSnapshot) {
+		a.Logger.Warn("cannot upload the log to the archive; retrying", "error", err)
+	}
+	a.isUploading, a.failure, a.tail = false, err, nil
+	if errors.Is(err, ErrSealed) || errors.Is(err, ErrLostState) {
+		a.Stop()
+		a.Host.Halt(err)
+	}
+	if err != nil {
+		return
+	}
+	a.tail = tail
+	a.ObserveArchivedIndex(tail.LastIndex)
+	a.Host.AnnouncePoints(tail.Points)
+	a.ReceivePoints(a.Group.Number, tail.Points)
+	a.continueUploads()
+}
+
+func (a *Archiver) pollSilentGroups() {
+	now := a.Loop.Now()
+	groups := a.cut.listSilentGroups(now - pollDelay)
+	if a.isPolling || a.cut.getStallDuration(now) < pollDelay || len(groups) == 0 {
+		return
+	}
+	a.isPolling = true
+	a.Loop.Submit(platform.QueueArchiveRead, func() func() {
+		tails := make([]*Header, len(groups))
+		for position, group := range groups {
+			tails[position], _, _ = a.Group.GetGroup(group).ReadTail() // The next tick tries again.
+		}
+		return func() {
+			a.isPolling = false
+			for position, group := range groups {
+				a.ReceivePoints(group, tails[position].GetPoints())
+			}
+		}
+	})
+}
+
+// GetCutTime returns the time of this group's point in the cut, or zero if that is unknown. Only a leader knows it.
+func (a *Archiver) GetCutTime() int64 { return a.cut.own.GetTime() }
+
+// GetLag returns how far a leader's log is ahead of the cut. Until that is known, it counts from the start of the term.
+func (a *Archiver) GetLag() time.Duration {
+	if startTime := cmp.Or(a.GetCutTime(), a.termStartTime); startTime != 0 {
+		return time.Duration(max(0, a.latest.GetTime()-startTime)) * time.Microsecond
+	}
+	return 0
+}
+
+// IsCutOff reports whether this replica has long failed to upload while another one succeeds.
+func (a *Archiver) IsCutOff() bool {
+	return a.GetLag() >= MaxLag && !a.Lease.IsValid() && a.Loop.Now()-a.progressTime < 2*followerDelay && a.archivedIndex > a.tail.GetLastIndex()
+}
+
+// FindFault returns the cause of a leader's alarm, or nil.
+func (a *Archiver) FindFault() error {
+	switch lag := a.GetLag().Round(time.Second); {
+	case a.cut.getStallDuration(a.Loop.Now()) >= bypassDelay && a.Lease.IsValid():
+		return fmt.Errorf("the archive lacks the latest log of another group, so a restore would lose %v and hold the requests with effects", lag)
+	case lag < MaxLag:
+		return a.snapshots.findFault()
+	case a.failure != nil:
+		return fmt.Errorf("the archive lags by %v, and requests with effects wait: %w", lag, cmp.Or(a.snapshots.failure, a.failure))
+	default:
+		return fmt.Errorf("the archive lags by %v, and requests with effects wait: uploads are slow", lag)
+	}
+}
+
+// RequestDetachment reports whether the group may stop using the archive. A leader repeats the call until then.
+func (a *Archiver) RequestDetachment() (mayDetach bool) {
+	detach, now := &a.detach, a.Loop.Now()
+	if detach.lastRequestTime == 0 || now-detach.lastRequestTime > MaxLag {
+		detach.startTime = now
+	}
+	detach.lastRequestTime = now
+	if !detach.isMarking && !detach.isMarked {
+		detach.isMarking = true
+		a.Loop.Submit(platform.QueueArchiveRead, func() func() {
+			err := ignoreExisting(createObject(a.Group.Store, a.Group.getName(abandonedName), []byte{0}))
+			// A restore that has sealed the log before the mark may have missed it.
+			_, successor, tailErr := a.Group.ReadTail()
+			return func() {
+				detach.isMarking, detach.isMarked = false, err == nil && (tailErr == nil || isDamage(tailErr)) && successor == ""
+			}
+		})
+	}
+	return detach.isMarked || now-max(detach.startTime, a.progressTime) >= detachTimeout
+}

@@ -1,0 +1,241 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// MaxUnarchivedDuration is how long before the source's stop an archive may end and still count as complete.
+const MaxUnarchivedDuration = time.Minute
+
+// Target describes a restore. Its times are in microseconds since the Unix epoch.
+type Target struct {
+	// ClusterID is that of the new cluster. The other timelines of its origin replace SourceID only if that has no cut.
+	ClusterID string `json:"cluster_id"`
+	SourceID  string `json:"source_id"`
+	// Time is zero for the latest cut.
+	Time int64 `json:"time_micros,omitempty"`
+	// StopTime is the time since which no node of the source has run.
+	StopTime int64 `json:"stop_time_micros"`
+}
+
+// Selection is the cut that a restore reads.
+type Selection struct {
+	SourceID string           `json:"source_id"`
+	Groups   []GroupSelection `json:"groups"`
+	// LossCause says why the source may have sent requests that the cut lacks. It is empty if the restore is exact.
+	LossCause string `json:"loss_cause,omitempty"`
+	// HasAllRequests is set if the source's archived log has every request that may have been sent after the cut.
+	HasAllRequests bool `json:"has_all_requests"`
+	// URL is the one under which the source has written its last segment.
+	URL string `json:"url"`
+	// LastUploadTime is that of the latest segment of any timeline.
+	LastUploadTime int64 `json:"last_upload_time_micros"`
+	// ResultRetention is the longest of any group.
+	ResultRetention int64 `json:"result_retention_micros"`
+}
+
+// GroupSelection is one group's point in a cut, and the objects that lead to it.
+type GroupSelection struct {
+	Point          *Point `json:"point"`
+	SnapshotNumber uint64 `json:"snapshot_number"`
+	FirstSequence  uint64 `json:"first_sequence"`
+	LastSequence   uint64 `json:"last_sequence"`
+	// LastClaimIndex is the last entry whose claims the source has released. Those after Point are orphans.
+	LastClaimIndex uint64 `json:"last_claim_index"`
+}
+
+// GetTimes returns the earliest and the latest time of the cut's points.
+func (s *Selection) GetTimes() (earliestTime, latestTime int64) {
+	earliestTime = math.MaxInt64
+	for _, group := range s.Groups {
+		earliestTime, latestTime = min(earliestTime, group.Point.Time), max(latestTime, group.Point.Time)
+	}
+	return earliestTime, latestTime
+}
+
+// FormatTime converts a time of the archive for a message.
+func FormatTime(micros int64) string {
+	return time.UnixMicro(micros).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// Seal ends the log of each group in every possible source of a restore, so that none of them can release another claim.
+// groupCount is the least number of groups; one that has archived nothing could otherwise still begin.
+func Seal(store platform.ObjectStore, clusterID string, groupCount int) error {
+	// Of two concurrent restores, at least one finds the other's timeline.
+	if err := ignoreExisting(createObject(store, Timeline{store, clusterID}.getSharedName(reservationName), []byte{0})); err != nil {
+		return err
+	}
+	timelines, err := ListTimelines(store, clusterid.GetOrigin(clusterID))
+	if err != nil {
+		return err
+	}
+	for _, timeline := range timelines {
+		count, err := timeline.CountGroups()
+		for group := 0; err == nil && timeline.ClusterID != clusterID && group < max(count, groupCount); group++ {
+			err = timeline.GetGroup(group).sealLog(clusterID)
+			tail, _, _ := timeline.GetGroup(group).ReadTail() // SelectCut reports a failure.
+			count = max(count, len(tail.GetLastPoint().GetStreams()))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SelectCut returns the latest cut for target, and checks that its objects exist. It changes nothing. Only after Seal is the
+// result final.
+func SelectCut(store platform.ObjectStore, target Target) (*Selection, error) {
+	origin := clusterid.GetOrigin(target.ClusterID)
+	timelines, err := ListTimelines(store, origin)
+	if err != nil {
+		return nil, err
+	}
+	var scans []*timelineScan
+	var source *timelineScan
+	var cut []*Point
+	for _, timeline := range slices.DeleteFunc(timelines, func(t Timeline) bool { return t.ClusterID == target.ClusterID }) {
+		scan, err := newTimelineScan(timeline)
+		if err != nil {
+			return nil, err
+		}
+		candidate, err := scan.findCut(cmp.Or(target.Time, math.MaxInt64))
+		if err != nil {
+			return nil, err
+		}
+		if scan.damage != nil && target.Time == 0 && scan.ClusterID == target.SourceID {
+			return nil, fmt.Errorf("%w; an earlier --time may avoid it", scan.damage)
+		}
+		if candidate != nil && (cut == nil || scan.ClusterID == target.SourceID ||
+			source.ClusterID != target.SourceID && getLatestTime(candidate) > getLatestTime(cut)) {
+			source, cut = scan, candidate
+		}
+		scans = append(scans, scan)
+	}
+	if cut == nil && target.Time != 0 {
+		return nil, fmt.Errorf("the archive has no cut of cluster %q up to %s", origin, FormatTime(target.Time))
+	} else if cut == nil {
+		return nil, fmt.Errorf("the archive has no cut of cluster %q", origin)
+	}
+	selection := &Selection{SourceID: source.ClusterID, URL: source.groups[0].tail.Url}
+	for group, point := range cut {
+		if err := source.groups[group].selectObjects(point, selection); err != nil {
+			return nil, err
+		}
+	}
+	return selection, selection.findLossCause(scans, target)
+}
+
+func getLatestTime(cut []*Point) int64 {
+	return slices.MaxFunc(cut, func(a, b *Point) int { return cmp.Compare(a.Time, b.Time) }).Time
+}
+
+// findLossCause sets LossCause, HasAllRequests and LastUploadTime.
+func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
+	earliestTime, _ := s.GetTimes()
+	var endTime int64
+	var hasOrphans bool
+	for _, scan := range scans {
+		latestCut, err := scan.findCut(math.MaxInt64)
+		if err != nil {
+			return err
+		}
+		for number, group := range scan.groups {
+			lastTime := group.tail.GetLastPoint().GetTime()
+			s.LastUploadTime, endTime = max(s.LastUploadTime, group.tail.GetUploadTime()), max(endTime, lastTime)
+			if scan.ClusterID != s.SourceID && lastTime < earliestTime {
+				continue // The source has inherited the holds for a predecessor.
+			}
+			claimIndex, restoredIndex := group.tail.GetBypassedPoint().GetLastClaimIndex(), uint64(0)
+			if number < len(latestCut) {
+				claimIndex = max(claimIndex, latestCut[number].LastClaimIndex)
+			}
+			if scan.ClusterID == s.SourceID && number < len(s.Groups) {
+				restoredIndex, s.Groups[number].LastClaimIndex = s.Groups[number].Point.Index, claimIndex
+			}
+			switch isAbandoned, err := hasObject(group.Store, group.getName(abandonedName)); {
+			case err != nil:
+				return err
+			case scan.damage != nil:
+				s.LossCause = scan.damage.Error()
+			case isAbandoned:
+				s.LossCause = fmt.Sprintf("cluster %q has continued without this archive", scan.ClusterID)
+			case claimIndex > restoredIndex && (scan.ClusterID != s.SourceID || number >= len(s.Groups)):
+				s.LossCause = fmt.Sprintf("group %d of cluster %q has run after the cut", number, scan.ClusterID)
+			case claimIndex > restoredIndex:
+				hasOrphans = true
+			}
+		}
+	}
+	if target.StopTime-endTime > MaxUnarchivedDuration.Microseconds() {
+		s.LossCause = fmt.Sprintf("the archive ends at %s, more than %v before the source stopped", FormatTime(endTime), MaxUnarchivedDuration)
+	}
+	s.HasAllRequests = s.LossCause == ""
+	if hasOrphans && s.HasAllRequests {
+		s.LossCause = "the source has released requests with effects after the cut"
+	}
+	return nil
+}
+
+// selectObjects adds the group's part to selection.
+func (g *groupScan) selectObjects(point *Point, selection *Selection) error {
+	snapshot, err := g.FindSnapshot(func(candidate *Point) bool { return candidate.Index <= point.Index })
+	switch {
+	case err != nil:
+		return err
+	case snapshot == nil:
+		return fmt.Errorf("the archive's directory %s has no intact snapshot up to %s", g.getName(snapshotDirectory), FormatTime(point.Time))
+	case snapshot.FormatVersion != formatversion.Latest:
+		return fmt.Errorf("the cut has format version %d; restore it with release %s", snapshot.FormatVersion, snapshot.Release)
+	}
+	firstSequence, firstErr := g.searchSegments(g.firstSequence, g.lastSequence, func(h *Header) bool { return h.LastIndex > snapshot.Point.Index })
+	lastSequence, lastErr := g.searchSegments(g.firstSequence, g.lastSequence, func(h *Header) bool { return h.LastIndex >= point.Index })
+	selection.Groups = append(selection.Groups, GroupSelection{Point: point, SnapshotNumber: snapshot.Number, FirstSequence: firstSequence, LastSequence: lastSequence})
+	selection.ResultRetention = max(selection.ResultRetention, snapshot.ResultRetention)
+	_, historyErr := g.selectHistory(snapshot.Point.HistorySequence)
+	return cmp.Or(firstErr, lastErr, historyErr, g.checkFiles(snapshot), g.checkSegments(firstSequence, lastSequence))
+}
+
+func (g Group) checkFiles(snapshot *Snapshot) error {
+	names, err := g.Store.List(g.getName(fileDirectory))
+	for _, file := range snapshot.Files {
+		if _, exists := slices.BinarySearch(names, file.Name); err == nil && !exists {
+			err = newMissingError(g.getName(fileDirectory, file.Name))
+		}
+	}
+	return err
+}
+
+func (g Group) checkSegments(firstSequence, lastSequence uint64) (err error) {
+	var offsets []uint64
+	for sequence := firstSequence; err == nil && sequence <= lastSequence; sequence++ {
+		if sequence == firstSequence || sequence%segmentsPerDirectory == 0 {
+			offsets, err = listNumbers(g.Store, g.getSegmentDirectory(sequence/segmentsPerDirectory))
+		}
+		if _, exists := slices.BinarySearch(offsets, sequence%segmentsPerDirectory); err == nil && !exists {
+			err = newMissingError(g.getSegmentName(sequence))
+		}
+	}
+	return err
+}
+
+// CheckUnused returns an error if a group of the timeline has a segment or a seal.
+func (g Group) CheckUnused() error {
+	sequence, err := g.findOuterSequence(true)
+	if err == nil && sequence != 0 {
+		return ErrUsed
+	}
+	return err
+}
+
+// ErrUsed is the error of CheckUnused.
+var ErrUsed = errors.New("the archive has a log of this group")

@@ -1,0 +1,247 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/archive"
+	"github.com/gendry-freight/reprise/internal/replica/executables"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/peers"
+)
+
+// archiveHost runs an archive.Archiver while the group's configuration names an archive, and implements archive.Host.
+type archiveHost struct {
+	environment
+	clusterID   string
+	fileSystem  platform.FileSystem
+	openStore   func(url string) (platform.ObjectStore, error)
+	consensus   *consensus.Client
+	machine     *stateMachine
+	history     *history.Store
+	executables *executables.Store
+	peers       *peers.Directory
+	leadership  *leadership
+
+	lease *platform.Lease
+	// archiver is nil if url is empty, or has caused openFailure.
+	url         string
+	archiver    *archive.Archiver
+	openFailure error
+	// snapshotPoints describes the latest snapshot, and the one that is being written.
+	snapshotPoints []*archive.Point
+	waiters        fifo.Queue[archiveWaiter]
+}
+
+func newArchiveHost(
+	env environment, config *Config, node *consensus.Client, machine *stateMachine, store *history.Store, stored *executables.Store,
+	directory *peers.Directory, leadership *leadership,
+) *archiveHost {
+	return &archiveHost{
+		environment: env, clusterID: config.ClusterID, fileSystem: config.FileSystem, openStore: config.OpenStore,
+		consensus: node, machine: machine, history: store, executables: stored, peers: directory,
+		leadership: leadership, lease: platform.NewLease(env.loop),
+	}
+}
+
+// followConfiguration sees only committed configurations, because no entry with one is applied early.
+func (h *archiveHost) followConfiguration() {
+	url := h.machine.state.GetConfiguration().GetArchiveUrl()
+	if url == h.url {
+		return
+	}
+	if h.archiver != nil {
+		h.archiver.Stop()
+	}
+	h.url, h.archiver, h.openFailure = url, nil, nil
+	if url == "" {
+		h.consensus.RetainLogAfter(math.MaxUint64)
+		return
+	}
+	h.consensus.RetainLogAfter(0)
+	var store platform.ObjectStore
+	store, h.openFailure = h.openStore(url)
+	if h.openFailure == nil {
+		h.archiver = archive.NewArchiver(archive.Config{
+			Group: archive.Timeline{Store: store, ClusterID: h.clusterID}.GetGroup(h.self.Group), URL: url, Slot: h.self.Slot, Host: h,
+			Loop: h.loop, Logger: h.logger, FileSystem: h.fileSystem, ReadLog: h.consensus.ReadStoredEntries, Lease: h.lease,
+		})
+	}
+}
+
+// describeEntry follows the Apply of entry. It returns the argument of handleCommit.
+func (h *archiveHost) describeEntry(index uint64, entry *enginepb.Entry) *archive.Point {
+	if entry.Configuration != nil {
+		h.followConfiguration()
+	}
+	if h.archiver == nil {
+		return nil
+	}
+	return h.machine.state.NewArchivePoint(index, entry)
+}
+
+func (h *archiveHost) handleCommit(point *archive.Point) {
+	if point != nil {
+		h.archiver.HandleCommit(point)
+	}
+}
+
+// recordSnapshot is called when the state is that of a snapshot.
+func (h *archiveHost) recordSnapshot(index uint64) {
+	latest, _ := h.consensus.GetLatestSnapshot()
+	h.snapshotPoints = slices.DeleteFunc(h.snapshotPoints, func(point *archive.Point) bool { return point.Index != latest.GetIndex() })
+	h.snapshotPoints = append(h.snapshotPoints, h.machine.state.NewArchivePoint(index, nil))
+}
+
+func (h *archiveHost) handleInstalledState() {
+	h.recordSnapshot(h.consensus.GetStatus().AppliedIndex)
+	h.followConfiguration()
+	if h.archiver != nil {
+		h.archiver.HandleSnapshot()
+	}
+}
+
+func (h *archiveHost) handleTick() {
+	if h.archiver != nil {
+		h.archiver.HandleTick()
+		h.consensus.RetainLogAfter(h.archiver.GetArchivedIndex())
+	}
+	h.expireWaiters()
+}
+
+func (h *archiveHost) fillStatus(status *peerpb.Status) {
+	if h.archiver != nil {
+		status.ArchiveUrl, status.ArchivedIndex = h.url, h.archiver.GetArchivedIndex()
+	}
+}
+
+func (h *archiveHost) receiveStatus(status *peerpb.Status) {
+	if h.archiver != nil && status.ArchiveUrl == h.url {
+		h.archiver.ObserveArchivedIndex(status.ArchivedIndex)
+	}
+}
+
+func (h *archiveHost) receivePoints(group int, frame *peerpb.Frame) {
+	if h.archiver != nil && frame.ArchiveUrl == h.url {
+		h.archiver.ReceivePoints(group, frame.ArchivePoints)
+	}
+}
+
+// getLatestPoint returns nil without an archive.
+func (h *archiveHost) getLatestPoint() *archive.Point {
+	if h.archiver == nil {
+		return nil
+	}
+	return h.archiver.GetLatestPoint()
+}
+
+// keepUntilDetached returns the configuration that a leader may log instead of agreed. A restore must not take an archive for
+// complete that the group has stopped using.
+func (h *archiveHost) keepUntilDetached(agreed *enginepb.Configuration) *enginepb.Configuration {
+	if h.archiver == nil || agreed.ArchiveUrl == h.url || h.archiver.RequestDetachment() {
+		return agreed
+	}
+	kept := proto.CloneOf(agreed)
+	kept.ArchiveUrl, kept.ArchiveRetention = h.url, h.machine.state.GetConfiguration().ArchiveRetention
+	return kept
+}
+
+func (h *archiveHost) checkEligibility() error {
+	if h.archiver != nil && h.archiver.IsCutOff() {
+		return errors.New("only its peers can upload to the archive")
+	}
+	return nil
+}
+
+func (h *archiveHost) findFault() error {
+	if h.archiver == nil {
+		return h.openFailure
+	}
+	return h.archiver.FindFault()
+}
+
+// ArchiveReport is the API's ArchiveStatus.
+type ArchiveReport struct {
+	CutTime int64
+	Lag     time.Duration
+}
+
+func (h *archiveHost) getReport() *ArchiveReport {
+	if h.archiver == nil {
+		return nil
+	}
+	return &ArchiveReport{h.archiver.GetCutTime(), h.archiver.GetLag()}
+}
+
+// IsLeading implements archive.Host.
+func (h *archiveHost) IsLeading() bool { return h.leadership.leader != nil }
+
+// ListExecutables implements archive.Host. A deployment that was only staged may be stored nowhere.
+func (h *archiveHost) ListExecutables() (required []archive.Executable) {
+	for _, deployment := range h.machine.getDeployments() {
+		if digest := executables.Digest(deployment.Digest); deployment.Activation != 0 {
+			path, isStored := h.executables.FindExecutable(digest)
+			if !isStored {
+				path = ""
+			}
+			required = append(required, archive.Executable{Digest: digest, Path: path})
+		}
+	}
+	return required
+}
+
+// GetSnapshot implements archive.Host.
+func (h *archiveHost) GetSnapshot() archive.LocalSnapshot {
+	manifest, directory := h.consensus.GetLatestSnapshot()
+	for _, point := range h.snapshotPoints {
+		if manifest != nil && point.Index == manifest.Index {
+			return archive.LocalSnapshot{Point: point, Directory: directory, Files: manifest.Files}
+		}
+	}
+	return archive.LocalSnapshot{}
+}
+
+// RequestSnapshot implements archive.Host.
+func (h *archiveHost) RequestSnapshot() { h.consensus.RequestSnapshot() }
+
+// ExportHistory implements archive.Host.
+func (h *archiveHost) ExportHistory(firstSequence, lastSequence uint64, done func([]byte, uint64, error)) {
+	h.history.ExportBlocks(firstSequence, lastSequence, done)
+}
+
+// GetRetentions implements archive.Host.
+func (h *archiveHost) GetRetentions() (archiveRetention, resultRetention time.Duration) {
+	configuration := h.machine.state.GetConfiguration()
+	return time.Duration(configuration.ArchiveRetention) * time.Microsecond, time.Duration(configuration.Retention) * time.Microsecond
+}
+
+// AnnouncePoints implements archive.Host.
+func (h *archiveHost) AnnouncePoints(points []*archive.Point) {
+	frame := &peerpb.Frame{ArchiveUrl: h.url, ArchivePoints: points}
+	for group := range h.getLatestPoint().GetStreams() {
+		if group != h.self.Group && len(points) > 0 {
+			h.peers.SendToLeader(group, frame)
+		}
+	}
+}
+
+// HandleRelease implements archive.Host.
+func (h *archiveHost) HandleRelease(cutIndex, releasedIndex uint64) {
+	h.leadership.leader.ReleaseClaims(releasedIndex)
+	h.answerWaiters(cutIndex)
+}
+
+// Halt implements archive.Host.
+func (h *archiveHost) Halt(cause error) {
+	h.leadership.alarms.raiseAlarm(alarmLostState, permanentAlarmDuration, cause.Error())
+	h.leadership.stopLeading()
+}

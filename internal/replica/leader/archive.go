@@ -1,0 +1,28 @@
+package leader
+
+import "github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+
+// ReleaseClaims permits the requests whose claims are in the entries up to index.
+func (l *Leader) ReleaseClaims(index uint64) {
+	l.postToDispatcher(func(d *dispatcher) { d.fetches.ReleaseClaims(index) })
+}
+
+// AwaitArchiveEpoch is proposals.ArchiveEpochs.AwaitEnd.
+func (l *Leader) AwaitArchiveEpoch() {
+	l.postToDispatcher(func(d *dispatcher) { d.archiveEpochs.AwaitEnd() })
+}
+
+func (d *dispatcher) endDueArchiveEpoch() {
+	if d.state.HasArchive() {
+		d.archiveEpochs.EndDueEpoch()
+	}
+}
+
+func (d *dispatcher) publishArchiveEpoch(epoch uint64, isNew bool) {
+	d.peers.SetArchiveEpoch(epoch)
+	for group := range d.state.Streams {
+		if isNew && group != d.self.Group {
+			d.peers.SendToScheduler(group, &peerpb.Frame{})
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/request"
+)
+
+const (
+	// archiveWaitTimeout ends a wait, which its client then repeats. It bounds the waits whose clients have gone.
+	archiveWaitTimeout    = 2 * time.Second
+	maxArchiveWaiterCount = 1 << 16
+)
+
+// ArchiveService lets clients wait for the archive.
+type ArchiveService struct{ host *archiveHost }
+
+type archiveWaiter struct {
+	index    uint64
+	deadline time.Duration
+	done     func(struct{}, *request.Error)
+}
+
+// WaitForArchive answers once the archive's cut has every entry that was committed before the call.
+func (s *ArchiveService) WaitForArchive(done func(struct{}, *request.Error)) {
+	h := s.host
+	runAfterReadIndex(h.leadership, done, func() {
+		switch latest := h.getLatestPoint(); {
+		case h.url == "" && h.machine.state.GetConfiguration() != nil:
+			done(struct{}{}, request.NewError(request.FailedPrecondition, "group %d has no archive; add [archive] to the topology", h.self.Group))
+		case latest == nil || !h.IsLeading():
+			done(struct{}{}, request.NewError(request.Unavailable, "node %v does not archive the log of its group yet", h.self))
+		case h.waiters.Len() >= maxArchiveWaiterCount:
+			done(struct{}{}, request.NewError(request.Unavailable, "%d calls wait for the archive, which is the limit", maxArchiveWaiterCount))
+		default:
+			h.waiters.Push(archiveWaiter{latest.Index, h.loop.Now() + archiveWaitTimeout, done})
+			h.leadership.leader.AwaitArchiveEpoch()
+		}
+	})
+}
+
+func (h *archiveHost) answerWaiters(cutIndex uint64) {
+	for h.waiters.Len() > 0 && h.waiters.Peek().index <= cutIndex {
+		h.waiters.Pop().done(struct{}{}, nil)
+	}
+}
+
+func (h *archiveHost) expireWaiters() {
+	for h.waiters.Len() > 0 && (!h.IsLeading() || h.loop.Now() >= h.waiters.Peek().deadline) {
+		cause := cmp.Or(h.findFault(), fmt.Errorf("the archive has not caught up within %v", archiveWaitTimeout))
+		h.waiters.Pop().done(struct{}{}, h.leadership.newUnavailableError(cause))
+	}
+}

@@ -1,0 +1,137 @@
+package simulator
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/archive"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// ArchiveURL is that of a cluster with Options.HasArchive.
+const ArchiveURL = "file:///archive"
+
+// Archive is the store of a cluster, and the check that no request with effects leaves before a restore would know of it.
+// The exported fields may be changed at any time.
+type Archive struct {
+	Store simulation.ObjectStore
+	// Declaration is in each topology file that a node loads from now on.
+	Declaration topology.Archive
+	// IsUnreachable may be nil.
+	IsUnreachable func(*Node) bool
+	// FailureProbability applies to each call. Half of the failed creations have stored their object.
+	FailureProbability float64
+
+	// claimIndexes has the last entry that has claimed each idempotency key.
+	claimIndexes map[string]uint64
+}
+
+var errArchiveUnreachable = errors.New("the simulated archive is unreachable")
+
+// archiveConnection is one node's access to the store.
+type archiveConnection struct{ node *Node }
+
+func (n *Node) openStore(string) (platform.ObjectStore, error) { return archiveConnection{n}, nil }
+
+func callStore[Result any](a archiveConnection, call func(platform.ObjectStore) (Result, error)) (result Result, err error) {
+	c := a.node.cluster
+	if c.Archive.IsUnreachable != nil && c.Archive.IsUnreachable(a.node) || c.drawChance(c.Archive.FailureProbability/2) {
+		return result, errArchiveUnreachable
+	}
+	answer, err := call(&c.Archive.Store)
+	if c.drawChance(c.Archive.FailureProbability / 2) {
+		return result, errArchiveUnreachable
+	}
+	return answer, err
+}
+
+func (a archiveConnection) Create(name string, content *io.SectionReader) error {
+	_, err := callStore(a, func(s platform.ObjectStore) (any, error) { return nil, s.Create(name, content) })
+	return err
+}
+
+func (a archiveConnection) Open(name string) (io.ReadCloser, error) {
+	return callStore(a, func(s platform.ObjectStore) (io.ReadCloser, error) { return s.Open(name) })
+}
+
+func (a archiveConnection) List(directory string) ([]string, error) {
+	return callStore(a, func(s platform.ObjectStore) ([]string, error) { return s.List(directory) })
+}
+
+func (a archiveConnection) Delete(name string) error {
+	_, err := callStore(a, func(s platform.ObjectStore) (any, error) { return nil, s.Delete(name) })
+	return err
+}
+
+// recordClaims takes the committed entry at index, and the checker's state after it.
+func (a *Archive) recordClaims(index uint64, entry *enginepb.Entry, state *engine.State) {
+	for _, claim := range entry.FetchClaims {
+		t := state.FindTransaction(claim.Transaction)
+		if t == nil {
+			continue
+		}
+		for _, pending := range t.Pending {
+			if pending.Id != claim.Operation || !pending.Claimed {
+				continue
+			}
+			if key := state.GetIdempotencyKey(t, pending); state.GetConfiguration().GetArchiveUrl() == "" {
+				delete(a.claimIndexes, key)
+			} else {
+				a.claimIndexes[key] = index
+			}
+		}
+	}
+}
+
+// SelectCut returns what a restore would select now, after it has checked that no chunk between groups is lost.
+func (a *Archive) SelectCut() (*archive.Selection, error) {
+	cut, err := archive.SelectCut(&a.Store, archive.Target{ClusterID: clusterid.NewRestored(clusterID, "plan"), SourceID: clusterID})
+	if err != nil {
+		return nil, err
+	}
+	for from, sender := range cut.Groups {
+		for to, sent := range sender.Point.Streams {
+			var receivedCount uint64
+			if streams := cut.Groups[to].Point.Streams; from < len(streams) {
+				receivedCount = streams[from].LastReceived
+			}
+			if receivedCount < sent.LastAcknowledged || receivedCount > sent.LastSent {
+				checker.Fail(checker.CheckArchive, "in the archive's cut, group %d has received %d chunks from group %d, expected %d to %d",
+					to, receivedCount, from, sent.LastAcknowledged, sent.LastSent)
+			}
+		}
+	}
+	return cut, nil
+}
+
+// checkRequestWrite assumes a disaster at this moment.
+func (a *Archive) checkRequestWrite(group int, key string) {
+	claimIndex := a.claimIndexes[key]
+	if claimIndex == 0 {
+		return
+	}
+	cut, err := a.SelectCut()
+	if err == nil && group < len(cut.Groups) {
+		if own := cut.Groups[group]; claimIndex <= own.Point.Index || claimIndex <= own.LastClaimIndex && cut.LossCause != "" {
+			return
+		}
+	} else if tail, _, _ := (archive.Timeline{Store: &a.Store, ClusterID: clusterID}).GetGroup(group).ReadTail(); claimIndex <= tail.GetBypassedPoint().GetIndex() {
+		return
+	}
+	checker.Fail(checker.CheckArchive, "group %d sends the request that entry %d has claimed, but a restore selects %+v with the error %v", group, claimIndex, cut, err)
+}
+
+// startArchiveFaults makes calls fail at random, and the store unreachable for some nodes, during duration.
+func (c *Cluster) startArchiveFaults(duration time.Duration) {
+	c.Archive.FailureProbability = drawElement(c.random, 0, 0, 0.01, 0.05)
+	startTime, slots := c.World.Now()+c.drawDuration(0, 2*duration), drawElement(c.random, 0b11111, c.random.IntN(0b11111))
+	c.Archive.IsUnreachable = func(n *Node) bool { return c.World.Now() >= startTime && slots&(1<<n.ID.Slot) != 0 }
+	c.World.After(duration, func() { c.Archive.FailureProbability, c.Archive.IsUnreachable = 0, nil })
+}
