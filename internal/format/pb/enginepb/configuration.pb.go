@@ -106,9 +106,12 @@ type Configuration struct {
 	// How long a leader that has a majority of attestations waits for a healthy replica. It is positive.
 	AttestationTimeout int64 `protobuf:"varint,3,opt,name=attestation_timeout,json=attestationTimeout,proto3" json:"attestation_timeout,omitempty"`
 	// Idempotency keys derive from it.
-	ClusterId     string `protobuf:"bytes,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string `protobuf:"bytes,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Both are zero without an archive.
+	ArchiveUrl       string `protobuf:"bytes,20,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
+	ArchiveRetention int64  `protobuf:"varint,21,opt,name=archive_retention,json=archiveRetention,proto3" json:"archive_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -167,6 +170,20 @@ func (x *Configuration) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *Configuration) GetArchiveUrl() string {
+	if x != nil {
+		return x.ArchiveUrl
+	}
+	return ""
+}
+
+func (x *Configuration) GetArchiveRetention() int64 {
+	if x != nil {
+		return x.ArchiveRetention
+	}
+	return 0
 }
 
 // EndpointDeclaration is a topology.Endpoint without its secrets. A zero value selects the default.
@@ -328,14 +345,17 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\vgroup_count\x18\x02 \x01(\rR\n" +
 	"groupCount\x12\x16\n" +
 	"\x06groups\x18\x03 \x01(\fR\x06groups\x12%\n" +
-	"\x0eremoved_groups\x18\x04 \x03(\rR\rremovedGroups\"\xc3\x01\n" +
+	"\x0eremoved_groups\x18\x04 \x03(\rR\rremovedGroups\"\x91\x02\n" +
 	"\rConfiguration\x12D\n" +
 	"\tendpoints\x18\x01 \x03(\v2&.reprise.engine.v1.EndpointDeclarationR\tendpoints\x12\x1c\n" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +
 	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId\"\xcf\x03\n" +
+	" \x01(\tR\tclusterId\x12\x1f\n" +
+	"\varchive_url\x18\x14 \x01(\tR\n" +
+	"archiveUrl\x12+\n" +
+	"\x11archive_retention\x18\x15 \x01(\x03R\x10archiveRetention\"\xcf\x03\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +

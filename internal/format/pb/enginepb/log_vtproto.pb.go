@@ -216,6 +216,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ArchiveEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.FetchAttesters != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FetchAttesters))
 		i--
@@ -2192,6 +2199,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.FetchAttesters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FetchAttesters))
 	}
+	if m.ArchiveEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveEpoch))
+	}
 	if m.LatestTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestTime))
 	}
@@ -3921,6 +3931,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FetchAttesters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveEpoch", wireType)
+			}
+			m.ArchiveEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8878,6 +8907,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FetchAttesters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveEpoch", wireType)
+			}
+			m.ArchiveEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
