@@ -683,6 +683,8 @@ type Configuration struct {
 	Retention          int64                  `protobuf:"varint,2,opt,name=retention,proto3" json:"retention,omitempty"`
 	AttestationTimeout int64                  `protobuf:"varint,3,opt,name=attestation_timeout,json=attestationTimeout,proto3" json:"attestation_timeout,omitempty"`
 	ClusterId          string                 `protobuf:"bytes,100,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ArchiveUrl         string                 `protobuf:"bytes,120,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
+	ArchiveRetention   int64                  `protobuf:"varint,121,opt,name=archive_retention,json=archiveRetention,proto3" json:"archive_retention,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -743,6 +745,20 @@ func (x *Configuration) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *Configuration) GetArchiveUrl() string {
+	if x != nil {
+		return x.ArchiveUrl
+	}
+	return ""
+}
+
+func (x *Configuration) GetArchiveRetention() int64 {
+	if x != nil {
+		return x.ArchiveRetention
+	}
+	return 0
 }
 
 type Endpoint struct {
@@ -3233,13 +3249,16 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"8\n" +
 	"\bShardMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06groups\x18\x02 \x01(\fR\x06groups\"\xb8\x01\n" +
+	"\x06groups\x18\x02 \x01(\fR\x06groups\"\x86\x02\n" +
 	"\rConfiguration\x129\n" +
 	"\tendpoints\x18\x01 \x03(\v2\x1b.reprise.export.v1.EndpointR\tendpoints\x12\x1c\n" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +
 	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18d \x01(\tR\tclusterId\"\xbe\x03\n" +
+	"cluster_id\x18d \x01(\tR\tclusterId\x12\x1f\n" +
+	"\varchive_url\x18x \x01(\tR\n" +
+	"archiveUrl\x12+\n" +
+	"\x11archive_retention\x18y \x01(\x03R\x10archiveRetention\"\xbe\x03\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +

@@ -67,6 +67,7 @@ func exportConfiguration(configuration *enginepb.Configuration) *exportpb.Config
 		return nil
 	}
 	row := &exportpb.Configuration{Retention: configuration.Retention, AttestationTimeout: configuration.AttestationTimeout, ClusterId: configuration.ClusterId}
+	row.ArchiveUrl, row.ArchiveRetention = configuration.ArchiveUrl, configuration.ArchiveRetention
 	for _, endpoint := range configuration.Endpoints {
 		row.Endpoints = append(row.Endpoints, &exportpb.Endpoint{
 			Name: endpoint.Name, Url: endpoint.Url, Idempotent: endpoint.Idempotent, ReadOnly: endpoint.ReadOnly,
@@ -84,6 +85,7 @@ func importConfiguration(row *exportpb.Configuration) *enginepb.Configuration {
 		return nil
 	}
 	configuration := &enginepb.Configuration{Retention: row.Retention, AttestationTimeout: row.AttestationTimeout, ClusterId: row.ClusterId}
+	configuration.ArchiveUrl, configuration.ArchiveRetention = row.ArchiveUrl, row.ArchiveRetention
 	for _, endpoint := range row.Endpoints {
 		configuration.Endpoints = append(configuration.Endpoints, &enginepb.EndpointDeclaration{
 			Name: endpoint.Name, Url: endpoint.Url, Idempotent: endpoint.Idempotent, ReadOnly: endpoint.ReadOnly,
