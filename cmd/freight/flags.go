@@ -76,6 +76,7 @@ func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	clientflags.Register(flags, &e.options.Credentials)
 	flags.BoolVar(&e.options.Secure, "secure", false, "run the started nodes with TLS and tokens")
 	flags.Var(durationtext.NewFlag(&e.options.RoundTrip, 0), "round-trip", "add this to the round trip between the started nodes")
+	flags.StringVar(&e.options.Archive.URL, "archive", "", "archive the started cluster at this `URL`, such as file:///DIRECTORY")
 	flags.Var(durationtext.NewFlag(&e.options.SyncDelay, 0), "fsync-delay", "add this to each fsync of the started nodes")
 	flags.StringVar(&e.options.FeedAddress, "feed", "", "use the running feed at this `host:port` address")
 	flags.BoolVar(&e.options.EnableProfiling, "enable-profiling", false, "serve pprof on the started nodes and print their addresses")

@@ -51,6 +51,8 @@ type Options struct {
 	FeedHTTP2 bool
 	// RoundTrip and SyncDelay are added to the network and the disks of a cluster that is started.
 	RoundTrip, SyncDelay time.Duration
+	// Archive is that of a cluster that is started.
+	Archive topology.Archive
 	// ClusterDirectory, if not empty, receives the files of a cluster that is started, and Close keeps them.
 	ClusterDirectory string
 	// Shard is the part of each trace that this process plays.
@@ -72,6 +74,8 @@ func (o *Options) Validate() error {
 		return errors.New("--setting does not apply with --cluster; edit the cluster's topology file")
 	case o.RoundTrip < 0 || o.SyncDelay < 0:
 		return fmt.Errorf("--round-trip is %v and --fsync-delay is %v; the minimum is 0s", o.RoundTrip, o.SyncDelay)
+	case isClusterGiven && o.Archive.URL != "":
+		return errors.New("--archive does not apply with --cluster")
 	case isClusterGiven && o.RoundTrip+o.SyncDelay != 0:
 		return errors.New("--round-trip and --fsync-delay do not apply with --cluster")
 	case isClusterGiven && o.Secure:
@@ -247,6 +251,7 @@ func (e *Environment) startCluster(ctx context.Context, binary string, endpoint 
 	config := localcluster.Config{
 		Binary: binary, Directory: cmp.Or(e.ClusterDirectory, filepath.Join(e.directory, "cluster")), GroupCount: e.GroupCount,
 		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: endpoint}, Settings: e.Settings, Secure: e.Secure,
+		Archive: e.Archive,
 	}
 	if e.EnableProfiling {
 		config.NodeArguments = []string{"--enable-profiling"}
