@@ -120,6 +120,16 @@ func TestMessageAfterCancellationIsLateForALaterWait(t *testing.T) {
 	})
 }
 
+func TestPollThatReceivesAMessageAfterTheCancellationContinues(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		source := script.Source{Key: "late"}
+		id, _ := s.attemptCancellationDuringDebit(0, newSelect(time.Microsecond, source))
+		s.sendTo(source)
+		s.require(s.findOpen(0, id) != nil, "the debit has ended before the message")
+		s.requireOutcome(id, committed)
+	})
+}
+
 func TestCheckInTheEntryOfAPollFindsItDue(t *testing.T) {
 	for _, isTopic := range []bool{false, true} {
 		runSchedule(t, fmt.Sprint("isTopic ", isTopic), simulator.Options{GroupCount: 2}, func(s *scenario) {

@@ -92,6 +92,16 @@ func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
 	})
 }
 
+func TestValueThatIsDamagedBeforeAReadIsNotReturned(t *testing.T) {
+	runSchedule(t, "", simulator.Options{Settings: topology.Settings{DataCacheBytes: 1 << 20}}, func(s *scenario) {
+		account, leader := s.createAccount(0, 100), s.WaitForLeader(0)
+		leader.DamageState(simulator.DamagedCachedValues, account)
+		s.waitForRead(s.readOnce(leader, account))
+		s.requireBalances([]string{account}, 100)
+		s.requireRestartForDamage(leader)
+	})
+}
+
 func TestValueThatIsDamagedDuringAReadIsNotReturned(t *testing.T) {
 	// The damaged value must stay in the cache.
 	options := simulator.Options{GroupCount: 2, Settings: topology.Settings{DataCacheBytes: 1 << 20}}

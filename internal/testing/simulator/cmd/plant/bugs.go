@@ -21,7 +21,7 @@ var scriptedTests = map[string]scriptedTest{
 	"cancel-overtakes-step":  {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
 	"cancel-without-checks":  {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
 	"cancel-without-cut":     {schedules, "TestMessageAfterCancellationIsLateForALaterWait"},
-	"late-poll":              {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
+	"late-poll":              {schedules, "TestPollThatReceivesAMessageAfterTheCancellationContinues"},
 	"cancel-overtakes-quote": {schedules, "TestOrderOfCallsAloneDecidesCancellation"},
 	"cancel-overtakes-fence": {schedules, "TestCancellationFollowsMessageOfReportedCommit"},
 	"cancel-after-payment":   {schedules, "TestResultOfAttemptDecidesCancellation"},
@@ -44,7 +44,7 @@ var scriptedTests = map[string]scriptedTest{
 	"release-without-own-hash":          {"replica/attestation", "TestOutputGateFollowsItsModelInEveryOrderOfEvents"},
 	"payment-before-logged-hash":        {schedules, "TestOnlyReadOnlyRequestPrecedesItsLoggedHash"},
 	"release-at-proposal":               {schedules, "TestReplayCheckCoversADefectInTheEntryOfADecision"},
-	"unchecked-replay":                  {schedules, "TestReplicaStopsIfItsLogReplaysDifferently"},
+	"unchecked-replay":                  {schedules, "TestReplayCheckNamesADifferenceInTheLastConfirmedEntry"},
 	"reserve-quarantined-key":           {"replica/engine", "TestQuarantinedCounterDelaysDebitsAndKeepsCredits"},
 	"upgrade-overtakes-backlog":         {"replica/engine", "TestUpgradeDoesNotOvertakeGrantsThatWaitForATurn"},
 	"timeout-overtakes-grants":          {"replica/engine", "TestBacklogAllowancePacesTheGrantsOfALock"},
@@ -119,8 +119,8 @@ var scriptedTests = map[string]scriptedTest{
 	"resume-from-earlier-restore":       {disasters, "TestResumptionInTheOutboxOfABackupStartsNoTimer"},
 	"drop-refused-proposal":             {"consensus", "TestProposalsThatMeetAFailedTransferLeaveNoGap"},
 	"unverified-request":                {schedules, "TestDamagedRequestIsNotRetried"},
-	"unverified-record":                 {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},
-	"unverified-cached-value":           {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},
+	"unverified-record":                 {schedules, "TestValueThatIsDamagedBeforeAReadIsNotReturned"},
+	"unverified-cached-value":           {schedules, "TestValueThatIsDamagedBeforeAReadIsNotReturned"},
 }
 
 // bugs lists what the simulator must catch. The last ones undo fixes that the simulator has led to.
