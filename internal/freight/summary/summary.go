@@ -90,6 +90,9 @@ type Second struct {
 	// SettledCount counts the commits acknowledged in it, and P99 covers the contracts that became ready in it.
 	SettledCount int        `json:"settled"`
 	P99          trace.Time `json:"p99_ms"`
+	// UnaffectedP99 and StartP99 are as in Latencies.
+	UnaffectedP99 trace.Time `json:"unaffected_p99_ms,omitzero"`
+	StartP99      trace.Time `json:"start_p99_ms,omitzero"`
 }
 
 // NewSummary summarizes a checked run. samples may be empty.
@@ -187,11 +190,12 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 	isUnaffected := newUnaffectedFilter(index, result)
 	var ordinary, unaffected, arrivals, loadStarts, reads []trace.Time
 	proofs, starts := make([]trace.Time, 0, len(result.Contracts)), make([]trace.Time, 0, len(result.Contracts))
-	var latenciesBySecond [][]trace.Time
+	type secondLatencies struct{ settlements, unaffected, starts []trace.Time }
+	var latenciesBySecond []secondLatencies
 	getSecond := func(at trace.Time) int {
 		second := int(min(max(at/trace.Second, 0), maxSeriesLength))
 		for len(s.Series) <= second {
-			s.Series, latenciesBySecond = append(s.Series, Second{Second: len(s.Series)}), append(latenciesBySecond, nil)
+			s.Series, latenciesBySecond = append(s.Series, Second{Second: len(s.Series)}), append(latenciesBySecond, secondLatencies{})
 		}
 		return second
 	}
@@ -203,24 +207,27 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 			loadStarts = append(loadStarts, latency)
 		default:
 			starts = append(starts, latency)
+			second := getSecond(terms.At)
+			latenciesBySecond[second].starts = append(latenciesBySecond[second].starts, latency)
 		}
 		if !hasSettlementLatency(terms, contract) {
 			continue
 		}
 		latency := getLatency(terms.GetReadyAt(), contract.FinishedAt)
+		second := getSecond(terms.GetReadyAt())
 		if terms.IsTriggeredByArrival {
 			arrivals = append(arrivals, latency)
 		} else {
 			proofs = append(proofs, latency)
 			if isUnaffected(contractIndex) {
 				unaffected = append(unaffected, latency)
+				latenciesBySecond[second].unaffected = append(latenciesBySecond[second].unaffected, latency)
 			}
 		}
 		if len(s.Bursts) > 0 && !isInBurst(terms, index.EndAt, s.Bursts) {
 			ordinary = append(ordinary, latency)
 		}
-		second := getSecond(terms.GetReadyAt())
-		latenciesBySecond[second] = append(latenciesBySecond[second], latency)
+		latenciesBySecond[second].settlements = append(latenciesBySecond[second].settlements, latency)
 		if contract.Outcome == checker.OutcomeCommitted {
 			second = getSecond(contract.FinishedAt)
 			s.Series[second].SettledCount++
@@ -232,7 +239,9 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 		}
 	}
 	parallel.VisitIndexes(len(s.Series), 1, func(second int) {
-		s.Series[second].P99 = NewPercentiles(latenciesBySecond[second]).P99
+		latencies, item := latenciesBySecond[second], &s.Series[second]
+		item.P99, item.StartP99 = NewPercentiles(latencies.settlements).P99, NewPercentiles(latencies.starts).P99
+		item.UnaffectedP99 = NewPercentiles(latencies.unaffected).P99
 	})
 	all := &s.Latency
 	lists := []struct {
