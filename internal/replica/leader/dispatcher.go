@@ -167,7 +167,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 		d.recentFetchCount += startedCount
 		return startedCount
 	})
-	d.chunks = streams.NewInbox(d.proposals, c.GroupCount, d.steps.PredictAnswers)
+	d.chunks = streams.NewInbox(d.proposals, d.scheduler, d.steps.PredictAnswers)
 	d.streams = streams.New(streams.Config{
 		GroupCount: c.GroupCount, Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
 		Chunks: d.chunks,
@@ -277,13 +277,13 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	// The proposer verifies that the entry is the oldest proposal before admission acknowledges its writes.
 	commitDelay := d.proposals.GetCommitDelay()
 	entry := d.proposer.HandleApplied(applied)
-	d.adaptWindow(entry, commitDelay)
+	chunkSlotCount, isChunkBacklog := d.chunks.HandleApplied(entry)
+	d.adaptWindow(entry, chunkSlotCount, commitDelay)
 	d.admission.HandleApplied(entry, applied)
 	d.steps.HandleApplied(entry)
 	// Any order of the remaining calls is correct. It affects only which commands are queued first.
-	d.startWork(entry, &applied.Work)
+	d.startWork(&applied.Work, isChunkBacklog)
 	d.resumer.handleApplied(entry)
-	d.chunks.HandleApplied(entry)
 	d.fetches.HandleApplied(entry, applied)
 	d.collector.HandleApplied(entry, applied)
 	d.streams.HandleApplied(applied)

@@ -17,18 +17,18 @@ import (
 func (d *dispatcher) countActiveItems() int {
 	return max(0, d.admission.GetActiveCount()+d.steps.GetActiveCount()-d.tasks.GetSlowCount()) +
 		d.collector.GetFirstRoundCount() + min(d.fetches.GetGate().GetHeldCount(), d.scheduler.GetWindow()/2) +
-		d.recentFetchCount + d.allowances.GetActiveCount() + d.resumer.slots.GetActiveCount()
+		d.recentFetchCount + d.allowances.GetActiveCount() + d.resumer.slots.GetActiveCount() + d.chunks.GetActiveCount()
 }
 
 func (d *dispatcher) beginWaitingWork() {
-	d.chunks.ProposeChunks(d.scheduler.GetWindow())
+	d.chunks.ProposeChunks()
 	d.allowances.UpdateDemand(d.state, d.fetches.DefersTimers())
 	d.resumer.slots.SetDemand(d.resumer.scan != nil && d.fetches.GetGate().GetHeldCount() < d.scheduler.GetWindow())
 	d.fetchBacklog.SetLength(d.fetches.CountBacklog())
 	d.scheduler.Dispatch(d.stage.Now(), d.countActiveItems())
 }
 
-func (d *dispatcher) adaptWindow(entry *enginepb.Entry, commitDelay time.Duration) {
+func (d *dispatcher) adaptWindow(entry *enginepb.Entry, chunkSlotCount int, commitDelay time.Duration) {
 	var roundTrip time.Duration
 	for i := range d.status.Members {
 		if member := &d.status.Members[i]; member.SkipReason == attestation.NotSkipped {
@@ -36,15 +36,15 @@ func (d *dispatcher) adaptWindow(entry *enginepb.Entry, commitDelay time.Duratio
 		}
 	}
 	itemCount := len(entry.Starts) + len(entry.Messages) + len(entry.Cancellations) + len(entry.Steps) +
-		len(entry.FetchReplies) + len(entry.Decisions)
+		len(entry.FetchReplies) + len(entry.Decisions) + chunkSlotCount
 	d.scheduler.RecordEntry(d.stage.Now(), itemCount, commitDelay, roundTrip)
 }
 
 // startWork passes all of work except the fetches to the components. The steps that a backlog of chunks enables are a
 // backlog too, and so refuse no start.
-func (d *dispatcher) startWork(entry *enginepb.Entry, work *stateview.Work) {
+func (d *dispatcher) startWork(work *stateview.Work, isChunkBacklog bool) {
 	class := scheduler.ClassStep
-	if len(entry.Chunks) > 0 && d.chunks.IsCatchingUp() {
+	if isChunkBacklog {
 		class = scheduler.ClassBacklog
 	}
 	d.admission.AddChildStarts(work.StartChecks, work.ScheduledStarts)

@@ -26,7 +26,7 @@ func TestStartsOfTheHeaviestProgramAreRefusedFirstAndBeforeHashing(t *testing.T)
 	}
 	f.admission.AdmitRequest(NewRequest(waiting, nil), func([]request.WriteResult) { t.Error("a waiting write is answered") })
 	probes := []request.Write{waiting[0], waiting[1], waiting[2], {Kind: request.Start, ID: "new", Name: "light"}}
-	for refusedCount, wait := range []time.Duration{50, 51, 251, 1001} {
+	for refusedCount, wait := range []time.Duration{100, 101, 251, 1001} {
 		f.scheduler.Dispatch(wait*time.Millisecond, f.scheduler.GetWindow())
 		f.admission.HandleTick()
 		r := NewRequest(probes, f.admission.Refusals.Load())

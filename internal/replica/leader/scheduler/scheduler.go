@@ -15,6 +15,7 @@ const (
 	ClassMessage              // Messages and publications of clients
 	ClassBacklog              // Wake-ups, child starts, repeated fetches, and the work that a fault has left
 	ClassStart                // Starts of clients
+	ClassChunk                // Messages of other groups. Each flow has the weight of the class.
 	ClassCount
 )
 
@@ -26,9 +27,10 @@ var classes = [ClassCount]struct {
 }{
 	ClassStep:    {"step", 8, 0},
 	ClassControl: {"control", 2, time.Second},
-	ClassMessage: {"message", 4, 250 * time.Millisecond},
+	ClassMessage: {"message", 2, 250 * time.Millisecond},
 	ClassBacklog: {"backlog", 1, 0},
-	ClassStart:   {"start", 2, 50 * time.Millisecond},
+	ClassStart:   {"start", 2, 100 * time.Millisecond},
+	ClassChunk:   {"chunk", 4, 0},
 }
 
 // String returns the label of the class in metrics.
@@ -41,10 +43,12 @@ const (
 	stallTimeout = 100 * time.Millisecond
 	stallDivisor = 16
 	// Background work has no end of demand, and would keep every queue of the group full. It fills only 1/backgroundDivisor
-	// of the window. Beyond that it gets one window per backgroundPeriod, in bursts of up to maxBackgroundCredit.
+	// of the window. Beyond that it gets one window per backgroundPeriod, in bursts of up to maxBackgroundCredit. Sustained
+	// demand must not fall behind forever, so it gets a further window for each agingPeriod in which that rate has limited it.
 	backgroundDivisor   = 3
 	backgroundPeriod    = 500 * time.Millisecond
-	maxBackgroundCredit = 128
+	agingPeriod         = 3 * time.Second
+	maxBackgroundCredit = maxAllowance
 )
 
 // Scheduler divides the window among flows.
@@ -58,6 +62,8 @@ type Scheduler struct {
 	// backgroundLimit is how many more background items this Dispatch may begin.
 	backgroundLimit  int
 	backgroundCredit float64
+	// backgroundAge rises while backgroundCredit is used up, and falls otherwise.
+	backgroundAge time.Duration
 	// round counts the calls of Dispatch.
 	round uint64
 }
@@ -76,7 +82,7 @@ func New(now time.Duration, maxWindow int) *Scheduler {
 
 // Dispatch begins waiting items until the window is full. activeCount is the number of active items.
 func (s *Scheduler) Dispatch(now time.Duration, activeCount int) {
-	s.backgroundCredit = min(maxBackgroundCredit, s.backgroundCredit+float64(s.window.size)*float64(now-s.now)/float64(backgroundPeriod))
+	s.addBackgroundCredit(now - s.now)
 	s.backgroundLimit = max(s.window.size/backgroundDivisor-activeCount, int(s.backgroundCredit))
 	s.now = now
 	s.round++
@@ -89,7 +95,7 @@ func (s *Scheduler) Dispatch(now time.Duration, activeCount int) {
 	}
 	for idleCount := Class(0); freeCount > 0 && idleCount < ClassCount; {
 		class := &s.classes[s.turn]
-		deficit := classes[s.turn].weight*quantum - class.usedCount
+		deficit := max(1, s.getWeight(s.turn)*quantum-class.usedCount)
 		limit := min(freeCount, deficit)
 		begunCount := s.serveClass(class, limit)
 		freeCount -= begunCount
@@ -102,6 +108,24 @@ func (s *Scheduler) Dispatch(now time.Duration, activeCount int) {
 			class.usedCount, s.turn = 0, (s.turn+1)%ClassCount
 		}
 	}
+}
+
+func (s *Scheduler) addBackgroundCredit(elapsed time.Duration) {
+	if s.backgroundCredit < 1 {
+		s.backgroundAge += elapsed
+	} else {
+		s.backgroundAge = max(0, s.backgroundAge-elapsed)
+	}
+	windowCount := max(1, float64(s.backgroundAge)/float64(agingPeriod)) * float64(elapsed) / float64(backgroundPeriod)
+	s.backgroundCredit = min(maxBackgroundCredit, s.backgroundCredit+windowCount*float64(s.window.size))
+}
+
+// getWeight lets the share of chunks grow with the number of sending groups, as the messages per transaction do.
+func (s *Scheduler) getWeight(class Class) int {
+	if class == ClassChunk {
+		return classes[class].weight * max(1, len(s.classes[class].flows))
+	}
+	return classes[class].weight
 }
 
 // serveClass begins fewer than limit items only if all flows of class are empty or have declined.

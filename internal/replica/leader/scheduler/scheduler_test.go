@@ -42,6 +42,7 @@ func divideFairly(flows []*modelFlow, slotCount float64) {
 			return
 		}
 		getRate := func(f *modelFlow) float64 { return float64(classes[f.class].weight) / flowCounts[f.class] }
+		flowCounts[ClassChunk] = 1
 		totalRate, duration := 0.0, math.Inf(1)
 		for _, f := range waiting {
 			totalRate, duration = totalRate+getRate(f), min(duration, (float64(f.demand)-f.share)/getRate(f))
@@ -64,6 +65,9 @@ func TestSharesFollowTheModel(t *testing.T) {
 		}
 		for _, f := range flows {
 			f.isBackground = false
+			if f.class == ClassChunk { // Such flows decline only all together.
+				f.SetLength(f.demand)
+			}
 		}
 		for range 200 {
 			freeCount := random.IntN(1 << random.IntN(11))
@@ -165,5 +169,30 @@ func TestBacklogLeavesMostOfTheWindowButDoesNotStarve(t *testing.T) {
 	}
 	if f.begunCount < minWindow-1 || f.begunCount > minWindow {
 		t.Errorf("%d items have begun in a busy group, expected %d", f.begunCount, minWindow)
+	}
+}
+
+func TestSustainedTimersKeepUpOnBusyGroup(t *testing.T) {
+	const entryInterval, timersPerEntry = 6 * time.Millisecond, 120
+	s, dueCount, maxDueCount := New(0, minWindow), 0, 0
+	timers := s.NewAllowance(ClassControl)
+	now := entryInterval
+	for ; now < 10*time.Minute; now += entryInterval {
+		timers.SetDemand(dueCount > 0)
+		s.Dispatch(now, minWindow*3/4)
+		firedCount := timers.TakeSlots()
+		timers.ReleaseSlots(firedCount)
+		dueCount = max(0, dueCount+timersPerEntry-firedCount)
+		maxDueCount = max(maxDueCount, dueCount)
+	}
+	if lateness := time.Duration(maxDueCount/timersPerEntry) * entryInterval; lateness > 4*time.Second {
+		t.Errorf("timers were up to %v late, expected at most 4s", lateness)
+	}
+	timers.SetDemand(false)
+	for endTime := now + 20*time.Second; now < endTime; now += entryInterval {
+		s.Dispatch(now, minWindow*3/4)
+	}
+	if s.backgroundAge != 0 {
+		t.Errorf("backgroundAge is %v after 20s without background work, expected 0", s.backgroundAge)
 	}
 }

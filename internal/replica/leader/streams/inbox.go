@@ -7,41 +7,59 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 )
 
 const (
 	// maxQueuedBytesForChunks is the size of the proposals.Queue at which no chunk is proposed. Every write of a client
 	// is refused before.
 	maxQueuedBytesForChunks = 64 << 20
+	// messagesPerSlot messages cost a group about as much as one write, step or decision.
+	messagesPerSlot = 2
+	// A chunk does not wait for the scheduler while the unapplied ones occupy less than 1/directDivisor of the window.
+	directDivisor = 8
+	// An entry with chunks of a backlog occupies at least 1/backlogEntryDivisor of the window.
+	backlogEntryDivisor = 32
 
 	chunkMessagesTag = 2*wire.TagStride + wire.BytesTag
 )
 
-// Inbox proposes the chunks of other groups. Most of their messages finish transactions, so they wait for no other work,
-// but only for the log. The groups take turns. A queued chunk is unacknowledged, so the sender's window bounds each queue.
+// Inbox proposes the chunks of other groups. Most of their messages finish transactions, so some are always in flight.
+// Beyond those, each group has a share of the window, and so cannot displace this group's clients when it returns with
+// a backlog. A queued chunk is unacknowledged, so the sender's window bounds each queue.
 type Inbox struct {
 	proposals *proposals.Queue
-	// predictAnswers is called for each chunk that is proposed without a wait.
+	scheduler *scheduler.Scheduler
+	// predictAnswers is called for each chunk that is not part of a backlog.
 	predictAnswers func(*enginepb.Chunk)
 	// queues is indexed by group.
-	queues    []fifo.Queue[queuedChunk]
+	queues    []*chunkQueue
 	nextGroup int
 	// queuedCount counts chunks, and unappliedCount the messages of the proposed ones.
 	queuedCount, unappliedCount int
-	// lateCount is the number of unapplied messages up to the last chunk that has had to wait.
-	lateCount int
-	// hadQueue is set if the last ProposeChunks has left a chunk.
-	hadQueue bool
+	// backlogEntries holds the unapplied entries that have only chunks of a backlog. lastBacklogEntry is the newest.
+	backlogEntries   fifo.Queue[*enginepb.Entry]
+	lastBacklogEntry *enginepb.Entry
+}
+
+// chunkQueue holds the chunks of one group. It is a backlog while it has more messages than the window has slots.
+type chunkQueue struct {
+	chunks       fifo.Queue[queuedChunk]
+	messageCount int
+	flow         *scheduler.Flow
+	// overdraftCount is the number of proposed messages for which the scheduler has yet to grant slots.
+	overdraftCount int
 }
 
 type queuedChunk struct {
-	chunk       *enginepb.Chunk
-	arrivalTime time.Duration
+	chunk        *enginepb.Chunk
+	messageCount int
+	arrivalTime  time.Duration
 }
 
 // NewInbox returns an empty Inbox.
-func NewInbox(queue *proposals.Queue, groupCount int, predictAnswers func(*enginepb.Chunk)) *Inbox {
-	return &Inbox{proposals: queue, predictAnswers: predictAnswers, queues: make([]fifo.Queue[queuedChunk], groupCount)}
+func NewInbox(queue *proposals.Queue, s *scheduler.Scheduler, predictAnswers func(*enginepb.Chunk)) *Inbox {
+	return &Inbox{proposals: queue, scheduler: s, predictAnswers: predictAnswers}
 }
 
 // countMessages returns at least 1.
@@ -54,58 +72,100 @@ func countMessages(chunk *enginepb.Chunk) (messageCount int) {
 	return max(1, messageCount)
 }
 
+func (b *Inbox) ensureQueue(group int) *chunkQueue {
+	for len(b.queues) <= group {
+		queue := &chunkQueue{}
+		queue.flow = b.scheduler.NewFlow(scheduler.ClassChunk, func(limit int) int { return b.useSlots(queue, limit) })
+		b.queues = append(b.queues, queue)
+	}
+	return b.queues[group]
+}
+
 func (b *Inbox) addChunk(chunk *enginepb.Chunk, now time.Duration) {
-	b.queues[chunk.Group].Push(queuedChunk{chunk, now})
+	queue, messageCount := b.ensureQueue(int(chunk.Group)), countMessages(chunk)
+	queue.chunks.Push(queuedChunk{chunk, messageCount, now})
+	queue.messageCount += messageCount
 	b.queuedCount++
 }
 
-// ProposeChunks proposes chunks until maxMessageCount of their messages are unapplied. That bounds the time for which
-// they delay the other commands.
-func (b *Inbox) ProposeChunks(maxMessageCount int) {
-	if b.hadQueue && b.hasCapacity(maxMessageCount) {
-		// A backlog gets entries of its own, so that the steps that it enables are known.
-		b.proposals.SealEntry()
-		defer b.proposals.SealEntry()
-	}
-	for b.queuedCount > 0 && b.hasCapacity(maxMessageCount) {
-		queue := &b.queues[b.nextGroup]
+// ProposeChunks precedes each Dispatch. It proposes the chunks that need not wait, and asks for slots for the others.
+func (b *Inbox) ProposeChunks() {
+	for b.queuedCount > 0 && b.GetActiveCount() <= b.scheduler.GetWindow()/directDivisor && b.hasFreeBytes() {
 		b.nextGroup = (b.nextGroup + 1) % len(b.queues)
-		if queue.Len() == 0 {
-			continue
-		}
-		next := queue.Pop()
-		b.queuedCount--
-		b.unappliedCount += countMessages(next.chunk)
-		entry := b.proposals.ReserveEntry(len(next.chunk.Content))
-		entry.Chunks = append(entry.Chunks, next.chunk)
-		if !b.IsCatchingUp() {
-			b.predictAnswers(next.chunk)
+		if queue := b.queues[b.nextGroup]; queue.messageCount > 0 {
+			b.proposeNext(queue)
 		}
 	}
-	if b.queuedCount > 0 || b.hadQueue {
-		b.lateCount, b.hadQueue = b.unappliedCount, b.queuedCount > 0
+	for _, queue := range b.queues {
+		if queue.messageCount == 0 {
+			queue.overdraftCount = 0
+		}
+		queue.flow.SetLength((queue.overdraftCount + queue.messageCount + messagesPerSlot - 1) / messagesPerSlot)
 	}
 }
 
-func (b *Inbox) hasCapacity(maxMessageCount int) bool {
-	return b.unappliedCount < maxMessageCount && b.proposals.GetQueuedBytes() < maxQueuedBytesForChunks
+func (b *Inbox) hasFreeBytes() bool { return b.proposals.GetQueuedBytes() < maxQueuedBytesForChunks }
+
+func (b *Inbox) useSlots(queue *chunkQueue, slotCount int) (usedCount int) {
+	if !b.hasFreeBytes() {
+		return 0
+	}
+	queue.overdraftCount -= slotCount * messagesPerSlot
+	for queue.overdraftCount < 0 && queue.messageCount > 0 {
+		queue.overdraftCount += b.proposeNext(queue)
+	}
+	return slotCount
 }
 
-// IsCatchingUp reports whether the next chunks to be applied are part of a backlog.
-func (b *Inbox) IsCatchingUp() bool { return b.lateCount > 0 }
+// proposeNext proposes at least one chunk. A backlog gets entries of its own, so that the steps that it enables are known.
+func (b *Inbox) proposeNext(queue *chunkQueue) (messageCount int) {
+	previousCount, window := queue.messageCount, b.scheduler.GetWindow()
+	if previousCount <= window {
+		b.predictAnswers(queue.chunks.Peek().chunk)
+		b.proposeChunk(queue)
+		return previousCount - queue.messageCount
+	}
+	b.proposals.SealEntry()
+	for previousCount-queue.messageCount <= window*messagesPerSlot/backlogEntryDivisor {
+		if entry := b.proposeChunk(queue); entry != b.lastBacklogEntry {
+			b.lastBacklogEntry = entry
+			b.backlogEntries.Push(entry)
+		}
+	}
+	b.proposals.SealEntry()
+	return previousCount - queue.messageCount
+}
 
-// HandleApplied must be called for each applied entry.
-func (b *Inbox) HandleApplied(entry *enginepb.Entry) {
+func (b *Inbox) proposeChunk(queue *chunkQueue) *enginepb.Entry {
+	next := queue.chunks.Pop()
+	queue.messageCount -= next.messageCount
+	b.queuedCount, b.unappliedCount = b.queuedCount-1, b.unappliedCount+next.messageCount
+	entry := b.proposals.ReserveEntry(len(next.chunk.Content))
+	entry.Chunks = append(entry.Chunks, next.chunk)
+	return entry
+}
+
+// GetActiveCount returns the number of slots that the unapplied chunks occupy.
+func (b *Inbox) GetActiveCount() int { return b.unappliedCount / messagesPerSlot }
+
+// HandleApplied must be called for each applied entry. It returns the slots that the entry's chunks have occupied, and
+// whether those were part of a backlog.
+func (b *Inbox) HandleApplied(entry *enginepb.Entry) (slotCount int, isBacklog bool) {
+	previousCount := b.GetActiveCount()
 	for _, chunk := range entry.Chunks {
-		messageCount := countMessages(chunk)
-		b.unappliedCount, b.lateCount = b.unappliedCount-messageCount, max(0, b.lateCount-messageCount)
+		b.unappliedCount -= countMessages(chunk)
 	}
+	isBacklog = b.backlogEntries.Len() > 0 && b.backlogEntries.Peek() == entry
+	if isBacklog && b.backlogEntries.Pop() == b.lastBacklogEntry {
+		b.lastBacklogEntry = nil
+	}
+	return previousCount - b.GetActiveCount(), isBacklog
 }
 
 // getQueueDelay returns for how long the oldest chunk of group has waited.
 func (b *Inbox) getQueueDelay(group int, now time.Duration) time.Duration {
-	if queue := &b.queues[group]; queue.Len() > 0 {
-		return now - queue.Peek().arrivalTime
+	if queue := b.ensureQueue(group); queue.messageCount > 0 {
+		return now - queue.chunks.Peek().arrivalTime
 	}
 	return 0
 }

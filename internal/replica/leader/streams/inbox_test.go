@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,29 +13,38 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader/leadertest"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 func TestBacklogOfOneGroupDelaysNoOtherAndIsReported(t *testing.T) {
-	const maxMessageCount = 4
-	queue := proposals.NewQueue(&leadertest.ManualLoop{}, time.Millisecond)
-	inbox := NewInbox(queue, 3, func(*enginepb.Chunk) {})
-	for _, group := range []uint32{1, 1, 1, 1, 1, 1, 2} {
+	const window = 64
+	queue, slots := proposals.NewQueue(&leadertest.ManualLoop{}, time.Millisecond), scheduler.New(0, window)
+	var predictedGroups []uint32
+	inbox := NewInbox(queue, slots, func(chunk *enginepb.Chunk) { predictedGroups = append(predictedGroups, chunk.Group) })
+	for _, group := range append(slices.Repeat([]uint32{1}, 10*window), 2) {
 		inbox.addChunk(&enginepb.Chunk{Group: group}, 0)
 	}
-	inbox.ProposeChunks(maxMessageCount)
-	entry := queue.GetOpenEntry()
-	if len(entry.Chunks) != maxMessageCount || inbox.getQueueDelay(1, time.Second) != time.Second || inbox.getQueueDelay(2, time.Second) != 0 {
-		t.Fatalf("the entry is {%v}, expected %d chunks and a queue only for group 1", entry, maxMessageCount)
+	inbox.ProposeChunks()
+	if count := inbox.GetActiveCount(); count < window/directDivisor || count > 2*window/directDivisor {
+		t.Fatalf("chunks occupy %d slots without the scheduler, expected about %d", count, window/directDivisor)
 	}
-	inbox.HandleApplied(entry)
-	inbox.ProposeChunks(maxMessageCount)
-	for unappliedCount := 3; unappliedCount >= 0; unappliedCount-- {
-		if inbox.IsCatchingUp() != (unappliedCount > 0) {
-			t.Errorf("IsCatchingUp is %t with %d unapplied chunks", inbox.IsCatchingUp(), unappliedCount)
+	slots.Dispatch(0, inbox.GetActiveCount())
+	if count := inbox.GetActiveCount(); count < window || count > window+window/directDivisor {
+		t.Fatalf("chunks occupy %d slots of an idle group, expected about %d", count, window)
+	}
+	if inbox.getQueueDelay(1, time.Second) != time.Second || inbox.getQueueDelay(2, time.Second) != 0 || !slices.Equal(predictedGroups, []uint32{2}) {
+		t.Fatalf("the answers of groups %v are predicted, expected those of group 2, and a queue only for group 1", predictedGroups)
+	}
+	queue.FlushEntries(func(entry *enginepb.Entry, _ int, _ time.Duration) bool {
+		_, isBacklog := inbox.HandleApplied(entry)
+		for _, chunk := range entry.Chunks {
+			if isBacklog != (chunk.Group == 1) {
+				t.Errorf("isBacklog is %t for an entry with a chunk of group %d", isBacklog, chunk.Group)
+			}
 		}
-		inbox.HandleApplied(&enginepb.Entry{Chunks: entry.Chunks[:1]})
-	}
+		return true
+	})
 }
 
 func TestQueueDelayRefusesOnlyStartsThatNameItsGroup(t *testing.T) {
