@@ -9,8 +9,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
-// sharedTimeDivisor gives a task in a batch 1/20 of the CPU limit before it is isolated.
-const sharedTimeDivisor = 20
+// A task in a batch gets 1/sharedTimeDivisor of the CPU limit before it is isolated. That of an expensive program gets
+// timeLimitFactor times as long as an earlier one has needed, up to 1/expensiveTimeDivisor.
+const (
+	sharedTimeDivisor    = 20
+	expensiveTimeDivisor = 4
+	timeLimitFactor      = 3
+)
 
 // Config configures a Pool. Every field except Post has a default.
 type Config struct {

@@ -52,6 +52,14 @@ func (p *Pool) recoverJobLocked(j *job, exit exitReport) {
 	p.deliverResultsLocked(j.batch)
 }
 
+// recordIsolatedTimeLocked takes the time of a task that has succeeded in isolation. Further workers of expensive programs
+// let such tasks finish in their batches, because each isolation costs an interrupted attempt and two new processes.
+func (p *Pool) recordIsolatedTimeLocked(e *executable, taskTime time.Duration) {
+	if maxLimit := p.config.CPULimit / expensiveTimeDivisor; e.isExpensive && taskTime < maxLimit {
+		e.batchTimeLimit = max(e.batchTimeLimit, min(maxLimit, timeLimitFactor*taskTime))
+	}
+}
+
 // classifyIsolatedExitLocked handles the end of a worker that executed one task alone.
 func (p *Pool) classifyIsolatedExitLocked(j *job, exit exitReport) {
 	if exit.failure != nil {

@@ -100,6 +100,8 @@ type executable struct {
 	growthScheduled bool
 	// lastStartFailure delays further growth.
 	lastStartFailure time.Time
+	// batchTimeLimit is the least time limit of a task in a batch; see recordIsolatedTimeLocked.
+	batchTimeLimit time.Duration
 }
 
 // New returns a pool without workers. The caller must call Close.

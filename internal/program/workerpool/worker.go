@@ -86,6 +86,7 @@ func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) *worker {
 		w.tier = isolatedJob.tier
 	}
 	w.settings = p.config.getSettings(w.tier == tierSuspect)
+	w.settings.TimeLimit = max(w.settings.TimeLimit, e.batchTimeLimit)
 	if w.tier != tierShared {
 		w.settings.AddressSpaceCutBytes = int64(isolatedJob.attemptCount%2) * addressSpaceCutBytes
 	}
@@ -262,6 +263,7 @@ func (p *Pool) handleResults(w *worker, results []programpb.TaskResult) error {
 		p.frames.Put(new(j.frame))
 	}
 	if w.tier != tierShared {
+		p.recordIsolatedTimeLocked(w.executable, workerTime)
 		if !p.retainWorkerLocked(w, j, &results[len(results)-1]) {
 			p.removeWorkerLocked(w)
 		}
