@@ -42,7 +42,8 @@ func TestSummaryMeasuresSteadyPhase(t *testing.T) {
 	if s.CPU.Cluster != 500 || s.Memory != (Memory{7, 1000, 500}) || s.StealSeconds != 2.5 {
 		t.Errorf("the usage is %+v", s.Usage)
 	}
-	if s.Series[5] != (Second{5, 100, 20 * millisecond}) || !slices.Equal(s.LongestCommitGaps, []trace.Time{10 * millisecond}) {
+	expected := Second{Second: 5, SettledCount: 100, P99: 20 * millisecond, StartP99: s.Latency.Start.P99}
+	if s.Series[5] != expected || !slices.Equal(s.LongestCommitGaps, []trace.Time{10 * millisecond}) {
 		t.Errorf("second 5 is %+v, and the gaps are %v", s.Series[5], s.LongestCommitGaps)
 	}
 }

@@ -42,13 +42,16 @@ type Inbox struct {
 	lastBacklogEntry *enginepb.Entry
 }
 
-// chunkQueue holds the chunks of one group. It is a backlog while it has more messages than the window has slots.
+// chunkQueue holds the chunks of one group.
 type chunkQueue struct {
-	chunks       fifo.Queue[queuedChunk]
-	messageCount int
-	flow         *scheduler.Flow
+	chunks fifo.Queue[queuedChunk]
+	// messageCount covers chunks, and unappliedCount is the queue's part of Inbox.unappliedCount.
+	messageCount, unappliedCount int
+	flow                         *scheduler.Flow
 	// overdraftCount is the number of proposed messages for which the scheduler has yet to grant slots.
 	overdraftCount int
+	// isBacklog is set from when more messages are queued or unapplied than the window has slots, until none is queued.
+	isBacklog bool
 }
 
 type queuedChunk struct {
@@ -120,25 +123,26 @@ func (b *Inbox) useSlots(queue *chunkQueue, slotCount int) (usedCount int) {
 // proposeNext proposes at least one chunk. A backlog gets entries of its own, so that the steps that it enables are known.
 func (b *Inbox) proposeNext(queue *chunkQueue) (messageCount int) {
 	previousCount, window := queue.messageCount, b.scheduler.GetWindow()
-	if previousCount <= window {
+	if previousCount+queue.unappliedCount <= window && !queue.isBacklog {
 		b.predictAnswers(queue.chunks.Peek().chunk)
 		b.proposeChunk(queue)
 		return previousCount - queue.messageCount
 	}
 	b.proposals.SealEntry()
-	for previousCount-queue.messageCount <= window*messagesPerSlot/backlogEntryDivisor {
+	for queue.messageCount > 0 && previousCount-queue.messageCount <= window*messagesPerSlot/backlogEntryDivisor {
 		if entry := b.proposeChunk(queue); entry != b.lastBacklogEntry {
 			b.lastBacklogEntry = entry
 			b.backlogEntries.Push(entry)
 		}
 	}
 	b.proposals.SealEntry()
+	queue.isBacklog = queue.messageCount > 0
 	return previousCount - queue.messageCount
 }
 
 func (b *Inbox) proposeChunk(queue *chunkQueue) *enginepb.Entry {
 	next := queue.chunks.Pop()
-	queue.messageCount -= next.messageCount
+	queue.messageCount, queue.unappliedCount = queue.messageCount-next.messageCount, queue.unappliedCount+next.messageCount
 	b.queuedCount, b.unappliedCount = b.queuedCount-1, b.unappliedCount+next.messageCount
 	entry := b.proposals.ReserveEntry(len(next.chunk.Content))
 	entry.Chunks = append(entry.Chunks, next.chunk)
@@ -153,7 +157,9 @@ func (b *Inbox) GetActiveCount() int { return b.unappliedCount / messagesPerSlot
 func (b *Inbox) HandleApplied(entry *enginepb.Entry) (slotCount int, isBacklog bool) {
 	previousCount := b.GetActiveCount()
 	for _, chunk := range entry.Chunks {
-		b.unappliedCount -= countMessages(chunk)
+		messageCount := countMessages(chunk)
+		b.unappliedCount -= messageCount
+		b.queues[chunk.Group].unappliedCount -= messageCount
 	}
 	isBacklog = b.backlogEntries.Len() > 0 && b.backlogEntries.Peek() == entry
 	if isBacklog && b.backlogEntries.Pop() == b.lastBacklogEntry {
