@@ -99,11 +99,17 @@ func (c *changeLogs) recordChanges(changes []engine.Change, minTimestamp int64) 
 
 func (l *changeLog) isCounter() bool { return keyspace.GetKind(l.address) == keyspace.Counter }
 
-// sortChanges merges the added changes into the others. Commits of different homes arrive out of order.
+// sortChanges merges the added changes into the others. Commits of different homes arrive out of order, and those of a
+// recovering group seconds late, so each of the others is moved only once.
 func (l *changeLog) sortChanges() {
-	compareTimestamps := func(a, b loggedChange) int { return cmp.Compare(a.timestamp, b.timestamp) }
-	firstIndex := l.findLastChange(slices.MinFunc(l.changes[l.sortedCount:], compareTimestamps).timestamp) + 1
-	slices.SortStableFunc(l.changes[firstIndex:], compareTimestamps)
+	added := slices.Clone(l.changes[l.sortedCount:])
+	slices.SortStableFunc(added, func(a, b loggedChange) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	var firstIndex int
+	for precedingCount, change := range slices.Backward(added) {
+		firstIndex = l.findLastChange(change.timestamp) + 1
+		copy(l.changes[firstIndex+precedingCount+1:], l.changes[firstIndex:l.sortedCount])
+		l.changes[firstIndex+precedingCount], l.sortedCount = change, firstIndex
+	}
 	for index := firstIndex; index < len(l.changes); index++ {
 		l.changes[index].total = l.changes[index-1].total + l.changes[index].delta
 	}
