@@ -15,6 +15,8 @@ const (
 	statusTimeout = 2 * time.Second
 	// maxBackupStatusAge keeps a follower that has just failed from being selected for a backup.
 	maxBackupStatusAge = 2 * statusInterval
+	// cutOffTimeout is the silence of a majority after which a replica counts as cut off.
+	cutOffTimeout = 4 * statusInterval
 	// roundTripSampleCount statuses span one second.
 	roundTripSampleCount = 5
 )
@@ -81,6 +83,16 @@ func (s *peerStatuses) countPeers(condition func(*peerpb.Status) bool) (count in
 		}
 	}
 	return count
+}
+
+func (s *peerStatuses) isCutOff() bool {
+	silentCount := 0
+	for slot := range s.peers {
+		if slot != s.self.Slot && s.getStatusAge(slot) > cutOffTimeout {
+			silentCount++
+		}
+	}
+	return silentCount >= platform.Majority
 }
 
 func hasCompleteHistory(status *peerpb.Status) bool {

@@ -45,6 +45,9 @@ type Coordinator struct {
 	loop     platform.Loop
 	peers    Peers
 	getOwner func(address []byte) int
+	// IsCutOff, unless nil, reports whether the node hears from no majority of its group. A read then fails instead of
+	// waiting for a silent leader, so that the client tries another node.
+	IsCutOff func() bool
 	attempts map[uint64]*pendingRead
 	// initialBudget serves the first attempt of a read until readResendInterval, and delayedBudget all the rest. So the
 	// reads that wait for an unavailable group leave memory for the others.
@@ -146,7 +149,7 @@ func (c *Coordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
 			return
 		}
 		for _, part := range pending.parts {
-			if !part.isAnswered && remainingTime <= readResendInterval {
+			if !part.isAnswered && (remainingTime <= readResendInterval || c.isCutOff()) {
 				c.handleUnreachableLeader(pending, part.group)
 				return
 			} else if !part.isAnswered && !c.moveToDelayedBudget(pending) {
@@ -161,6 +164,8 @@ func (c *Coordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
 		c.sendRequests(pending)
 	})
 }
+
+func (c *Coordinator) isCutOff() bool { return c.IsCutOff != nil && c.IsCutOff() }
 
 func (c *Coordinator) beginPhase(pending *pendingRead) {
 	for i := range pending.parts {
@@ -219,7 +224,7 @@ func (c *Coordinator) retryRead(pending *pendingRead, group int, failure string)
 	reportFailure := func() {
 		pending.done(nil, request.NewError(request.Unavailable, "group %d cannot serve the read: %s", group, failure))
 	}
-	if elapsed >= readTimeout {
+	if elapsed >= readTimeout || elapsed >= readResendInterval && c.isCutOff() {
 		reportFailure()
 		return
 	}
