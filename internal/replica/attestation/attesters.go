@@ -1,6 +1,7 @@
 package attestation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -16,8 +17,11 @@ const (
 	lagTimeout = 2 * time.Second
 	// allowedRoundTrips covers the attestation's own round trip, and as much again for jitter or a repeated append.
 	allowedRoundTrips = 2
-	// maxSlowdown is how many times as long as the majority a replica may take under the same load.
-	maxSlowdown = 4
+	// maxSlowdown is how many times as long as the majority a replica may take under the same load. Load delays some
+	// attestations, and a slow machine all: a replica that exceeds maxLastingSlowdown for slowdownTimeout gets no such allowance.
+	maxSlowdown        = 4
+	maxLastingSlowdown = 2
+	slowdownTimeout    = 500 * time.Millisecond
 	// An overdue replica is skipped until it has had no lag beyond its timeout for a backoff. The backoff doubles if
 	// the replica is overdue again within maxBackoff, so periodic stalls do not each delay the commits in progress.
 	minBackoff = 200 * time.Millisecond
@@ -66,6 +70,8 @@ type attesterSet struct {
 	attesters          [platform.GroupSize]attester
 	// attestationTimes holds when each replica last attested a transaction or a fetch.
 	attestationTimes [platform.GroupSize]time.Duration
+	// slowdowns outlast lagTimeout, because a machine stays slow on a quiet group.
+	slowdowns [platform.GroupSize]slowdownPeriod
 	// intervalEndTime is when the present interval of attester.minLags ends.
 	intervalEndTime   time.Duration
 	majorityRoundTrip time.Duration
@@ -79,6 +85,29 @@ type attester struct {
 	// isOverdue is set from a timeout until an attestation arrives with a normal lag after backoffEndTime.
 	isOverdue               bool
 	backoff, backoffEndTime time.Duration
+}
+
+// slowdownPeriod has the times of the first and the last attestation in a series beyond maxLastingSlowdown.
+type slowdownPeriod struct{ firstTime, lastTime time.Duration }
+
+// recordSlowdown takes the whole lag of an attestation. A round that the majority has answered quickly ends no series.
+func (s *attesterSet) recordSlowdown(slot int, lag, loadAllowance, now time.Duration) {
+	period, lastingAllowance := &s.slowdowns[slot], loadAllowance*(maxLastingSlowdown-1)/(maxSlowdown-1)
+	switch {
+	case loadAllowance < s.attestationTimeout:
+	case lag > lastingAllowance+s.getMaxNormalLag(slot):
+		*period = slowdownPeriod{cmp.Or(period.firstTime, now), now}
+	default:
+		*period = slowdownPeriod{}
+	}
+}
+
+// limitAllowance returns the part of a round's loadAllowance that the replica in slot gets.
+func (s *attesterSet) limitAllowance(slot int, loadAllowance time.Duration) time.Duration {
+	if period := s.slowdowns[slot]; period.lastTime-period.firstTime >= slowdownTimeout {
+		return 0
+	}
+	return loadAllowance
 }
 
 // getTimeout returns the lag at which a decision stops waiting for a replica.
@@ -116,6 +145,9 @@ func (s *attesterSet) updateMembers(describeMember func(slot int) Member, now ti
 	}
 	for slot, member := range members {
 		a := &s.attesters[slot]
+		if !member.isHealthy() {
+			s.slowdowns[slot] = slowdownPeriod{}
+		}
 		if !member.isHealthy() || a.sampleTime == 0 || now-a.sampleTime > lagTimeout {
 			*a = attester{minLags: [2]time.Duration{noLag, noLag}}
 		} else if isNewInterval {

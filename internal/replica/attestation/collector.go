@@ -194,7 +194,8 @@ func (c *Collector) ReceiveAttestation(slot int, attestation *peerpb.Attestation
 	now, hadMajority := c.config.Loop.Now(), r.hasMajority()
 	r.answered |= 1 << slot
 	if hadMajority {
-		lag := max(0, now-r.waitStartTime-r.loadAllowance)
+		c.attesters.recordSlowdown(slot, now-r.waitStartTime, r.loadAllowance, now)
+		lag := max(0, now-r.waitStartTime-c.attesters.limitAllowance(slot, r.loadAllowance))
 		c.attesters.recordAttestation(slot, lag, now, r.timedOut.containsSlot(slot))
 	} else {
 		c.attesters.recordAttestation(slot, 0, now, false)
@@ -228,6 +229,11 @@ func (c *Collector) beginWait(r *attestationRound, now time.Duration) {
 			duration = max(duration, time.Duration(attestation.GetReusedReplayDuration()))
 		}
 		r.loadAllowance = c.attesters.getLoadAllowance(duration)
+		for slot := range platform.GroupSize {
+			if r.answered.containsSlot(slot) {
+				c.attesters.recordSlowdown(slot, 0, r.loadAllowance, now)
+			}
+		}
 	}
 }
 
@@ -248,7 +254,7 @@ func (c *Collector) checkTimeouts(r *attestationRound, expiryTime time.Duration)
 		if (r.answered | r.timedOut).containsSlot(slot) || lag < c.attesters.getTimeout(slot) {
 			continue
 		}
-		if lag < c.attesters.getTimeout(slot)+r.loadAllowance && c.isResponsive(slot, expiryTime) {
+		if lag < c.attesters.getTimeout(slot)+c.attesters.limitAllowance(slot, r.loadAllowance) && c.isResponsive(slot, expiryTime) {
 			continue
 		}
 		r.timedOut |= 1 << slot
