@@ -66,8 +66,8 @@ type Collector struct {
 	bufferedAttestations []bufferedAttestation
 	appliedIndex         uint64
 	// undecidedCount covers activeRounds, and firstRoundCount the first of its queues.
-	undecidedCount, firstRoundCount int
-	attesters                       attesterSet
+	undecidedCount, firstRoundCount, firstRoundBytes int
+	attesters                                        attesterSet
 	// confirmationTimes holds the time of the last call of RecordConfirmation for each replica.
 	confirmationTimes [platform.GroupSize]time.Duration
 	// timedRounds lists the rounds whose wait has begun, until each replica has answered or timed out.
@@ -109,13 +109,16 @@ func (c *Collector) SetAttestationTimeout(timeout time.Duration) {
 // GetUndecidedCount returns the number of transactions that wait for attestations.
 func (c *Collector) GetUndecidedCount() int { return c.undecidedCount + len(c.requestedReplays) }
 
-// GetFirstRoundCount returns the number of undecided transactions whose replay has not been requested again.
-func (c *Collector) GetFirstRoundCount() int { return c.firstRoundCount }
+// MeasureFirstRounds returns the number and the size of the undecided transactions whose replay has not been requested again.
+func (c *Collector) MeasureFirstRounds() (transactionCount, byteCount int) {
+	return c.firstRoundCount, c.firstRoundBytes
+}
 
 func (c *Collector) addUndecided(r *attestationRound, count int) {
 	c.undecidedCount += count
 	if r.retryCount == 0 {
 		c.firstRoundCount += count
+		c.firstRoundBytes += count * (r.byteCount / len(r.candidates))
 	}
 }
 
@@ -158,6 +161,7 @@ func (c *Collector) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 				transaction: t.Number, deployment: t.Deployment, programHash: xxh3.HashString(t.Program), hash: hash,
 				byteCount: t.GetByteCount(),
 			}
+			r.byteCount += r.candidates[i].byteCount
 			requested := c.requestedReplays[t.Number]
 			r.retryCount = min(r.retryCount, requested.retryCount)
 			r.candidates[i].startTime = cmp.Or(requested.startTime, now)

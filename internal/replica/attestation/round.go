@@ -21,8 +21,10 @@ func (s slotSet) getFirstSlot() int          { return bits.TrailingZeros8(uint8(
 type attestationRound struct {
 	index, stateHash uint64
 	candidates       []candidate
-	undecidedCount   int
-	attestations     [platform.GroupSize]*peerpb.Attestation
+	// byteCount is the sum of that of the candidates.
+	byteCount      int
+	undecidedCount int
+	attestations   [platform.GroupSize]*peerpb.Attestation
 	// answered includes the replicas with another state hash, whose attestations are not kept. timedOut holds
 	// those that had not answered at their timeout.
 	answered, counted, timedOut slotSet

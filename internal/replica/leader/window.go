@@ -11,12 +11,17 @@ import (
 
 // This file tells the scheduler what is active and what waits.
 
+// bytesPerSlot lets a large transaction occupy more slots, so that a full window stays within what followers replay at once.
+const bytesPerSlot = 8 << 10
+
 // countActiveItems omits what waits for an endpoint or another group, and what is slow by itself: tasks with a worker of
 // their own, and transactions whose replay had to be requested again. A fetch whose replay fails stays in the gate, so
 // the gate gets only half of the window.
 func (d *dispatcher) countActiveItems() int {
+	undecidedCount, undecidedBytes := d.collector.MeasureFirstRounds()
+	_, taskBytes := d.tasks.GetBacklog()
 	return max(0, d.admission.GetActiveCount()+d.steps.GetActiveCount()-d.tasks.GetSlowCount()) +
-		d.collector.GetFirstRoundCount() + min(d.fetches.GetGate().GetHeldCount(), d.scheduler.GetWindow()/2) +
+		undecidedCount + (undecidedBytes+taskBytes)/bytesPerSlot + min(d.fetches.GetGate().GetHeldCount(), d.scheduler.GetWindow()/2) +
 		d.recentFetchCount + d.allowances.GetActiveCount() + d.resumer.slots.GetActiveCount() + d.chunks.GetActiveCount()
 }
 
