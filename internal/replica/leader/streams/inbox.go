@@ -160,10 +160,14 @@ func (b *Inbox) HandleApplied(entry *enginepb.Entry) (slotCount int, isBacklog b
 		messageCount := countMessages(chunk)
 		b.unappliedCount -= messageCount
 		b.queues[chunk.Group].unappliedCount -= messageCount
+		// The first chunks of a backlog are proposed before its length is known.
+		isBacklog = isBacklog || b.queues[chunk.Group].isBacklog
 	}
-	isBacklog = b.backlogEntries.Len() > 0 && b.backlogEntries.Peek() == entry
-	if isBacklog && b.backlogEntries.Pop() == b.lastBacklogEntry {
-		b.lastBacklogEntry = nil
+	if b.backlogEntries.Len() > 0 && b.backlogEntries.Peek() == entry {
+		isBacklog = true
+		if b.backlogEntries.Pop() == b.lastBacklogEntry {
+			b.lastBacklogEntry = nil
+		}
 	}
 	return previousCount - b.GetActiveCount(), isBacklog
 }
