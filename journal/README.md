@@ -27,6 +27,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Set stores its argument, and structs carry their unknown fields](unknown-map-fields.md)
 - [Deadlock detection outside Apply](deadlock-detection-outside-apply.md)
 - [One scheduler and one admission rule](one-scheduler.md)
+- [A share of the window for each sending group](chunk-shares.md)
 - [One queue for the unfinished work of Apply](task-queue.md)
 
 ### Execution

@@ -3,7 +3,23 @@
 //
 // Every rule holds for any order of concurrent events and under any fault: the checker reports only
 // what no correct execution could have produced. It relies on one property of the player, that no
-// event is sent before its scheduled time.
+// event is sent before its scheduled time. The rules are:
+//
+//   - record: Each contract, read and account has a line, and nothing else has one.
+//   - agreement: All answers for a contract agree, and no acknowledged contract is lost.
+//   - unfinished: Every request was answered, every due contract finished, and each balance covers its suspended
+//     contracts. Overload or an outage can break only this rule.
+//   - fetch: A contract has one idempotency key of its own and one price, and no request before it is ready. Without
+//     deduplication it has one request at most.
+//   - commit: The payout follows from the logged price and fits the escrow. The quote was valid, and preceded the
+//     commit, an acknowledged cancel and the deadline (within 250 ms).
+//   - abort: The deadline had passed; a cancel had been sent; the price exceeded the escrow; the quote was invalid, or
+//     the endpoint not idempotent; the funds could have been held by others. Any other reason is a violation, except
+//     overflow when the balances sum beyond int64.
+//   - balance: Each final balance is the initial one plus its commits, and no reservation exceeded what the account
+//     could have held.
+//   - read: A read includes every commit that a client knew before it was sent, and none that was impossible when it
+//     returned. Its values are exactly the commits up to its timestamp, so it is one snapshot.
 package checker
 
 import (
