@@ -212,7 +212,7 @@ func (r *Replica) createComponents(env environment) {
 	r.checkpoints = newCheckpointer(
 		env, config.FileSystem, config.Directory, r.machine, r.loader, r.divergence, r.consensus.RequestSnapshot)
 	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, shardMap.GetOwner)
-	r.readCoordinator.IsCutOff = r.statuses.isCutOff
+	r.readCoordinator.IsCutOff = func() bool { return !r.IsLeading() && r.statuses.isCutOff() }
 	r.createReplayer()
 }
 
