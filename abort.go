@@ -3,13 +3,14 @@ package reprise
 import (
 	"time"
 
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 )
 
 // AllowAbort accepts, from here on, an abort after a request to an endpoint that is not read-only.
 //
-// By default, once a service may have processed such a request, Cancel is refused, the default deadline does not abort,
+// By default, once a service may have processed such a request, Cancel is refused,
 // and a panic, an exhausted limit or a failure at the commit holds the transaction. A lost reply waits for an operator.
 // After AllowAbort these cases abort, and a lost reply is [ErrOutcomeUnknown]. The outcome lists the requests.
 //
@@ -21,27 +22,41 @@ type FollowUp struct {
 	// Program names a program of the same executable.
 	Program string
 	Input   any
-	// Timeout is the time from the abort until the follow-up's deadline. Zero selects the default of 7 days.
+	// Timeout is the time from the abort until the follow-up's deadline. Zero selects that of the [Program], by default none.
 	Timeout time.Duration
+	// Reservations stay reserved for the follow-up, which takes them with [Counter.Reserve]. The abort has undone their
+	// transfers, so each has its whole amount.
+	Reservations []*Reservation
 }
 
 // StartOnAbort starts followUp exactly once if this transaction aborts for any cause, and implies [Tx.AllowAbort].
 // A later call replaces the earlier one. Each call is recorded, and other branches may run meanwhile.
 //
 // The follow-up runs on this transaction's deployment and with its labels, under an ID that the outcome names. It learns the
-// cause from [Tx.GetParentAbort]. The abort releases this transaction's reservations and locks, so the follow-up takes its own.
+// cause from [Tx.GetParentAbort]. The abort releases all locks, and the reservations that followUp does not list.
 // If the program is unknown or rejects the input, this transaction aborts with the code invalid_argument.
 func (tx *Tx) StartOnAbort(followUp FollowUp) {
 	e := tx.execution
 	request := &programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_START_ON_ABORT, Endpoint: followUp.Program}
-	if followUp.Input != nil {
-		request.Body = execution.Codec[any]{}.EncodePayload(e, "input", &followUp.Input)
-	}
+	request.Body, request.Reservations = tx.encodeInput(followUp.Input), tx.listKeptReservations(followUp.Reservations)
 	if followUp.Timeout != 0 {
 		request.Amount = tx.convertDuration("timeout", followUp.Timeout)
 	}
 	e.RequireValidInput(followUp.Program, request.Body)
 	e.AwaitChoice(request)
+}
+
+func (tx *Tx) listKeptReservations(reservations []*Reservation) []*programpb.Effect {
+	var amounts []execution.ReservedAmount
+	isListed := map[*Reservation]bool{}
+	for index, reservation := range reservations {
+		if reservation == nil || reservation.tx != tx || isListed[reservation] {
+			tx.execution.RequireNoError(Errorf(abortcode.InvalidArgument, "reservation %d of the follow-up is nil, repeated or of another execution", index))
+		}
+		isListed[reservation] = true
+		amounts = append(amounts, execution.ReservedAmount{Address: reservation.address, Amount: reservation.reserved})
+	}
+	return execution.NewKeepEffects(amounts)
 }
 
 // Abort describes the aborted transaction whose [Tx.StartOnAbort] has started a follow-up.

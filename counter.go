@@ -26,6 +26,9 @@ func (c Counter) GetName() string { return c.name }
 
 // Reserve holds amount of the value at key until the transaction ends. It returns
 // [ErrInsufficientFunds] if the committed value minus all reservations is less than amount.
+//
+// It first takes what the transaction has inherited through [Tx.Continue] or [FollowUp], and reserves only the rest.
+// Up to [Counter.GetInheritedAmount], it therefore neither waits nor fails.
 func (c Counter) Reserve(tx *Tx, key string, amount int64) (*Reservation, error) {
 	// The compiler inlines this method, so the reservation can be on the caller's stack.
 	return c.reserveInto(&Reservation{}, tx, key, amount)
@@ -36,16 +39,17 @@ func (c Counter) reserveInto(reservation *Reservation, tx *Tx, key string, amoun
 	if err := c.checkAmount(amount); err != nil {
 		return nil, err
 	}
-	if amount > 0 {
-		choice := tx.execution.AwaitChoice(&programpb.Operation{
-			Kind: programpb.OperationKind_OPERATION_KIND_RESERVE, Address: address, Amount: amount,
-		})
-		if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
-			return nil, fmt.Errorf("%s: cannot reserve %d at key %q: %w", c.name, amount, key, ErrInsufficientFunds)
-		}
+	if !tx.execution.ReserveAmount(address, amount) {
+		return nil, fmt.Errorf("%s: cannot reserve %d at key %q: %w", c.name, amount, key, ErrInsufficientFunds)
 	}
 	*reservation = Reservation{tx: tx, counter: c, address: address, reserved: amount, remaining: amount}
 	return reservation, nil
+}
+
+// GetInheritedAmount returns the amount at key that the previous stage or the aborted parent has kept reserved for this
+// transaction, and that [Counter.Reserve] has not yet taken.
+func (c Counter) GetInheritedAmount(tx *Tx, key string) int64 {
+	return tx.execution.GetInheritedAmount(c.buildAddress(tx, key))
 }
 
 // Add increases the value at key by amount at commit. It returns [ErrNegativeAmount] or [ErrOverflow].
@@ -87,7 +91,7 @@ func (c Counter) checkAmount(amount int64) error {
 }
 
 // Reservation is an amount of a counter that a transaction may spend. What remains of it is released
-// when the transaction ends. A method that returns an error changes nothing.
+// when the transaction ends, and kept by [Tx.Continue]. A method that returns an error changes nothing.
 type Reservation struct {
 	tx                  *Tx
 	counter             Counter
@@ -120,6 +124,18 @@ func (r *Reservation) Withdraw(amount int64) error {
 	r.tx.execution.DebitCounter(r.address, amount)
 	r.remaining -= amount
 	return nil
+}
+
+// Release frees amount at commit, so that [Tx.Continue] does not keep it. It returns [ErrReservationExceeded],
+// [ErrNegativeAmount] or [ErrOverflow].
+func (r *Reservation) Release(amount int64) error {
+	if err := r.checkAmount(amount); err != nil {
+		return err
+	}
+	if err := r.tx.execution.CreditCounter(r.address, amount); err != nil {
+		return err
+	}
+	return r.Withdraw(amount)
 }
 
 func (r *Reservation) checkAmount(amount int64) error {

@@ -9,6 +9,10 @@ import (
 )
 
 // Program is a named transaction function. Its method GetName returns the name.
+//
+// A transaction has no deadline, unless its start names one or its first program declares one:
+//
+//	reprise.NewProgram("quote", Quote).WithDeadline(time.Hour)
 type Program = execution.Program
 
 // NewProgram returns the program that clients start under name. A start whose input has an unknown

@@ -58,13 +58,24 @@ func (tx *Tx) DisableCancellation() { tx.execution.DisableCancellation() }
 // After a request with effects, this is the default; see [Tx.AllowAbort].
 func (tx *Tx) HoldOnPanic() { tx.execution.HoldOnPanic() }
 
+// IsPatched lets a release add, remove or change recorded calls that open transactions have already passed:
+//
+//	if tx.IsPatched("screen-payee") {
+//		// The new calls.
+//	}
+//
+// It returns false in a transaction that had passed this point when it was migrated to the release, and true in any
+// other. The first call with a name decides all later ones in the same stage. It is recorded, and other branches may run
+// meanwhile. A transaction in which it has returned true migrates only to releases that still make the call.
+func (tx *Tx) IsPatched(name string) bool { return tx.execution.IsPatched(name) }
+
 // StartRequest describes a transaction for [Tx.Start].
 type StartRequest struct {
 	// ID is the new transaction's ID. If a transaction with the same program and input has it, nothing is started.
 	ID      string
 	Program string
 	Input   any
-	// Timeout is the time from the start until the deadline. Zero selects the default of 7 days.
+	// Timeout is the time from the start until the deadline. Zero selects that of the [Program], by default none.
 	Timeout time.Duration
 	// Labels lets lists find the new transaction, and appears in its outcome. It has at most 8 entries.
 	Labels map[string]string
@@ -80,10 +91,7 @@ func (tx *Tx) Start(request StartRequest) {
 		e.RequireNoError(execution.Errorf(abortcode.InvalidArgument, "the transaction ID %v", err))
 	}
 	e.RequireNoError(execution.CheckName(request.Program))
-	effect := &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_START, Id: request.ID, Program: request.Program}
-	if request.Input != nil {
-		effect.Value = execution.Codec[any]{}.EncodePayload(e, "input", &request.Input)
-	}
+	effect := &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_START, Id: request.ID, Program: request.Program, Value: tx.encodeInput(request.Input)}
 	if request.Timeout != 0 {
 		effect.Duration = tx.convertDuration("timeout", request.Timeout)
 	}
@@ -101,6 +109,14 @@ func checkLabel(name, value string) error {
 		return execution.Errorf(abortcode.InvalidArgument, "the label name %q contains %q", name, limits.LabelSeparator)
 	}
 	return err
+}
+
+// encodeInput returns no bytes for nil.
+func (tx *Tx) encodeInput(input any) []byte {
+	if input == nil {
+		return nil
+	}
+	return execution.Codec[any]{}.EncodePayload(tx.execution, "input", &input)
 }
 
 // convertDuration returns duration in microseconds, or aborts the transaction.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -152,28 +151,53 @@ func (c *Client) ResolveAll(ctx context.Context, resolutions []Resolution) []err
 	return failures
 }
 
-// acceptRecordedResolutions clears each ErrNotFound that an earlier attempt of request has caused, by ending the
-// transaction. The error of the resolution at a position is failures[indexes[position]].
+// acceptRecordedResolutions clears each error that an earlier attempt of request has caused, by ending the
+// transaction or its stage. The error of the resolution at a position is failures[indexes[position]].
 func acceptRecordedResolutions(
 	request *reprisev1.ResolveRequestsRequest, failures []error, indexes []int, lookupAudit func(id string) ([]Transaction, error),
 ) {
 	for position, resolution := range request.Resolutions {
 		failure := &failures[indexes[position]]
-		if !errors.Is(*failure, ErrNotFound) {
+		if !errors.Is(*failure, ErrNotFound) && !errors.Is(*failure, ErrFailedPrecondition) {
 			continue
 		}
-		var record programpb.Record
-		transactions, err := lookupAudit(resolution.TransactionId)
-		if err == nil {
-			err = record.UnmarshalVTUnsafe(transactions[0].Audit.GetRecord())
-		}
-		id := validation.DeriveResolutionID(request.CallId, position)
+		isRecorded, err := findResolution(resolution.TransactionId, validation.DeriveResolutionID(request.CallId, position), lookupAudit)
 		if err != nil {
 			*failure = fmt.Errorf("%w; this call may have ended it, but its record cannot be read: %v", *failure, err)
-		} else if slices.ContainsFunc(record.Choices, func(choice *programpb.Choice) bool { return choice.ResolutionId == id }) {
+		} else if isRecorded {
 			*failure = nil
 		}
 	}
+}
+
+// maxSearchedStages bounds the look-ups of findResolution.
+const maxSearchedStages = 16
+
+// findResolution reports whether the audit of one of the last stages of a transaction has resolutionID.
+func findResolution(transactionID string, resolutionID uint64, lookupAudit func(id string) ([]Transaction, error)) (bool, error) {
+	id := transactionID
+	for range maxSearchedStages {
+		var record programpb.Record
+		transactions, err := lookupAudit(id)
+		if err == nil {
+			err = record.UnmarshalVTUnsafe(transactions[0].Audit.GetRecord())
+		}
+		if err != nil {
+			return false, err
+		}
+		previousStage := transactions[0].Stage - 1
+		for _, choice := range record.Choices {
+			if choice.ResolutionId == resolutionID {
+				return true, nil
+			}
+			previousStage = max(previousStage, int(choice.StageStart.GetCommittedStageCount()))
+		}
+		if previousStage <= 0 {
+			break
+		}
+		id = GetStageID(transactionID, previousStage)
+	}
+	return false, nil
 }
 
 // Validate returns the ErrInvalidArgument with which Resolve would refuse r before any call, or nil.

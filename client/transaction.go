@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
@@ -71,9 +72,13 @@ type Transaction struct {
 	Status Status
 	// Group is the home group.
 	Group int
-	// Result and Timestamp are set for a commit.
+	// Result and Timestamp are set for a commit. An open transaction has the Result of its last committed stage.
 	Result    Value
 	Timestamp int64
+	// A stage that commits with Continue has an outcome of its own, under the ID from [GetStageID]. StageOf is then the ID of
+	// its transaction. Stage is the number of that stage, or of the present one of an open transaction that has continued.
+	StageOf string
+	Stage   int
 	// EndTimeMicros is the log time of the outcome. Labels and Interventions also belong to an outcome.
 	EndTimeMicros int64
 	Labels        map[string]string
@@ -105,6 +110,11 @@ type Transaction struct {
 	Audit *reprisev1.Audit
 }
 
+// GetStageID returns the ID under which a stage of a transaction has committed with Continue. stage counts from 1.
+func GetStageID(transactionID string, stage int) string {
+	return keyspace.NewStageID(transactionID, uint32(stage))
+}
+
 // SentRequest is a request to an endpoint that is not read-only.
 type SentRequest struct {
 	// Operation is the number of the request's operation in the choice record.
@@ -118,7 +128,7 @@ type SentRequest struct {
 
 // Intervention is a cancellation, a termination or a resolution that the cluster has accepted.
 type Intervention struct {
-	// Action is "cancel", "terminate", or "resolve_" followed by the action of a resolution.
+	// Action is "cancel", "terminate", "extend", or "resolve_" followed by the action of a resolution.
 	Action string `json:"action"`
 	// Subject is that of the caller's token.
 	Subject    string `json:"subject,omitempty"`
@@ -153,6 +163,7 @@ func convertTransaction(source *reprisev1.Transaction) Transaction {
 		ReleasePending: source.ReleasePending, Audit: source.Audit, Expired: source.Expired,
 		Held: source.GetHeld(), Diagnostic: source.Diagnostic, Deployment: source.Deployment,
 		SentRequests: convertSentRequests(source.SideEffects.GetSentRequests()), FollowUpID: source.SideEffects.GetFollowUpId(),
+		StageOf: source.GetStageOf(), Stage: int(source.GetStage()),
 		CancellationPending: source.GetCancellationPending(), Overdue: source.GetOverdue(),
 		EndTimeMicros: source.GetEndTimeMicros(), Labels: source.Labels, Interventions: convertInterventions(source.Interventions),
 	}

@@ -43,6 +43,10 @@ type Message struct {
 	TTL time.Duration
 	// Consumers is how many receivers of a channel get the message. Zero means one.
 	Consumers uint32
+	// Recipient is empty, or the ID of the only transaction that can receive this channel message, on the key tx.ID().
+	// Key may then be empty. The message may precede the start by its TTL, and then lasts until the transaction ends.
+	// Once the program has returned or the transaction has aborted, a new message fails with ErrFailedPrecondition.
+	Recipient string
 }
 
 // WriteResult is the acknowledgment of a durable write.
@@ -169,8 +173,8 @@ func newMessage(ctx context.Context, kind request.WriteKind, message Message) (*
 	content, err := encodePayload("payload", message.Payload)
 	return &pendingWrite{ctx: ctx, Write: request.Write{
 		Kind: kind, ID: message.ID, Name: message.Name, Payload: content, DurationMs: roundToMilliseconds(message.TTL),
-		Key: slices.Clone(message.Key), Sender: message.Sender, Attributes: maps.Clone(message.Attributes),
-		Consumers: message.Consumers,
+		Key: request.GetMessageKey(slices.Clone(message.Key), message.Recipient), Sender: message.Sender, Attributes: maps.Clone(message.Attributes),
+		Consumers: message.Consumers, Recipient: message.Recipient,
 	}}, err
 }
 

@@ -59,7 +59,6 @@ func (x *Transaction) checkAborted() error {
 func (c *Cluster) ensureTransaction(t *engine.Transaction) *Transaction {
 	if c.transactions[t.Id] == nil {
 		x := c.newTransaction(&enginepb.Start{Id: strings.Clone(t.Id), Deployment: t.Deployment})
-		x.hasDefaultDeadline = t.HasDefaultDeadline
 		c.transactions[x.id], c.startOrder = x, append(c.startOrder, x)
 	}
 	return c.transactions[t.Id]

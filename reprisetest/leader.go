@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -82,7 +83,11 @@ func (c *Cluster) handleResult(g *group, result *engine.Result) {
 	c.t.Helper()
 	c.checkResolutions(result.Resolutions)
 	for _, outcome := range result.Block.Outcomes {
-		c.transactions[outcome.Id].recordOutcome(outcome)
+		id, stage := keyspace.SplitStageID(outcome.Id)
+		c.transactions[id].recordOutcome(outcome)
+		if stage != 0 {
+			c.transactions[id].beginNextStage()
+		}
 	}
 	for _, receipt := range result.Block.Messages {
 		c.receipts[string(receipt.Digest)] = &messageReceipt{

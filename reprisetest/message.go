@@ -31,7 +31,7 @@ func Send[T any](c *Cluster, key reprise.ChannelKey[T], value T, options ...repr
 // TrySend is like [Send], but returns the error with which a real cluster refuses the message.
 func TrySend[T any](c *Cluster, key reprise.ChannelKey[T], value T, options ...reprise.MessageOption) error {
 	c.t.Helper()
-	return c.admitMessage(func(tx *reprise.Tx) { key.Send(tx, value, options...) })
+	return c.admitMessage("", func(tx *reprise.Tx) { key.Send(tx, value, options...) })
 }
 
 // Publish publishes value on a topic key as a client does. It takes the options of [Send].
@@ -43,12 +43,12 @@ func Publish[T any](c *Cluster, key reprise.TopicKey[T], value T, options ...rep
 // TryPublish is like [Publish], but returns the error with which a real cluster refuses the publication.
 func TryPublish[T any](c *Cluster, key reprise.TopicKey[T], value T, options ...reprise.MessageOption) error {
 	c.t.Helper()
-	return c.admitMessage(func(tx *reprise.Tx) { key.Publish(tx, value, options...) })
+	return c.admitMessage("", func(tx *reprise.Tx) { key.Publish(tx, value, options...) })
 }
 
 // admitMessage lets the SDK encode the message that emit sends and check it against the limits, and then
 // logs it as a client's message.
-func (c *Cluster) admitMessage(emit func(*reprise.Tx)) error {
+func (c *Cluster) admitMessage(recipient string, emit func(*reprise.Tx)) error {
 	c.t.Helper()
 	id := c.prepareSetup(func(tx *reprise.Tx) error {
 		emit(tx)
@@ -63,6 +63,7 @@ func (c *Cluster) admitMessage(emit func(*reprise.Tx)) error {
 	message := &enginepb.Message{
 		Content: &enginepb.MessageContent{
 			Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes,
+			HasRecipient: recipient != "",
 		},
 		Ttl: effect.Duration, Consumers: effect.Consumers,
 	}
@@ -74,6 +75,9 @@ func (c *Cluster) admitMessage(emit func(*reprise.Tx)) error {
 			return errors.New("the message is refused: " + conflict.Message)
 		}
 		return nil
+	}
+	if x := c.transactions[recipient]; x != nil && x.outcome != nil {
+		return errors.New("the message is refused: " + deduplication.NewEndedRecipientError(recipient).Message)
 	}
 	if refusal := c.validateMessage(message); refusal != nil {
 		return errors.New("the message is refused: " + refusal.Message)
@@ -103,4 +107,16 @@ func (c *Cluster) validateMessage(message *enginepb.Message) *request.Error {
 		refusal = v.CheckResult(c.runtimes[v.Deployment-1].Execute(v.NewTask(message.Content.Payload)), refusal)
 	}
 	return refusal
+}
+
+// SendTo is [Send] for a message that names the ID of its recipient, which receives it on the key tx.ID().
+func SendTo[T any](c *Cluster, channel reprise.Channel[T], recipient string, value T, options ...reprise.MessageOption) {
+	c.t.Helper()
+	c.requireNoError(TrySendTo(c, channel, recipient, value, options...))
+}
+
+// TrySendTo is like [SendTo], but returns the error with which a real cluster refuses the message, as after the recipient's end.
+func TrySendTo[T any](c *Cluster, channel reprise.Channel[T], recipient string, value T, options ...reprise.MessageOption) error {
+	c.t.Helper()
+	return c.admitMessage(recipient, func(tx *reprise.Tx) { channel.Key(recipient).Send(tx, value, options...) })
 }

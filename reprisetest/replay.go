@@ -2,6 +2,7 @@ package reprisetest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -104,6 +105,7 @@ func (x *Transaction) executeStep(task *programpb.Task) *enginepb.Step {
 		}
 	}
 	x.record, task.Record = task.Record, nil
+	x.firstTask, x.lastStepTime = cmp.Or(x.firstTask, task), c.time
 	x.steps = append(x.steps, executedStep{task, x.deployment, len(x.record), result, nil})
 	for _, operation := range result.step.Operations {
 		x.operations[operation.Id] = operation

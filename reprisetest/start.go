@@ -22,7 +22,7 @@ type StartOption struct {
 }
 
 // WithDeadline sets the time from the start until the transaction aborts with the code deadline. It is
-// rounded up to milliseconds. The default is 7 days.
+// rounded up to milliseconds. The default is that of the program, or none.
 func WithDeadline(deadline time.Duration) StartOption {
 	return StartOption{func(start *request.Write) {
 		start.DurationMs = (deadline + time.Millisecond - 1).Milliseconds()
@@ -94,7 +94,7 @@ func (c *Cluster) admitStart(start *enginepb.Start, isFromClient bool) error {
 func (c *Cluster) checkStart(start *enginepb.Start, isFromClient bool) (*Transaction, *request.Error) {
 	c.t.Helper()
 	if existing := c.transactions[start.Id]; existing != nil {
-		task := existing.steps[0].task
+		task := existing.firstTask
 		return nil, deduplication.CompareStart(start, deduplication.Original{Program: task.Name, Input: task.Input})
 	}
 	if start.Deployment == 0 {

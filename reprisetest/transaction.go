@@ -3,7 +3,6 @@ package reprisetest
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -21,16 +20,19 @@ import (
 
 // Transaction is a transaction of a [Cluster], open or ended.
 type Transaction struct {
-	cluster            *Cluster
-	home               *group
-	id                 string
-	deployment         uint32
-	hasDefaultDeadline bool
-	// steps lists the executed steps. record is the latest record, of which each step saw a prefix.
+	cluster    *Cluster
+	home       *group
+	id         string
+	deployment uint32
+	// firstTask has the program and the input of the start.
+	firstTask       *programpb.Task
+	committedStages []Outcome
+	// steps lists the executed steps of the present stage. record is the latest record, of which each step saw a prefix.
 	steps  []executedStep
 	record []byte
 	// operations is keyed by operation ID.
-	operations map[uint32]*programpb.Operation
+	operations   map[uint32]*programpb.Operation
+	lastStepTime int64
 	// lastWait is what the transaction waited for when Wait last skipped time.
 	lastWait           string
 	isNondeterministic bool
@@ -68,7 +70,7 @@ func (o Outcome) String() string {
 func (c *Cluster) newTransaction(start *enginepb.Start) *Transaction {
 	return &Transaction{
 		cluster: c, home: c.getHome(start.Id), id: start.Id, deployment: start.Deployment,
-		hasDefaultDeadline: start.Duration == 0, operations: map[uint32]*programpb.Operation{},
+		operations: map[uint32]*programpb.Operation{},
 	}
 }
 
@@ -123,28 +125,34 @@ func (x *Transaction) DescribeWait() string {
 	return strings.Join(descriptions, ", and for ")
 }
 
-// Wait skips time until the transaction ends. If only the default deadline ends it, the test fails with
+// Wait skips time until the transaction ends. If nothing ends it, the test fails with
 // a message that says what the transaction waited for.
 func (x *Transaction) Wait() Outcome {
 	x.cluster.t.Helper()
-	wasOpen := x.IsOpen()
 	x.skipToEnd()
-	if wasOpen && x.hasDefaultDeadline && x.outcome.ErrorCode == abortcode.Deadline {
-		x.cluster.t.Fatalf("transaction %q cannot end: until its default deadline it waits for %s", x.id, x.lastWait)
-	}
 	return *x.outcome
 }
 
 func (x *Transaction) skipToEnd() {
 	x.cluster.t.Helper()
-	for x.IsOpen() {
+	for stageLimit := len(x.committedStages) + maxAwaitedStages; x.IsOpen(); {
+		if len(x.committedStages) > stageLimit {
+			x.cluster.t.Fatalf("transaction %q has not ended after %d further stages; use Cluster.SkipTime for a recurring job", x.id, maxAwaitedStages)
+		}
 		x.lastWait = x.DescribeWait()
 		if t := x.findOpen(); t.MissedDeadline != 0 && x.cluster.time-t.MissedDeadline >= limits.DefaultDeadline.Microseconds() {
 			x.cluster.t.Fatalf("transaction %q cannot end: a request with effects keeps it open after its deadline, and it waits for %s",
 				x.id, x.lastWait)
 		}
-		// Every open transaction has a timer for its deadline.
-		x.cluster.skipToNextEvent(math.MaxInt64)
+		// No deadline, timeout or TTL is later.
+		endTime := x.cluster.time + limits.MaxDuration.Microseconds() + 1
+		if t := x.findOpen(); !t.HasDeadline() {
+			endTime = min(endTime, x.lastStepTime+limits.MaxDuration.Microseconds()+1)
+		}
+		if x.cluster.time >= endTime {
+			x.cluster.t.Fatalf("transaction %q cannot end: it has no deadline, and waits for %s", x.id, x.lastWait)
+		}
+		x.cluster.skipToNextEvent(endTime)
 	}
 }
 

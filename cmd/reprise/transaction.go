@@ -13,7 +13,7 @@ func addTransactionCommands(root *cobra.Command) {
 	transactions := newCommandGroup(flags, "tx", "Start, list and explain transactions, and send them messages",
 		newDescribeCommand(flags), newTransactionListCommand(flags), newGetCommand(flags), newWaitCommand(flags), newWatchCommand(flags),
 		newStartCommand(flags), newMessageCommand(flags, false), newMessageCommand(flags, true), newCancelCommand(flags),
-		newTerminateCommand(flags), newRequestsCommand(flags), newResolveCommand(flags), newReadCommand(flags))
+		newTerminateCommand(flags), newExtendCommand(flags), newRequestsCommand(flags), newResolveCommand(flags), newReadCommand(flags))
 	transactions.Aliases = []string{"transaction"}
 	root.AddCommand(newQuarantineCommand(flags))
 	root.AddCommand(transactions, newCommandGroup(flags, "counter", "Show reserved amounts, and export all counters at one timestamp",

@@ -117,6 +117,14 @@ func (p descriptionPrinter) printFields() {
 	summary := p.Summary
 	p.addField("ID", summary.Id)
 	p.addField("Status", programtext.FormatEnum(summary.Status))
+	if p.StageOf != "" {
+		p.addField("Stage", fmt.Sprintf("%d of transaction %s, which has continued", p.Stage, p.StageOf))
+	} else if p.Stage != 0 {
+		p.addField("Stage", fmt.Sprint(p.Stage))
+	}
+	if p.PreviousStageId != "" {
+		p.addField("Previous stage", p.PreviousStageId+", committed with "+programtext.FormatPayload(apipayload.GetBytes(p.PreviousResult)))
+	}
 	p.addField("Home group", fmt.Sprint(summary.Group))
 	p.addField("Program", summary.Program)
 	if p.DeploymentPaused {
@@ -125,7 +133,9 @@ func (p descriptionPrinter) printFields() {
 		p.addField("Deployment", summary.Deployment)
 	}
 	p.addField("Started", p.formatTime(summary.StartTimeMicros))
-	p.addField("Deadline", p.formatTime(summary.DeadlineMicros))
+	if summary.EndTimeMicros == 0 {
+		p.addField("Deadline", cmp.Or(p.formatTime(summary.DeadlineMicros), "none"))
+	}
 	if p.TimerLagMicros != nil {
 		lag := time.Duration(*p.TimerLagMicros) * time.Microsecond
 		p.addField("Timer clock", fmt.Sprintf("%v behind after a restore, which delays the deadline", lag.Round(time.Second)))

@@ -71,28 +71,32 @@ func newTransactionListCommand(flags *clusterFlags) *cobra.Command {
 			return runWithExitStatus(flags, command, func(_ context.Context, cluster *client.Client) error { return list.printPages(command, cluster, flags) })
 		},
 	}
+	list.registerFilterFlags(command, flags)
+	command.Flags().UintVar(&list.limit, "limit", 50, "list at most `COUNT` transactions; 0 lists all")
+	command.Flags().StringVar(&list.cursor, "cursor", "", "continue an earlier list with the same filters at its `CURSOR`")
+	return command
+}
+
+func (f *transactionListFlags) registerFilterFlags(command *cobra.Command, flags *clusterFlags) {
 	options := command.Flags()
-	options.StringSliceVar(&list.statuses, "status", nil, "any of the `STATUSES` "+strings.Join(stateNames, ", ")+"; open includes held")
-	options.StringSliceVar(&list.waitKinds, "waits-for", nil, "any of the `KINDS` "+strings.Join(waitKindNames, ", "))
-	options.StringVar(&list.filter.Program, "program", "", "the program's `NAME`")
-	options.StringVar(&list.filter.Deployment, "deployment", "", "the deployment's `ID`, or a prefix of it")
-	options.StringVar(&list.filter.IdPrefix, "id-prefix", "", "the `PREFIX` of the transaction ID")
-	options.StringVar(&list.filter.ErrorCode, "error-code", "", "the `CODE` of the abort")
-	options.StringArrayVar(&list.labels, "label", nil, "a label as `NAME=VALUE`; repeatable, and all must match")
-	options.BoolVar(&list.filter.Overdue, "overdue", false, "only those that are open after their deadline")
-	options.Var(durationtext.NewFlag(&list.olderThan, 0), "older-than", "the least time since the start, such as 90m or 2d")
-	options.Var(durationtext.NewFlag(&list.newerThan, 0), "newer-than", "the greatest time since the start")
-	options.UintSliceVar(&list.groups, "group", nil, "any of the home `GROUPS`")
+	options.StringSliceVar(&f.statuses, "status", nil, "any of the `STATUSES` "+strings.Join(stateNames, ", ")+"; open includes held")
+	options.StringSliceVar(&f.waitKinds, "waits-for", nil, "any of the `KINDS` "+strings.Join(waitKindNames, ", "))
+	options.StringVar(&f.filter.Program, "program", "", "the program's `NAME`")
+	options.StringVar(&f.filter.Deployment, "deployment", "", "the deployment's `ID`, or a prefix of it")
+	options.StringVar(&f.filter.IdPrefix, "id-prefix", "", "the `PREFIX` of the transaction ID")
+	options.StringVar(&f.filter.ErrorCode, "error-code", "", "the `CODE` of the abort")
+	options.StringArrayVar(&f.labels, "label", nil, "a label as `NAME=VALUE`; repeatable, and all must match")
+	options.BoolVar(&f.filter.Overdue, "overdue", false, "only those that are open after their deadline")
+	options.Var(durationtext.NewFlag(&f.olderThan, 0), "older-than", "the least time since the start, such as 90m or 2d")
+	options.Var(durationtext.NewFlag(&f.newerThan, 0), "newer-than", "the greatest time since the start")
+	options.UintSliceVar(&f.groups, "group", nil, "any of the home `GROUPS`")
 	options.Lookup("group").DefValue = ""
-	options.UintVar(&list.limit, "limit", 50, "list at most `COUNT` transactions; 0 lists all")
-	options.StringVar(&list.cursor, "cursor", "", "continue an earlier list with the same filters at its `CURSOR`")
 	registerFlagCompletions(command, map[string]cobra.CompletionFunc{
 		"status": completeWords(stateNames...), "waits-for": completeWords(waitKindNames...),
 		"program": completeFromCluster(flags, listProgramNames), "deployment": completeFromCluster(flags, listDeploymentIDs),
 		"group": completeFromCluster(flags, listGroupNumbers), "id-prefix": completeFromCluster(flags, listTransactionIDs),
 		"error-code": completeWords(abortcode.BuiltIn...),
 	})
-	return command
 }
 
 func (f *transactionListFlags) completeFilter() (err error) {

@@ -36,6 +36,8 @@ type transactionOutput struct {
 	EndTimeMicros int64                 `json:"end_time_micros,omitempty"`
 	Labels        map[string]string     `json:"labels,omitempty"`
 	Interventions []client.Intervention `json:"interventions,omitempty"`
+	Stage         int                   `json:"stage,omitempty"`
+	StageOf       string                `json:"stage_of,omitempty"`
 }
 
 func newTransactionOutput(t client.Transaction) transactionOutput {
@@ -44,7 +46,7 @@ func newTransactionOutput(t client.Transaction) transactionOutput {
 	}
 	return transactionOutput{
 		t.ID, t.Status, t.Group, t.Result, t.Timestamp, t.ErrorCode, t.ErrorMessage, t.ReleasePending, t.Held, t.Expired,
-		t.CancellationPending, t.Overdue, t.SentRequests, t.FollowUpID, t.EndTimeMicros, t.Labels, t.Interventions,
+		t.CancellationPending, t.Overdue, t.SentRequests, t.FollowUpID, t.EndTimeMicros, t.Labels, t.Interventions, t.Stage, t.StageOf,
 	}
 }
 

@@ -131,7 +131,7 @@ func newStartCommand(flags *clusterFlags) *cobra.Command {
 	}
 	input.registerFlags(command, "input")
 	command.Flags().Var(durationtext.NewFlag(&request.Deadline, 0), "deadline",
-		"the time after which the transaction aborts (default 7 days, which a longer wait extends)")
+		"the time after which the transaction aborts (default: that of the program, or none)")
 	command.Flags().StringArrayVar(&labels, "label", nil, "a label as `NAME=VALUE`; repeatable")
 	command.Flags().BoolVar(&waits, "wait", false, "wait for the outcome, like 'tx wait'")
 	return command
@@ -153,6 +153,7 @@ func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
 		write, text = (*client.Client).Publish, "Published message %q."
 	} else {
 		command.Flags().Uint32Var(&message.Consumers, "consumers", 1, "the `COUNT` of receivers that get the message")
+		command.Flags().StringVar(&message.Recipient, "recipient", "", "instead of KEY, the `ID` of the only receiver; the send fails once that has ended")
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		message.Name, message.Key = arguments[0], arguments[1:]

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
@@ -26,4 +27,14 @@ func (s requestService) ResolveRequests(
 		return nil, server.EncodeError(err)
 	}
 	return server.EncodeResult(callHandler(ctx, s.node, outcomeUnknown, replicaapi.ResolveRequests, commands))
+}
+
+func (s requestService) ExtendDeadlines(
+	ctx context.Context, request *reprisev1.ExtendDeadlinesRequest,
+) (*reprisev1.ExtendDeadlinesResponse, error) {
+	changes, err := validation.ParseDeadlineExtensions(request, server.GetSubject(ctx), time.Now())
+	if err != nil {
+		return nil, server.EncodeError(err)
+	}
+	return server.EncodeResult(callHandler(ctx, s.node, notLeader, replicaapi.ExtendDeadlines, changes))
 }

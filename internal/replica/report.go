@@ -39,6 +39,8 @@ type Report struct {
 	StateHash            uint64
 	Usage                engine.Usage
 	HeldTransactionCount uint64
+	// OldestTransactionMinutes is the age of the oldest open transaction.
+	OldestTransactionMinutes uint64
 	// AuditHashes are the latest ones that the replicas compare. The caller must not modify them.
 	AuditHashes []*peerpb.StateHash
 
@@ -66,6 +68,7 @@ func (r *Replica) GetReport() *Report {
 	if state := r.machine.state; state != nil {
 		report.IsStateLoaded, report.IsHistoryComplete = true, r.history.IsComplete()
 		report.StateHash, report.Usage = state.GetAttestedHash(), state.GetUsage()
+		report.OldestTransactionMinutes = state.GetOldestTransactionAge()
 		if r.machine.uncommitted.Len() > 0 {
 			report.StateHash = r.machine.committedHash // It must belong to Consensus.AppliedIndex.
 		}

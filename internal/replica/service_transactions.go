@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -43,6 +44,9 @@ type TransactionStatus struct {
 	Diagnostic string
 	// DeploymentID is set for a held transaction, and with includeAudit for every open one.
 	DeploymentID string
+	// CommittedStageCount and StageResult, that of the last such stage, are set for an open transaction.
+	CommittedStageCount uint32
+	StageResult         []byte
 	// Finished has an outcome if the transaction has finished. It can have an audit without includeAudit; see
 	// MayBeExpired.
 	Finished history.Entry
@@ -112,13 +116,15 @@ func (s *TransactionService) readStatuses(
 
 func describeOpenTransaction(state *engine.State, number uint64, includeDeployment bool) TransactionStatus {
 	status := TransactionStatus{IsOpen: true}
-	if !includeDeployment && !state.HasDelayedAborts() {
+	if !includeDeployment && !state.HasDelayedAborts() && !state.HasContinued(number) {
 		return status // The record need not be decoded.
 	}
 	reader := stateview.NewReader(state)
 	t, _ := reader.FindTransaction(number)
 	stored := state.FindTransaction(number)
 	status.IsCancellationPending, status.IsOverdue = stored.Cancellation.GetIsRequested(), stored.MissedDeadline != 0
+	start := engine.FindStageStart(stored.Record)
+	status.CommittedStageCount, status.StageResult = start.GetCommittedStageCount(), slices.Clone(start.GetResult())
 	if t.Status == stateview.Held {
 		status.IsHeld, status.Diagnostic = true, reader.CopyDiagnostic(number)
 	}
@@ -147,8 +153,8 @@ func MayBeExpired(outcome *historypb.Outcome) bool {
 	return outcome != nil && len(outcome.Result) == 0 && outcome.ErrorMessage == ""
 }
 
-// HashAudit returns the hash that the replicas attested for the transaction with the given id.
+// HashAudit returns the hash that the replicas attested for the outcome with the given id.
 func HashAudit(id string, audit *historypb.Audit) engine.Digest {
-	executionHash := engine.HashExecution(audit.Deployment, id, audit.Program, audit.Input, audit.Record)
+	executionHash := engine.HashExecution(audit.Deployment, keyspace.TrimStage(id), audit.Program, audit.Input, audit.Record)
 	return engine.HashTransaction(executionHash, audit.Completion)
 }

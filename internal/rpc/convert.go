@@ -69,7 +69,8 @@ func FromStartRequest(start *reprisev1.StartRequest) request.Write {
 // FromMessageRequest returns the write of a message. kind is request.Send or request.Publication.
 func FromMessageRequest(kind request.WriteKind, message *reprisev1.MessageRequest) request.Write {
 	return request.Write{
-		Kind: kind, ID: message.GetId(), Name: message.GetName(), Key: message.GetKey(), Sender: message.GetSender(),
+		Kind: kind, ID: message.GetId(), Name: message.GetName(), Sender: message.GetSender(),
+		Key: request.GetMessageKey(message.GetKey(), message.GetRecipient()), Recipient: message.GetRecipient(),
 		Payload: apipayload.GetParts(message.GetPayload()), DurationMs: message.GetTtlMs(),
 		Attributes: message.GetAttributes(), Consumers: message.GetConsumers(),
 	}

@@ -81,7 +81,7 @@ func fillStart(start *reprisev1.StartRequest, write *request.Write) *reprisev1.S
 
 func fillMessage(message *reprisev1.MessageRequest, write *request.Write) *reprisev1.MessageRequest {
 	message.Id, message.Name, message.Key, message.Sender = write.ID, write.Name, write.Key, write.Sender
-	message.Attributes, message.TtlMs, message.Consumers = write.Attributes, write.DurationMs, write.Consumers
+	message.Attributes, message.TtlMs, message.Consumers, message.Recipient = write.Attributes, write.DurationMs, write.Consumers, write.Recipient
 	return message
 }
 

@@ -32,7 +32,10 @@ export interface Publication {
   ttl_ms?: number | bigint;
 }
 
-export interface Message extends Publication {
+export interface Message extends Omit<Publication, "key"> {
+  key?: Publication["key"];
+  /** Instead of `key`: the ID of the only transaction that can receive the message. It is refused once that has ended. */
+  recipient?: string;
   consumers?: number;
 }
 
@@ -91,6 +94,10 @@ export interface OpenTransaction {
   group: bigint;
   held?: boolean;
   overdue?: boolean;
+  /** The outcome of a stage that has continued has a derived `id`, and that of its transaction here. */
+  stage_of?: string;
+  /** The number of that stage, or of the present one of an open transaction, whose `result` is that of the previous. */
+  stage?: number;
   cancellation_pending?: boolean;
 }
 

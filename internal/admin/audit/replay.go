@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
@@ -40,7 +41,7 @@ func (r replayedStep) isSuspended() bool {
 // requests. The stride doubles after a suspension. Any other result is first located at a single choice.
 func (v *verification) checkReplay(execute Executor) error {
 	choices := v.record.Choices
-	task := &programpb.Task{TransactionId: v.file.TransactionID, Name: v.file.Program, Input: v.file.Input}
+	task := &programpb.Task{TransactionId: keyspace.TrimStage(v.file.TransactionID), Name: v.file.Program, Input: v.file.Input}
 	task.LoggedFetches = listLoggedFetches(v.record)
 	if v.completion.GetErrorCode() != abortcode.InvalidArgument {
 		task.IssuedOperationCount = math.MaxInt32 // The SDK has refused no request, and cancelled ones have no choice.
@@ -53,7 +54,7 @@ func (v *verification) checkReplay(execute Executor) error {
 	}
 	for checkedCount, stride, hasEnded := -1, 1, false; ; {
 		choiceCount := min(checkedCount+stride, len(choices))
-		task.Record = appendRejections(slices.Clip(record[:prefixLengths[choiceCount]]), choices[choiceCount:])
+		task.Record = appendMarkers(slices.Clip(record[:prefixLengths[choiceCount]]), choices[choiceCount:])
 		r, err := executeStep(execute, task)
 		if err != nil {
 			return err
@@ -99,7 +100,7 @@ func (v *verification) checkReplay(execute Executor) error {
 func (v *verification) allowsFailure(code string, unconsumedChoices []*programpb.Choice) bool {
 	lacksRequest := func(choice *programpb.Choice) bool {
 		operation := v.findOperation(choice)
-		return choice.Rejection == nil && (operation == nil || operation.Kind != choice.Kind || operation.Digest != choice.Digest)
+		return !choice.IsMarker() && (operation == nil || operation.Kind != choice.Kind || operation.Digest != choice.Digest)
 	}
 	return v.completion == nil && !slices.ContainsFunc(unconsumedChoices, lacksRequest) &&
 		slices.Contains([]string{code, abortcode.Cancelled, abortcode.Terminated, abortcode.Deadline}, v.file.Outcome.ErrorCode)

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/format/httprequest"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -87,7 +88,7 @@ func Verify(file *File, execute Executor, trust Trust) ([]Check, error) {
 
 func (f *File) computeHash() string {
 	digest, _ := hex.DecodeString(f.Deployment) // An invalid deployment gives another hash.
-	hash := engine.HashTransaction(engine.HashExecution(digest, f.TransactionID, f.Program, f.Input, f.Record), f.Completion)
+	hash := engine.HashTransaction(engine.HashExecution(digest, keyspace.TrimStage(f.TransactionID), f.Program, f.Input, f.Record), f.Completion)
 	return hex.EncodeToString(hash[:])
 }
 
@@ -168,11 +169,11 @@ func listLoggedFetches(record *programpb.Record) (fetches []*programpb.LoggedFet
 	return fetches
 }
 
-// appendRejections appends the markers among laterChoices to record. A marker follows the choice that it concerns.
-// Without it, a deployment to which the transaction migrated later might accept the message.
-func appendRejections(record []byte, laterChoices []*programpb.Choice) []byte {
+// appendMarkers appends the markers among laterChoices to record. A marker can follow the choice that it concerns.
+// Without that of a rejection, a deployment to which the transaction migrated later might accept the message.
+func appendMarkers(record []byte, laterChoices []*programpb.Choice) []byte {
 	for _, choice := range laterChoices {
-		if choice.Rejection != nil {
+		if choice.IsMarker() {
 			record = protocol.AppendElement(record, choice)
 		}
 	}
@@ -180,7 +181,7 @@ func appendRejections(record []byte, laterChoices []*programpb.Choice) []byte {
 }
 
 func (v *verification) findOperation(choice *programpb.Choice) *programpb.Operation {
-	if choice.Rejection != nil || int64(choice.Operation) >= int64(len(v.operations)) {
+	if choice.IsMarker() || int64(choice.Operation) >= int64(len(v.operations)) {
 		return nil
 	}
 	return v.operations[choice.Operation]
@@ -223,7 +224,7 @@ func (v *verification) checkSignatures() {
 			continue
 		}
 		subject := fmt.Sprintf("choice %d, %s", index, programtext.FormatOperation(request))
-		key := engine.GetChoiceKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, choice)
+		key := engine.GetChoiceKey(clusterid.GetOrigin(v.file.ClusterID), keyspace.TrimStage(v.file.TransactionID), choice)
 		signedBody := choice.Value
 		if len(choice.SignedBody) > 0 {
 			signedBody = choice.SignedBody
@@ -258,7 +259,7 @@ func (v *verification) checkSentRequests() {
 		request := v.findOperation(&programpb.Choice{Operation: sent.Operation})
 		// A transaction that started without fetch IDs derives its keys from the operation.
 		hasKey := slices.ContainsFunc([]uint64{request.GetFetchId(), 0}, func(fetchID uint64) bool {
-			return sent.IdempotencyKey == signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, sent.Operation, fetchID)
+			return sent.IdempotencyKey == signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), keyspace.TrimStage(v.file.TransactionID), sent.Operation, fetchID)
 		})
 		if hasKey && request.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH && request.Endpoint == cmp.Or(sent.Endpoint, request.Endpoint) {
 			v.addCheck("request", true, "endpoint %s may have processed %s under the key %s", request.Endpoint, httprequest.Format(request.Body), sent.IdempotencyKey)

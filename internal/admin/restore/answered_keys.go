@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -41,7 +42,7 @@ func addAnsweredKeys(options *engine.RestoreOptions, encoded []byte) error {
 		if err := audit.UnmarshalVTUnsafe(encodedAudit); err != nil {
 			return err
 		}
-		options.AnsweredKeys = append(options.AnsweredKeys, engine.ListAnsweredKeys(options.OriginClusterID, block.Outcomes[index].Id, audit.Record)...)
+		options.AnsweredKeys = append(options.AnsweredKeys, engine.ListAnsweredKeys(options.OriginClusterID, keyspace.TrimStage(block.Outcomes[index].Id), audit.Record)...)
 	}
 	return nil
 }

@@ -16,6 +16,8 @@ CREATE TABLE outcomes (
     labels         jsonb,
     sent_requests  jsonb,
     follow_up_id   text COLLATE "C",
+    -- Null in the last outcome of a transaction. Otherwise the ID of the audit of a stage that has continued.
+    stage_id       text COLLATE "C",
     UNIQUE NULLS NOT DISTINCT (transaction_id, commit_time)
 );
 CREATE INDEX ON outcomes USING brin (end_time) WITH (autosummarize = on);

@@ -1,6 +1,7 @@
 package sqlcopy
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
@@ -19,7 +20,7 @@ const (
 var outcomeTables = [...]table{
 	outcomesIndex: {"outcomes", []string{
 		"transaction_id", "commit_time", "start_time", "end_time", "status", "program", "deployment", "input", "result",
-		"error_code", "error_message", "labels", "sent_requests", "follow_up_id",
+		"error_code", "error_message", "labels", "sent_requests", "follow_up_id", "stage_id",
 	}},
 	counterChangesIndex: {"counter_changes", []string{"transaction_id", "commit_time", "counter", "key", "delta"}},
 	mapChangesIndex:     {"map_changes", []string{"transaction_id", "commit_time", "map", "key", "value"}},
@@ -62,7 +63,7 @@ func convertBatch(batch client.OutcomeBatch, snapshotTimestamp int64) (*segment,
 }
 
 func (s *segment) addOutcome(t *client.Transaction, converter *jsonConverter) {
-	var id, commitTime any = escapeText(t.ID), toNullableTime(t.Timestamp)
+	var id, commitTime any = escapeText(cmp.Or(t.StageOf, t.ID)), toNullableTime(t.Timestamp)
 	var labels, sentRequests []byte
 	if len(t.Labels) > 0 {
 		labels = converter.convertValue(t.Labels)
@@ -70,11 +71,15 @@ func (s *segment) addOutcome(t *client.Transaction, converter *jsonConverter) {
 	if len(t.SentRequests) > 0 {
 		sentRequests = converter.convertValue(t.SentRequests)
 	}
+	var stageID any
+	if t.StageOf != "" {
+		stageID = escapeText(t.ID)
+	}
 	s.byteCount += len(t.ErrorMessage)
 	s.addRow(outcomesIndex, id, commitTime, time.UnixMicro(t.Audit.StartTimeMicros), time.UnixMicro(t.EndTimeMicros),
 		string(t.Status), escapeText(t.Audit.Program), t.Audit.Deployment,
 		converter.convertPayload(apipayload.GetBytes(t.Audit.Input)), converter.convertPayload(t.Result),
-		toNullableText(t.ErrorCode), toNullableText(t.ErrorMessage), labels, sentRequests, toNullableText(t.FollowUpID))
+		toNullableText(t.ErrorCode), toNullableText(t.ErrorMessage), labels, sentRequests, toNullableText(t.FollowUpID), stageID)
 	for _, change := range t.Audit.CounterChanges {
 		s.addRow(counterChangesIndex, id, commitTime, escapeText(change.Counter), escapeText(change.Key), change.Delta)
 	}

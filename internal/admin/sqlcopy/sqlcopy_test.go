@@ -26,6 +26,7 @@ func TestEveryColumnHasItsValue(t *testing.T) {
 	f := newFixture(t, 1)
 	commit := newDeposit("c-1", 101, "acme", math.MaxInt64)
 	commit.Audit.Input, commit.Labels = apipayload.New(encodeJSON(`{"amount":9223372036854775807}`)), map[string]string{"shipper": "acme"}
+	commit.ID, commit.StageOf = "c-1.stage", "c-1"
 	f.cluster.addBatch(0, 110, commit, client.Transaction{
 		ID: "c-2", Status: client.StatusAborted, ErrorCode: "terminated", ErrorMessage: "it's over", EndTimeMicros: toMicros(103),
 		Audit: &reprisev1.Audit{Program: "pay", Deployment: "cd", StartTimeMicros: toMicros(60)}, FollowUpID: "refund",
@@ -38,9 +39,9 @@ func TestEveryColumnHasItsValue(t *testing.T) {
 	f.waitForWatermark(110)
 	f.RequireRows("SELECT * FROM reprise.outcomes WHERE transaction_id LIKE 'c-%' ORDER BY 1",
 		`c-1|1970-01-01 00:01:41+00|1970-01-01 00:00:00.000001+00|1970-01-01 00:01:40.999999+00|committed|settle|ab|`+
-			`{"amount": 9223372036854775807}|{}|NULL|NULL|{"shipper": "acme"}|NULL|NULL`,
+			`{"amount": 9223372036854775807}|{}|NULL|NULL|{"shipper": "acme"}|NULL|NULL|c-1.stage`,
 		`c-2|NULL|1970-01-01 00:01:00+00|1970-01-01 00:01:43+00|aborted|pay|cd|NULL|NULL|terminated|it's over|NULL|`+
-			`[{"endpoint": "bank", "has_reply": false, "operation": 0, "idempotency_key": "k"}]|refund`)
+			`[{"endpoint": "bank", "has_reply": false, "operation": 0, "idempotency_key": "k"}]|refund|NULL`)
 	f.RequireRows("SELECT * FROM reprise.interventions ORDER BY time",
 		"c-2|1970-01-01 00:01:41+00|resolve_send|ann|k", "c-2|1970-01-01 00:01:42+00|terminate|NULL|NULL")
 	f.RequireRows("SELECT * FROM reprise.balances", "accounts|acme|9223372036854775807")

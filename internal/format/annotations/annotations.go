@@ -16,6 +16,7 @@ import (
 const (
 	ActionCancel         = "cancel"
 	ActionTerminate      = "terminate"
+	ActionExtend         = "extend"
 	ActionResolveReply   = "resolve_reply"
 	ActionResolveFailed  = "resolve_failed"
 	ActionResolveUnknown = "resolve_unknown"

@@ -49,7 +49,10 @@ const (
 
 // Durations.
 const (
-	DefaultDeadline    = 7 * 24 * time.Hour
+	// DefaultDeadline applies to executables of earlier SDKs. For so long, a transaction without a deadline retains messages.
+	DefaultDeadline = 7 * 24 * time.Hour
+	// NoDeadline is the stored time until the deadline of a transaction that has none.
+	NoDeadline         = 100 * 365 * 24 * time.Hour
 	DefaultMessageTTL  = 7 * 24 * time.Hour
 	DefaultWaitTimeout = 30 * time.Second
 	MaxWaitTimeout     = 10 * time.Minute

@@ -96,11 +96,21 @@ func FormatOperation(operation *programpb.Operation) string {
 	case programpb.OperationKind_OPERATION_KIND_RANDOM:
 		return "a random seed"
 	case programpb.OperationKind_OPERATION_KIND_START_ON_ABORT:
-		return fmt.Sprintf("the follow-up %s on %s", operation.Endpoint, FormatPayload(operation.Body))
+		return fmt.Sprintf("the follow-up %s on %s%s", operation.Endpoint, FormatPayload(operation.Body), formatInheritance(operation.Reservations))
 	case programpb.OperationKind_OPERATION_KIND_PARENT_ABORT:
 		return "the abort of its parent"
+	case programpb.OperationKind_OPERATION_KIND_PATCH:
+		return fmt.Sprintf("the patch %q", operation.Endpoint)
 	}
 	return operation.Kind.String()
+}
+
+func formatInheritance(reservations []*programpb.Effect) string {
+	var text strings.Builder
+	for _, kept := range reservations {
+		fmt.Fprintf(&text, ", inheriting %d of %s", kept.Delta, FormatAddress(kept.Address))
+	}
+	return text.String()
 }
 
 // FormatEffect returns an imperative phrase for an effect.
@@ -114,6 +124,10 @@ func FormatEffect(effect *programpb.Effect) string {
 			return "delete " + FormatAddress(effect.Address)
 		}
 		return fmt.Sprintf("set %s to %s", FormatAddress(effect.Address), FormatPayload(effect.Value))
+	case programpb.EffectKind_EFFECT_KIND_KEEP:
+		return fmt.Sprintf("keep %d of %s reserved", effect.Delta, FormatAddress(effect.Address))
+	case programpb.EffectKind_EFFECT_KIND_CONTINUE:
+		return fmt.Sprintf("continue with %s on %s", effect.Program, FormatPayload(effect.Value))
 	case programpb.EffectKind_EFFECT_KIND_MESSAGE:
 		text = fmt.Sprintf("send %s to %s%s", FormatPayload(effect.Value), FormatAddress(effect.Address), FormatFilters(effect.Sender, effect.Attributes))
 	case programpb.EffectKind_EFFECT_KIND_START:
@@ -160,8 +174,14 @@ func formatEffectAt(completion *programpb.Completion, index int) string {
 	return fmt.Sprintf("has effect %d: %s", index, FormatEffect(completion.Effects[index]))
 }
 
-// FormatChoice describes a recorded answer, or the marker of a rejection.
+// FormatChoice describes a recorded answer, or a marker.
 func FormatChoice(choice *programpb.Choice) string {
+	if choice.SkippedPatch != "" {
+		return fmt.Sprintf("the patch %q is skipped, because the transaction had passed it before its migration", choice.SkippedPatch)
+	}
+	if start := choice.StageStart; start != nil {
+		return fmt.Sprintf("stage %d begins%s", start.CommittedStageCount+1, formatInheritance(start.Reservations))
+	}
 	if rejection := choice.Rejection; rejection != nil {
 		return fmt.Sprintf("operation %d (rejection): the message is invalid and was not consumed: %s",
 			rejection.Operation, rejection.Reason)

@@ -39,11 +39,20 @@ type Write struct {
 	// Attributes are those of a message, or the labels of a start.
 	Attributes map[string]string
 
-	// Key and Consumers belong to messages.
+	// Key, Consumers and Recipient belong to messages.
+	Recipient string
 	Key       []string
 	Consumers uint32
 
 	Kind WriteKind
+}
+
+// GetMessageKey returns key, or for an empty one the key that recipient implies.
+func GetMessageKey(key []string, recipient string) []string {
+	if len(key) == 0 && recipient != "" {
+		return []string{recipient}
+	}
+	return key
 }
 
 // IsMessage reports whether w is a send or a publication.

@@ -101,6 +101,9 @@ interface TransactionDescription {
   sent_requests: { operation: number; endpoint: string; idempotency_key: string; has_reply: boolean }[];
   follow_up_program?: string;
   follow_up_id?: string;
+  stage?: number;
+  stage_of?: string;
+  previous_stage_id?: string;
   interventions?: { action: string; subject?: string; time_micros: Int64; idempotency_key?: string }[];
   diagnostic?: string;
   input?: unknown;

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/httprequest"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
@@ -51,6 +52,7 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		return nil, reprisev1.NewError(rpc.NotFound, "no transaction has the ID %q", id)
 	}
 	description.Input = apipayload.New(input)
+	addStage(description, id, record)
 	_, description.Interventions = rpc.DecodeAnnotations(annotations)
 	if home.Attestations != nil {
 		description.Hash = hex.EncodeToString(home.Hash[:])
@@ -67,6 +69,18 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		description.Choices = append(description.Choices, describeChoice(rejection))
 	}
 	return &reprisev1.InspectHomeResponse{Description: description, Number: home.Number}, nil
+}
+
+// addStage changes nothing unless the transaction with the given id and record has continued.
+func addStage(description *reprisev1.TransactionDescription, id string, record []byte) {
+	transactionID, stage := keyspace.SplitStageID(id)
+	if stage != 0 {
+		description.Stage, description.StageOf = stage, transactionID
+	}
+	if start := engine.FindStageStart(record); start.GetCommittedStageCount() > 0 {
+		description.Stage, description.PreviousResult = start.CommittedStageCount+1, apipayload.New(start.Result)
+		description.PreviousStageId = keyspace.NewStageID(transactionID, start.CommittedStageCount)
+	}
 }
 
 // addAbortState describes what delays an abort of an open transaction, and what would follow it.
@@ -117,6 +131,12 @@ func describeChoice(choice *programpb.Choice) *reprisev1.RecordedChoice {
 	if choice.Rejection != nil {
 		described.Operation, described.Kind, described.Status = choice.Rejection.Operation, "rejection", "rejected"
 		described.RejectionReason = toValidText(choice.Rejection.Reason)
+	}
+	if choice.StageStart != nil {
+		described.Kind = "stage"
+	}
+	if choice.SkippedPatch != "" {
+		described.Kind, described.Status = "patch", "skipped"
 	}
 	if choice.Detail != "" {
 		described.Description += " (" + choice.Detail + ")"

@@ -32,6 +32,9 @@ func summarizeOpen(group int, t *enginepb.Transaction, deployment string, isPaus
 		StartTimeMicros: t.StartTime, DeadlineMicros: cmp.Or(t.MissedDeadline, t.StartTime+t.Duration), ErrorCode: t.Ending.GetFailure().GetCode(),
 		Overdue: rpc.ToOptionalFlag(t.MissedDeadline != 0),
 	}
+	if !engine.HasDeadline(t) {
+		summary.DeadlineMicros = 0
+	}
 	summary.Labels, _ = rpc.DecodeAnnotations(t.Annotations)
 	if t.Phase == enginepb.Phase_PHASE_HELD {
 		summary.Status = stateHeld

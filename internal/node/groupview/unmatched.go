@@ -36,6 +36,8 @@ func describeUnmatchedMessage(
 		described.Reason = "it was accepted after the timeout"
 	case participation.Time >= message.ExpiryTime && !message.HasDefaultTtl:
 		described.Reason = "it has expired"
+	case message.Content.HasRecipient:
+		described.Reason = "only its recipient, the transaction that its key names, can receive it"
 	default:
 		described.Reason = "it matches, and its wake-up has not reached the transaction yet"
 	}

@@ -69,6 +69,7 @@ func (w metricWriter) writeRole(state *reprisev1.ReplicaState) {
 
 func (w metricWriter) writeSizes(state *reprisev1.ReplicaState) {
 	w.writeGauge("reprise_open_transactions", "Open transactions of the group. Every replica reports them.", float64(state.OpenTransactionCount))
+	w.writeGauge("reprise_oldest_open_transaction_seconds", "Age of the oldest open transaction of the group, in steps of a minute.", float64(60*state.OldestOpenTransactionMinutes))
 	w.writeGauge("reprise_held_transactions", "Transactions that are held after a failure. Every replica reports them.", float64(state.HeldTransactionCount))
 	w.writeGauge("reprise_state_bytes", "Size of the replicated state in memory. Every replica reports it.", float64(state.StateBytes))
 	w.writeGauge("reprise_buffered_message_bytes", "Size of the buffered messages. Every replica reports it.", float64(state.BufferedMessageBytes))

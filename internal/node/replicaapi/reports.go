@@ -35,7 +35,8 @@ func NewNodeReport(report *replica.Report) *reprisev1.NodeReport {
 		CommitIndex: raft.CommitIndex, AppliedIndex: raft.AppliedIndex, SnapshotIndex: raft.SnapshotIndex,
 		Serving: report.IsServing, HistoryComplete: report.IsHistoryComplete, StateBytes: uint64(usage.RecordBytes),
 		OpenTransactionCount: uint64(usage.OpenTransactionCount), HeldTransactionCount: report.HeldTransactionCount,
-		BufferedMessageBytes: uint64(usage.MessageBytes), OutboxBytes: uint64(usage.OutboxBytes),
+		OldestOpenTransactionMinutes: report.OldestTransactionMinutes,
+		BufferedMessageBytes:         uint64(usage.MessageBytes), OutboxBytes: uint64(usage.OutboxBytes),
 		WriteBacklog: uint64(report.WriteBacklog), TransactionBacklog: uint64(report.TransactionBacklog),
 	}
 	for _, queue := range report.Queues {

@@ -43,3 +43,10 @@ func ResolveRequests(r *replica.Replica, commands []*enginepb.FetchResolution, d
 		return response
 	}))
 }
+
+// ExtendDeadlines is the Handler of ExtendDeadlines.
+func ExtendDeadlines(r *replica.Replica, changes []*enginepb.DeadlineChange, done Callback[*reprisev1.ExtendDeadlinesResponse]) {
+	r.Transactions.ExtendDeadlines(changes, convertAnswer(done, func(endedIDs []string) *reprisev1.ExtendDeadlinesResponse {
+		return &reprisev1.ExtendDeadlinesResponse{EndedIds: endedIDs}
+	}))
+}

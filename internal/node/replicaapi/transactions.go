@@ -36,6 +36,9 @@ func convertTransactionStatus(group int, id string, status replica.TransactionSt
 	}
 	transaction.CancellationPending = rpc.ToOptionalFlag(status.IsCancellationPending)
 	transaction.Overdue = rpc.ToOptionalFlag(status.IsOverdue)
+	if status.CommittedStageCount > 0 {
+		transaction.Stage, transaction.Result = new(status.CommittedStageCount+1), apipayload.New(status.StageResult)
+	}
 	if status.IsHeld {
 		transaction.Held, transaction.Diagnostic = new(true), strings.ToValidUTF8(status.Diagnostic, "\ufffd")
 	}
@@ -81,6 +84,9 @@ func fillTransaction(transaction *reprisev1.Transaction, outcome *historypb.Outc
 	transaction.ErrorCode, transaction.ErrorMessage = outcome.ErrorCode, outcome.ErrorMessage
 	transaction.ReleasePending, transaction.SideEffects = outcome.ReleasePending, rpc.DecodeSideEffects(outcome)
 	transaction.Labels, transaction.Interventions = rpc.DecodeAnnotations(outcome.Annotations)
+	if transactionID, stage := keyspace.SplitStageID(outcome.Id); stage != 0 {
+		transaction.StageOf, transaction.Stage = new(transactionID), new(stage)
+	}
 	if audit != nil {
 		transaction.Audit = convertAudit(outcome, audit)
 	} else if replica.MayBeExpired(outcome) {

@@ -22,6 +22,7 @@ const (
 	// is checked at the end, where the reported size does not depend on the order of emission.
 	maxBufferedEffectBytes = 16 * limits.MaxEffectBytes
 	effectBytesSubject     = "size of the effects in bytes"
+	effectCountSubject     = "number of effects"
 )
 
 // counterChange sums credits and debits separately, so that overflow does not depend on their order.
@@ -102,7 +103,7 @@ func (e *Execution) AddEffect(effect *programpb.Effect) {
 // checkEffectCount aborts the execution unless there is room for one more effect.
 func (e *Execution) checkEffectCount() {
 	effectCount := len(e.effects.counters) + len(e.effects.others) + 1
-	e.RequireNoError(CheckLimit("number of effects", effectCount, "MaxEffects", limits.MaxEffects))
+	e.RequireNoError(CheckLimit(effectCountSubject, effectCount, "MaxEffects", limits.MaxEffects))
 }
 
 func (e *Execution) addBufferedBytes(byteCount int) {
@@ -124,18 +125,19 @@ func (e *Execution) listEffects() ([]*programpb.Effect, error) {
 			effects = append(effects, &w.additions[index])
 		}
 	}
-	effects = append(effects, e.effects.others...)
+	effects = e.appendStageEffects(append(effects, e.effects.others...))
 	w.effectList = effects
 	slices.SortStableFunc(effects, compareEffects)
 
 	effectBytes := 0
 	for index, effect := range effects {
 		if effect.Kind == programpb.EffectKind_EFFECT_KIND_MESSAGE && effect.Id == "" {
-			effect.Id = deriveMessageID(e.transactionID, index)
+			effect.Id = deriveMessageID(e.transactionID, e.stage.committedCount, index)
 		}
 		effectBytes += effect.SizeVT()
 	}
-	return effects, CheckLimit(effectBytesSubject, effectBytes, "MaxEffectBytes", limits.MaxEffectBytes)
+	return effects, cmp.Or(CheckLimit(effectCountSubject, len(effects), "MaxEffects", limits.MaxEffects),
+		CheckLimit(effectBytesSubject, effectBytes, "MaxEffectBytes", limits.MaxEffectBytes))
 }
 
 func compareEffects(a, b *programpb.Effect) int {
@@ -146,8 +148,11 @@ func compareEffects(a, b *programpb.Effect) int {
 }
 
 // deriveMessageID returns an ID that no other effect of any transaction has.
-func deriveMessageID(transactionID string, effectIndex int) string {
+func deriveMessageID(transactionID string, committedStageCount uint32, effectIndex int) string {
 	suffix := "#" + strconv.Itoa(effectIndex)
+	if committedStageCount > 0 {
+		suffix = fmt.Sprintf("#%d.%d", committedStageCount+1, effectIndex)
+	}
 	if len(transactionID)+len(suffix) > limits.MaxIDBytes {
 		return fmt.Sprintf("%x%s", sha256.Sum256([]byte(transactionID)), suffix)
 	}

@@ -83,8 +83,10 @@ type Execution struct {
 	coroutine *coroutine
 
 	effects        effectSet
+	stage          stageState
 	topicSequences map[string]int64
 	rejections     rejectionSet
+	patches        patchSet
 	random         *rand.Rand
 	// randomWaiters is non-nil once the RANDOM operation has been issued.
 	randomWaiters []*branch
@@ -106,7 +108,7 @@ var endedExecution = &Execution{state: stateAborted}
 // initializeState prepares a zero Execution.
 func (e *Execution) initializeState(workspace *workspace, transactionID string) {
 	e.workspace, e.transactionID = workspace, transactionID
-	e.operations = e.inlineOperations[:0]
+	e.operations, e.stage.grants = e.inlineOperations[:0], e.stage.inlineGrants[:0]
 	e.current, e.main.fetchScopes = &e.main, e.fetches.inlineScopes[:0]
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // A fetch ID determines an idempotency key, which must be the same when a restored cluster executes the transaction
-// with another order of choices. So it depends only on the endpoint, the position of the branch or the request ID, and
+// with another order of choices. So it depends only on the stage, the endpoint, the position of the branch or the request ID, and
 // the earlier fetches from that endpoint. Records store fetch IDs, so their derivation must never change.
 //
 // Choices can still change a position or a count, so a restore does not rely on equal keys.
@@ -23,6 +23,7 @@ const (
 	domainFetch = iota
 	domainBatch
 	domainBranch
+	domainStage
 )
 
 // fetchSet is the state of an execution's fetches, apart from that in its branches.
@@ -88,6 +89,9 @@ func (b *branch) ensureFetchScope(endpointHash uint64) *fetchScope {
 // ensureFetchSequence returns a pointer that is valid until the current branch blocks.
 func (e *Execution) ensureFetchSequence(endpoint, requestID string) *fetchSequence {
 	endpointHash := xxh3.HashString(endpoint)
+	if e.stage.committedCount > 0 {
+		endpointHash = deriveID(endpointHash, domainStage, uint64(e.stage.committedCount))
+	}
 	if requestID == "" {
 		return &e.current.ensureFetchScope(endpointHash).fetchSequence
 	}

@@ -53,6 +53,7 @@ func (e *Execution) GetRandom() *rand.Rand {
 
 // issueOperation assigns the next ID to request, and adds it to the step unless the engine knows it.
 func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch) {
+	e.requireNoContinuation()
 	id := len(e.operations)
 	e.RequireNoError(CheckLimit("number of operations", id+1-e.rejections.skippedCount, "MaxOperations", limits.MaxOperations))
 	w := e.workspace
@@ -123,7 +124,7 @@ func (e *Execution) deliverChoice() *branch {
 }
 
 // takeChoice decodes the next choice into the workspace and returns the operation that it answers.
-// On a mismatch it aborts the execution and returns nil. It also returns nil for the marker of a rejection.
+// On a mismatch it aborts the execution and returns nil. It also returns nil for a marker.
 func (e *Execution) takeChoice() *operation {
 	choice := &e.workspace.choice
 	*choice = programpb.Choice{}
@@ -131,7 +132,7 @@ func (e *Execution) takeChoice() *operation {
 	if err == nil {
 		err = choice.UnmarshalVTUnsafe(encoded)
 	}
-	if err == nil && choice.Rejection == nil {
+	if err == nil && !choice.IsMarker() {
 		err = e.checkChoice(choice)
 	}
 	if err != nil {
@@ -141,7 +142,7 @@ func (e *Execution) takeChoice() *operation {
 	e.record = rest
 	e.deliveredCount++
 	e.workspace.deliveredCount.Add(1)
-	if choice.Rejection != nil {
+	if choice.IsMarker() {
 		return nil
 	}
 	answered := &e.operations[choice.Operation]

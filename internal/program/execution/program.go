@@ -2,13 +2,18 @@ package execution
 
 import (
 	"cmp"
+	"fmt"
+	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 )
 
 // Program is a named function with its input and result types.
 type Program struct {
 	name string
+	// deadline is an element of Manifest.deadlines.
+	deadline int64
 	// run decodes the input, calls the function and ends the execution.
 	run func(e *Execution, input []byte)
 	// validateInput returns the error with which run would reject input.
@@ -51,3 +56,14 @@ func NewProgram[Input, Result any](name string, function func(*Execution, Input)
 
 // GetName returns the name under which clients start the program.
 func (p Program) GetName() string { return p.name }
+
+// WithDeadline returns the program with the time until the deadline of each transaction whose start names none.
+// It panics unless deadline is positive and at most MaxDuration.
+func (p Program) WithDeadline(deadline time.Duration) Program {
+	microseconds, err := ConvertDuration("deadline", deadline)
+	if err != nil || deadline <= 0 {
+		panic(fmt.Sprintf("reprise: the deadline of program %q is %v, expected a positive one up to %v", p.name, deadline, limits.MaxDuration))
+	}
+	p.deadline = microseconds
+	return p
+}

@@ -4,16 +4,10 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
-const (
-	// markerTag begins an encoded Choice whose only field is rejection.
-	markerTag = 15*wire.TagStride + wire.BytesTag
-	// maxReasonBytes limits what a rejection adds to the record.
-	maxReasonBytes = 256
-)
+// maxReasonBytes limits what a rejection adds to the record.
+const maxReasonBytes = 256
 
 // rejectionSet holds the messages that an execution has received but does not use.
 type rejectionSet struct {
@@ -25,34 +19,22 @@ type rejectionSet struct {
 	skippedCount int
 }
 
-// readMarkers precedes the delivery of record, because a marker follows the choice that it concerns.
-func (r *rejectionSet) readMarkers(record []byte) {
-	for len(record) > 0 {
-		encoded, rest, err := protocol.CutElement(record)
-		if err != nil {
-			return // takeChoice reports it.
-		}
-		record = rest
-		if len(encoded) == 0 || encoded[0] != markerTag {
-			continue
-		}
-		var marker programpb.Choice
-		err = marker.UnmarshalVTUnsafe(encoded)
-		if err != nil {
-			return
-		}
-		if r.isMarked == nil {
-			r.isMarked = map[uint32]bool{}
-		}
-		r.isMarked[marker.Rejection.Operation] = true
+// addMarker ignores the markers of other kinds.
+func (r *rejectionSet) addMarker(marker *programpb.Choice) {
+	if marker.Rejection == nil {
+		return
 	}
+	if r.isMarked == nil {
+		r.isMarked = map[uint32]bool{}
+	}
+	r.isMarked[marker.Rejection.Operation] = true
 }
 
 // hasAcceptedMarkedMessage reports whether record, which continues what e has consumed, marks a message that e has
 // accepted. Another deployment has then rejected it, between two migrations.
 func (e *Execution) hasAcceptedMarkedMessage(record []byte) bool {
 	var later rejectionSet
-	later.readMarkers(record)
+	visitMarkers(record, later.addMarker)
 	for _, rejection := range e.rejections.added {
 		delete(later.isMarked, rejection.Operation)
 	}

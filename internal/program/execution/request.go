@@ -19,6 +19,7 @@ const (
 	operationBodyTag      = 10*wire.TagStride + wire.BytesTag
 
 	operationTimeoutTimeTag = 20*wire.TagStride + wire.VarintTag
+	operationReservationTag = 21*wire.TagStride + wire.BytesTag
 
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
 	caseAddressTag       = 2*wire.TagStride + wire.BytesTag
@@ -46,7 +47,12 @@ func appendRequest(buffer []byte, request *programpb.Operation) []byte {
 	buffer = wire.AppendNumber(buffer, operationTimeoutTag, uint64(request.Timeout))
 	buffer = appendUnlessEmpty(buffer, operationEndpointTag, request.Endpoint)
 	buffer = appendUnlessEmpty(buffer, operationBodyTag, request.Body)
-	return wire.AppendRareNumber(buffer, operationTimeoutTimeTag, uint64(request.TimeoutTime))
+	buffer = wire.AppendRareNumber(buffer, operationTimeoutTimeTag, uint64(request.TimeoutTime))
+	for _, kept := range request.Reservations {
+		encoded, _ := kept.MarshalVT() // An interface would move request to the heap. Generated encoders cannot fail.
+		buffer = append(binary.AppendUvarint(binary.AppendUvarint(buffer, operationReservationTag), uint64(len(encoded))), encoded...)
+	}
+	return buffer
 }
 
 func appendSelectCase(buffer []byte, selectCase *programpb.SelectCase) []byte {

@@ -13,7 +13,7 @@ func TestRequestEncoderKnowsEveryField(t *testing.T) {
 	fieldCount := (&programpb.Operation{}).ProtoReflect().Descriptor().Fields().Len() +
 		(&programpb.SelectCase{}).ProtoReflect().Descriptor().Fields().Len() +
 		(&programpb.Attribute{}).ProtoReflect().Descriptor().Fields().Len()
-	if expected := 14 + 5 + 2; fieldCount != expected {
+	if expected := 15 + 5 + 2; fieldCount != expected {
 		t.Errorf("the messages have %d fields, but appendRequest was written for %d", fieldCount, expected)
 	}
 }
@@ -28,6 +28,7 @@ func FuzzRequestEncodingEqualsGeneratedCode(f *testing.F) {
 		request := &programpb.Operation{
 			Kind: programpb.OperationKind(number), Address: []byte(text), Amount: number * 3, Exclusive: number%2 != 0,
 			Timeout: number * 5, TimeoutTime: number * 9, Endpoint: name, Body: []byte(text[len(text)/2:]),
+			Reservations: []*programpb.Effect{{}, {Address: []byte(text), Delta: number}},
 			Cases: []*programpb.SelectCase{{}, {
 				Index: uint32(number), Address: []byte(text), Sender: name, AfterSequence: number * 7,
 				Attributes: []*programpb.Attribute{{Name: name, Value: text}, {}},

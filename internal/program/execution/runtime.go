@@ -56,7 +56,7 @@ func (r *Runtime) SetDeclarations(declarers []Declarer) {
 
 // GetManifest lists the runtime's programs and declarations, sorted by name.
 func (r *Runtime) GetManifest() *programpb.Manifest {
-	return &programpb.Manifest{
+	manifest := &programpb.Manifest{
 		ProtocolVersion: protocol.Version,
 		Programs:        slices.Sorted(maps.Keys(r.workspace.programs)),
 		Channels:        r.registry.listNames(keyspace.Channel),
@@ -66,6 +66,10 @@ func (r *Runtime) GetManifest() *programpb.Manifest {
 		Endpoints:       r.registry.listNames(EndpointKind),
 		MapSchemas:      r.registry.listMapSchemas(),
 	}
+	for _, name := range manifest.Programs {
+		manifest.Deadlines = append(manifest.Deadlines, r.workspace.programs[name].deadline)
+	}
+	return manifest
 }
 
 // GetDeliveredCount returns the number of choices that all tasks have consumed. It does not wait for a running task.

@@ -49,10 +49,11 @@ type workspace struct {
 func (e *Execution) beginStep(task *programpb.Task, record []byte) {
 	e.record, e.knownOperationCount = record, int(task.KnownOperationCount)
 	e.fetches.logged, e.fetches.issuedCount = task.LoggedFetches, int(task.IssuedOperationCount)
-	e.rejections.readMarkers(record)
+	visitMarkers(record, e.applyMarker)
 	e.workspace.step, e.workspace.operationBytes = e.workspace.step[:0], 0
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
 		e.requestLog, e.readingLog = &requestLog{requests: map[uint32][]byte{}}, newReadingLog(task)
+		e.patches.replay = task
 	}
 }
 
@@ -106,6 +107,7 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
 		w.step, step.Operations, step.CancelledOperations = w.step[:0], e.listUnansweredOperations(), e.cancelledIDs
 		step.Readings, step.GoTypes, step.HasFetchIds = e.readingLog.readings, e.readingLog.types.Types, true
+		step.SkippedPatches = e.patches.skippedNames
 	}
 	w.step = wire.Append(w.step, step)
 	result.Step = w.step

@@ -73,7 +73,7 @@ func (c *check) compareBeforePanic(rejection *programpb.Rejection) {
 	var record programpb.Record
 	_ = record.UnmarshalVT(c.task.Record) // The target has replayed it.
 	index := slices.IndexFunc(record.Choices, func(choice *programpb.Choice) bool {
-		return choice.Operation == rejection.Operation && choice.Rejection == nil
+		return choice.Operation == rejection.Operation && !choice.IsMarker()
 	})
 	replayChoices := func(count int, done func(*replayedPrefix)) {
 		task := copyTask(c.task)

@@ -26,7 +26,7 @@ const conflictCode = request.Conflict
 type Original struct {
 	Program string
 	Input   []byte
-	// Digest is the result of HashStart if Program and Input have expired, and otherwise zero.
+	// Digest is the result of HashStart if Program and Input have expired or belong to a later stage, and otherwise zero.
 	Digest uint64
 }
 
@@ -114,4 +114,9 @@ func CompareMessage(message *enginepb.Message, digest, originalDigest uint64) *r
 // NewAlreadyUsedError returns the refusal of a write whose original has no digest.
 func NewAlreadyUsedError(id string) *request.Error {
 	return request.NewError(request.AlreadyUsed, "id: %q was used under an earlier release, which kept no digest to compare this request with", id)
+}
+
+// NewEndedRecipientError returns the refusal of a new message to a transaction that can receive no more.
+func NewEndedRecipientError(recipient string) *request.Error {
+	return request.NewError(request.FailedPrecondition, "recipient: transaction %q has ended", recipient)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
+	"github.com/gendry-freight/reprise/internal/replica/engine/catalog"
 	"github.com/gendry-freight/reprise/internal/replica/engine/channel"
 	"github.com/gendry-freight/reprise/internal/replica/engine/children"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
@@ -146,6 +147,12 @@ func GetChoiceKey(clusterID, transactionID string, choice *programpb.Choice) str
 func ListAnsweredKeys(clusterID, transactionID string, record []byte) (keys []string) {
 	return home.ListAnsweredKeys(clusterID, transactionID, record)
 }
+
+// FindStageStart is [progress.FindStageStart].
+func FindStageStart(record []byte) *programpb.StageStart { return progress.FindStageStart(record) }
+
+// HasDeadline is [catalog.HasDeadline].
+func HasDeadline(t *enginepb.Transaction) bool { return catalog.HasDeadline(t) }
 
 // IsUnusableReply is [home.IsUnusableReply].
 func IsUnusableReply(choice *programpb.Choice) bool { return home.IsUnusableReply(choice) }

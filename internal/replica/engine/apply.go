@@ -82,6 +82,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.DeadlockVictims, s.home.FailDeadlockVictim)
 	// A migration before the steps would void a step that ran on the source deployment.
 	applyEach(s, entry.Migrations, s.home.ApplyMigration)
+	applyEach(s, entry.DeadlineChanges, s.home.ApplyDeadlineChange)
 	// An update can release a claim, and a claim is void while the previous one exists.
 	applyEach(s, entry.FetchUpdates, s.home.ApplyFetchUpdate)
 	applyEach(s, entry.FetchClaims, s.home.ClaimFetch)
@@ -191,7 +192,7 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	for _, id := range entry.AuditedIds {
 		if number, isOpen := s.home.FindTransactionNumber(id); isOpen {
 			t := s.home.FindTransaction(number)
-			buffer = tables.AppendWord(buffer, xxh3.HashSeed(t.Input, xxh3.HashString(t.Program)))
+			buffer = tables.AppendWord(buffer, xxh3.HashSeed(t.Input, xxh3.HashString(t.Program))+t.StartDigest)
 		}
 	}
 	for _, status := range r.Cancellations {

@@ -210,7 +210,7 @@ func TestRowsCoverEveryField(t *testing.T) {
 		{&enginepb.Deployment{}, &exportpb.Deployment{}, "paused open_transaction_count held_transaction_count"},
 		{&enginepb.Restoration{}, &exportpb.Restoration{}, "predecessors"},
 		{&enginepb.HeldEndpoint{}, &exportpb.HeldEndpoint{}, ""},
-		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending cancellation deadline_extensions"},
+		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending cancellation deadline_extensions scan_number"},
 		{&enginepb.PendingOperation{}, &exportpb.PendingOperation{}, "claimed monotonic_timeout_time"},
 		{&enginepb.StoredMessage{}, &exportpb.Message{}, "content listed origin_sequence sequence_offset waking is_prepared awaits_owner retention"},
 	} {

@@ -260,6 +260,14 @@ func (s *State) FindTransactionNumber(id string) (number uint64, isOpen bool) {
 	return s.home.FindTransactionNumber(id)
 }
 
+// HasContinued is [home.State.HasContinued].
+func (s *State) HasContinued(number uint64) bool { return s.home.HasContinued(number) }
+
+// GetOldestTransactionAge is [catalog.State.GetOldestTransactionAge].
+func (s *State) GetOldestTransactionAge() (minuteCount uint64) {
+	return s.catalog.GetOldestTransactionAge()
+}
+
 // HasDelayedAborts is [home.State.HasDelayedAborts].
 func (s *State) HasDelayedAborts() bool { return s.home.HasDelayedAborts() }
 

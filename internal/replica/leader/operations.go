@@ -69,6 +69,17 @@ func (l *Leader) ChangePlacement(change *enginepb.PlacementChange, done func(isA
 	}, done)
 }
 
+// ExtendDeadlines proposes changes. done is as for ProposeEntry.
+func (l *Leader) ExtendDeadlines(changes []*enginepb.DeadlineChange, done func(isApplied bool)) {
+	callDispatcher(l, func(d *dispatcher, answer func(bool)) {
+		// One request bounds the work of an entry.
+		if len(d.proposals.GetOpenEntry().GetDeadlineChanges()) > 0 {
+			d.proposals.SealEntry()
+		}
+		d.proposals.ReserveEntryWithCallback((&enginepb.Entry{DeadlineChanges: changes}).SizeVT(), answer).DeadlineChanges = changes
+	}, done)
+}
+
 // EndQuarantine proposes release. done is as for ProposeEntry, and must precede the next call.
 func (l *Leader) EndQuarantine(release *enginepb.QuarantineRelease, done func(isApplied bool)) {
 	callDispatcher(l, func(d *dispatcher, answer func(bool)) {

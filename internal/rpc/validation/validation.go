@@ -41,11 +41,15 @@ func CheckWrite(write *request.Write) *reprisev1.Error {
 		return cmp.Or(CheckID(write.ID), checkText("subject", write.Sender, limits.MaxIDBytes))
 	case write.Kind == request.Publication && write.Consumers != 0:
 		return NewError("consumers", "must be 0 for a publication, got %d", write.Consumers)
+	case write.Recipient != "" && (write.Kind == request.Publication || write.Consumers > 1):
+		return NewError("recipient", "must be empty for a publication and for several consumers")
+	case write.Recipient != "" && (len(write.Key) != 1 || write.Key[0] != write.Recipient):
+		return NewError("key", "must be empty or equal to recipient, which receives on the key tx.ID(); tell its messages apart by attributes")
 	case write.Consumers > limits.MaxConsumers:
 		return NewError("consumers", "%d exceeds the limit of %d", write.Consumers, limits.MaxConsumers)
 	}
 	return cmp.Or(
-		CheckID(write.ID),
+		checkRequiredText("id", write.ID, limits.MaxIDBytes),
 		checkRequiredText("name", write.Name, limits.MaxNameBytes),
 		checkKey(write.Key),
 		checkText("sender", write.Sender, limits.MaxIDBytes),
@@ -93,13 +97,15 @@ func checkTextMap(field string, entries map[string]string, maxCount int) *repris
 	return nil
 }
 
-// CheckID checks the ID of a transaction or a message.
-func CheckID(id string) *reprisev1.Error { return checkRequiredText("id", id, limits.MaxIDBytes) }
+// CheckID checks the ID of a transaction or a stage.
+func CheckID(id string) *reprisev1.Error {
+	return checkRequiredText("id", keyspace.TrimStage(id), limits.MaxIDBytes)
+}
 
 // CheckIDs checks each ID of a look-up, but not their number.
 func CheckIDs(ids []string) *reprisev1.Error {
 	for index, id := range ids {
-		if err := checkRequiredText("", id, limits.MaxIDBytes); err != nil {
+		if err := checkRequiredText("", keyspace.TrimStage(id), limits.MaxIDBytes); err != nil {
 			return prefixElement(err, "ids", index)
 		}
 	}

@@ -54,6 +54,6 @@ func TrimToRequest(operation *programpb.Operation) *programpb.Operation {
 	}
 	operation.Digest, operation.Timeout, operation.Endpoint, operation.Body = 0, 0, "", nil
 	operation.ContinuedOperation, operation.FetchId, operation.DecodesReply = 0, 0, nil
-	operation.TimeoutTime = 0
+	operation.TimeoutTime, operation.Reservations = 0, nil
 	return operation
 }

@@ -81,18 +81,19 @@ class Client:
         self,
         id: str,
         name: str,
-        key: str | Sequence[str],
+        key: str | Sequence[str] = (),
         payload: object = None,
         *,
         sender: str = "",
         attributes: Mapping[str, str] | None = None,
         ttl_ms: int | None = None,
         consumers: int | None = None,
+        recipient: str | None = None,
         timeout_ms: float | None = None,
     ) -> WriteResult:
-        """Sends a message on `key` of the channel `name`, and returns once it is durable."""
+        """Sends a message on the channel `name`, to `key` or the transaction `recipient`, and returns once it is durable."""
         message = build_message(id, name, key, payload, sender, attributes, ttl_ms)
-        return await self._submit_write("sends", message | {"consumers": consumers}, timeout_ms)
+        return await self._submit_write("sends", message | {"consumers": consumers, "recipient": recipient}, timeout_ms)
 
     async def publish_message(
         self,

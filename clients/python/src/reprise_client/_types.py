@@ -87,6 +87,10 @@ class Transaction:
     cancellation_pending: bool
     sent_requests: list[SentRequest]
     follow_up_id: str | None
+    # The outcome of a stage that has continued has a derived id, and that of its transaction here.
+    stage_of: str | None
+    # The number of that stage, or of the present one. `result` is that of the last committed stage.
+    stage: int | None
     audit: Audit | None
     end_time_micros: int | None
     labels: dict[str, str]
@@ -126,6 +130,8 @@ def decode_transaction(fields: dict[str, Any]) -> Transaction:
             for request in side_effects.get("sent_requests", ())
         ],
         follow_up_id=side_effects.get("follow_up_id"),
+        stage_of=fields.get("stage_of"),
+        stage=fields.get("stage"),
         audit=decode_audit(fields["audit"]) if "audit" in fields else None,
         end_time_micros=fields.get("end_time_micros"),
         labels=fields.get("labels", {}),

@@ -146,7 +146,7 @@ function renderDescription(description) {
     ],
     Home: renderGroupLink(summary.group),
     Started: formatTime(summary.start_time_micros),
-    Deadline: renderTimeWithAge(summary.deadline_micros),
+    Deadline: summary.deadline_micros || summary.end_time_micros ? renderTimeWithAge(summary.deadline_micros) : "none",
     "Timer clock": !!description.timer_lag_micros && `${formatDuration(Number(description.timer_lag_micros))} behind after a restore`,
     Ended: formatTime(summary.end_time_micros),
     Duration:
@@ -162,6 +162,9 @@ function renderDescription(description) {
     "Abort waits for": description.abort_waits.join("; "),
     "On abort, starts": description.follow_up_program && renderName(description.follow_up_program),
     "Follow-up": description.follow_up_id && renderTransactionLink(description.follow_up_id),
+    Stage: description.stage ? String(description.stage) : undefined,
+    "Stage of": description.stage_of && renderTransactionLink(description.stage_of),
+    "Previous stage": description.previous_stage_id && renderTransactionLink(description.previous_stage_id),
     Hash: description.hash && createElement("code", {}, description.hash),
   });
   return [

@@ -101,7 +101,7 @@ func (s *State) hasOpenParent(a *enginepb.Activation, matches func(own *enginepb
 			}
 		}
 		return slices.ContainsFunc(s.Root.Deployments, func(own *enginepb.Deployment) bool {
-			return s.startDays.hasStartBefore(own.Number, replacementTime) && matches(own, program)
+			return s.starts.hasStartBefore(own.Number, replacementTime) && matches(own, program)
 		})
 	})
 }

@@ -19,7 +19,7 @@ type State struct {
 	// All fields are derived. activations is the result of listActivations.
 	routes      map[route]uint32
 	activations []*enginepb.Activation
-	startDays   startDayIndex
+	starts      startIndex
 }
 
 // Config has what the role uses.
@@ -34,7 +34,7 @@ func NewState(config Config) *State { return &State{Shared: config.Shared} }
 func (s *State) CheckInvariants(c *core.Checker, transactions []*enginepb.Transaction, reservedCounts map[uint32]uint64) {
 	expected, openCounts, heldCounts := &State{}, map[uint32]uint64{}, map[uint32]uint64{}
 	for _, t := range transactions {
-		expected.IndexStartDay(t.Deployment, t.StartTime, 1)
+		expected.IndexStart(t, 1)
 		openCounts[t.Deployment]++
 		if t.Phase == enginepb.Phase_PHASE_HELD {
 			heldCounts[t.Deployment]++
@@ -46,5 +46,8 @@ func (s *State) CheckInvariants(c *core.Checker, transactions []*enginepb.Transa
 			"deployment %d counts %d open and %d held transactions, expected %d and %d",
 			d.Number, d.OpenTransactionCount, d.HeldTransactionCount, openCount, heldCounts[d.Number])
 	}
-	c.RequireEqual("catalog.startDays", &s.startDays.days, &expected.startDays.days)
+	c.RequireEqual("catalog.startDays", &s.starts.days.rows, &expected.starts.days.rows)
+	c.RequireEqual("catalog.startMinutes", &s.starts.minutes.rows, &expected.starts.minutes.rows)
+	c.RequireEqual("catalog.defaultRetentions", &s.starts.defaultRetentions.rows, &expected.starts.defaultRetentions.rows)
+	c.RequireEqual("catalog.otherRetentions", &s.starts.otherRetentions.rows, &expected.starts.otherRetentions.rows)
 }

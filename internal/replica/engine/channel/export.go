@@ -49,7 +49,7 @@ func (s *State) exportMessage(e *core.Exporter, m *StoredMessage) {
 	row := &exportpb.Message{
 		Sequence: m.Number, Address: content.Address, Id: content.Id, Sender: content.Sender, Payload: content.Payload,
 		AcceptTime: m.AcceptTime, ExpiryTime: m.ExpiryTime, ExpiryMonotonicTime: s.timers.GetMonotonicTime(timers.Message, 0, m.Number),
-		HasDefaultTtl: m.HasDefaultTtl, IsListed: m.Listed, IsCopy: m.isCopy(),
+		HasDefaultTtl: m.HasDefaultTtl, IsListed: m.Listed, IsCopy: m.isCopy(), HasRecipient: m.Content.HasRecipient,
 		RemainingCount: m.RemainingCount, HeldCount: m.HeldCount, ConsumerCount: m.ConsumerCount,
 		ReturnTime: m.ReturnTime, OriginExpiryTime: m.OriginExpiryTime, OriginMonotonicTime: m.OriginMonotonicTime,
 	}
@@ -94,7 +94,7 @@ func (s *State) ExportSubscribers(e *core.Exporter) {
 // ImportMessage adds a message or a copy, and wakes no waiter.
 func (s *State) ImportMessage(row *exportpb.Message) {
 	m := s.messages.CreateRecord(row.Sequence)
-	m.Content = &enginepb.MessageContent{Address: row.Address, Id: row.Id, Sender: row.Sender, Payload: row.Payload}
+	m.Content = &enginepb.MessageContent{Address: row.Address, Id: row.Id, Sender: row.Sender, Payload: row.Payload, HasRecipient: row.HasRecipient}
 	for _, attribute := range row.Attributes {
 		m.Content.Attributes = append(m.Content.Attributes, &programpb.Attribute{Name: attribute.Name, Value: attribute.Value})
 	}

@@ -78,7 +78,7 @@ func (s *State) createMessage(position messagePosition) *StoredMessage {
 // age is the part of the TTL that has passed.
 func (s *State) acceptMessage(content *enginepb.MessageContent, ttl, age int64, consumers uint32, m *StoredMessage) int64 {
 	m.ExpiryTime = s.timers.StartDuration(core.GetDuration(ttl, limits.DefaultMessageTTL)-age, timers.Message, m.Number)
-	m.Content, m.HasDefaultTtl = content, ttl <= 0
+	m.Content, m.HasDefaultTtl = content, ttl <= 0 || content.HasRecipient
 	if consumers > 1 && m.HasDefaultTtl {
 		m.ConsumerCount = consumers
 	}

@@ -3,6 +3,7 @@ package channel
 import (
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
@@ -34,9 +35,18 @@ func (s *State) isInTime(h *holds.Hold, m *StoredMessage) bool {
 }
 
 func (s *State) canReceive(p *holds.Participation, h *holds.Hold, c *progress.SelectCase, m *StoredMessage) bool {
-	return s.isWithinTTL(h, m) && progress.MatchesCase(m.Content, c) && s.isInTime(h, m) &&
+	return s.isWithinTTL(h, m) && progress.MatchesCase(m.Content, c) && s.isInTime(h, m) && isPermittedReceiver(p, m.Content) &&
 		// A message for several consumers reaches each transaction once.
 		!s.hasFinalGrant(p, m.Number)
+}
+
+// isPermittedReceiver relies on the key of a message with a recipient being in the shard of that transaction.
+func isPermittedReceiver(p *holds.Participation, content *enginepb.MessageContent) bool {
+	if !content.HasRecipient {
+		return true
+	}
+	_, keyParts := keyspace.SplitAddress(content.Address)
+	return p.Transaction.GetId() == keyParts[0]
 }
 
 // receiveResult is the result of tryReceive.

@@ -38,7 +38,7 @@ func (s *State) queryRecipient(m *StoredMessage, keyPartIndex uint32) {
 		_, keyParts = keyspace.SplitAddress(m.Content.Address)
 	}
 	offset := int(keyPartIndex) - len(keyParts)
-	if !m.HasDefaultTtl || offset >= s.GroupCount {
+	if !m.HasDefaultTtl || m.Content.HasRecipient && keyPartIndex > 0 || offset >= s.GroupCount {
 		m.HasDefaultTtl = false
 		s.updateMessageIndex(m)
 		return

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -123,29 +122,36 @@ func (s *State) HasDelayedAborts() bool {
 // GetOverdueTransactionCount returns the number of transactions that are undecided after their deadline.
 func (s *State) GetOverdueTransactionCount() uint64 { return s.Root.OverdueTransactionCount }
 
-// followUpWork is the charge for the search of keyspace.NewFollowUpID.
-const followUpWork = 16
+// derivedIDWork is the charge for the search of keyspace.NewFollowUpID or keyspace.NewStageID.
+const derivedIDWork = 16
 
 // setFollowUp answers a START_ON_ABORT operation.
 func (s *State) setFollowUp(t *Transaction, pending *enginepb.PendingOperation, issued *progress.Operation) {
 	t.FollowUp = &enginepb.Start{Program: string(issued.Endpoint), Input: bytes.Clone(issued.Body), Duration: issued.Amount}
+	t.FollowUpReservations = nil
+	for _, encoded := range issued.Reservations {
+		t.FollowUpReservations = append(t.FollowUpReservations, bytes.Clone(encoded))
+	}
 	s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id})
 }
 
 // startFollowUp is part of the abort of parent, which happens once. It cannot fail: the ID is reserved for it and is in
-// the parent's shard, and the parent's deployment has accepted the input.
-func (s *State) startFollowUp(parent *Transaction) {
-	s.UsedWork += followUpWork
+// the parent's shard, and the parent's deployment has accepted the input. The caller passes on the reservations of kept.
+func (s *State) startFollowUp(parent *Transaction) (t *Transaction, kept []progress.Effect) {
+	s.UsedWork += derivedIDWork
 	start, failure := parent.FollowUp, parent.Ending.Failure
 	start.Id, start.Deployment = keyspace.NewFollowUpID(parent.Id), parent.Deployment
-	start.Annotations = annotations.EncodeLabels(annotations.Decode(parent.Annotations).Labels)
-	t := s.openTransaction(start)
+	start.Annotations = parent.encodeLabels()
+	t = s.openTransaction(start)
 	t.ParentAbort = wire.Encode(&programpb.Abort{
 		TransactionId: parent.Id, ErrorCode: failure.Code, ErrorMessage: strings.ToValidUTF8(failure.Message, "\ufffd"),
 		SentRequests: s.ListSentRequests(parent),
 	})
-	t.Runnable = true
-	s.reportRunnable(t)
+	for _, encoded := range parent.FollowUpReservations {
+		kept = progress.AppendEffect(kept, encoded)
+	}
+	s.beginSuccessor(t, kept, &programpb.StageStart{})
+	return t, kept
 }
 
 const firstVersionWithSentRequests = 5

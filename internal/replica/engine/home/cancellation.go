@@ -104,7 +104,7 @@ func (s *State) requestCancellation(id string, onAccept func(*Transaction)) Canc
 		return CancelDisabled
 	case t.IsProtected():
 		return CancelProtected
-	case t.Phase == phaseFinished:
+	case t.Phase == phaseFinished && !t.Ending.HasContinuation:
 		return CancelJoined
 	case t.Cancellation.GetIsRequested():
 		onAccept(t)
@@ -229,6 +229,7 @@ func (s *State) decideCancellation(t *Transaction) {
 	switch {
 	case !c.IsRequested && !t.isBoundByDeadline():
 		s.deleteCancellation(t)
+	case t.Phase == phaseFinished, t.isReverted(): // The next stage inherits c.
 	case t.mayAdvance() && (c.HasWork || len(c.Awaited) > 0), slices.ContainsFunc(t.Pending, t.delaysAbort):
 	case c.IsRequested:
 		s.abortTransaction(t, abortcode.Cancelled, "a client cancelled the transaction")

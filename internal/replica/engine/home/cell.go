@@ -38,7 +38,8 @@ const (
 func (t *Transaction) AppendCell(buffer []byte) []byte {
 	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 ||
 		len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
-	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil ||
+	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil || t.ScanNumber != 0 ||
+		t.RetentionStartTime != 0 || t.RetentionEndTime != 0 || len(t.FollowUpReservations) > 0 ||
 		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations) > 0
 	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests)+len(t.MigrationSequences) > 0
 	flags := tables.EncodeFlag(transactionIsRunnable, t.Runnable) |
@@ -67,6 +68,8 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 		buffer = tables.AppendMessage(buffer, &enginepb.Transaction{
 			TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections, MigrationSequences: t.MigrationSequences,
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations,
+			FollowUpReservations: t.FollowUpReservations, ScanNumber: t.ScanNumber,
+			RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime,
 			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
 			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests,
@@ -108,7 +111,8 @@ func (t *Transaction) DecodeCell(content []byte) {
 		t.TopicCursors, t.RecentRejections, t.Annotations = extension.TopicCursors, extension.RecentRejections, extension.Annotations
 		t.QuarantinedRequests, t.MigrationSequences = extension.QuarantinedRequests, extension.MigrationSequences
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
-		t.DeadlineExtensions = extension.DeadlineExtensions
+		t.RetentionStartTime, t.RetentionEndTime = extension.RetentionStartTime, extension.RetentionEndTime
+		t.DeadlineExtensions, t.ScanNumber, t.FollowUpReservations = extension.DeadlineExtensions, extension.ScanNumber, extension.FollowUpReservations
 		t.CancelledFetches, t.UnconfirmedReceipts = extension.CancelledFetches, extension.UnconfirmedReceipts
 	}
 	t.local.Home = int(r.ReadNumber())

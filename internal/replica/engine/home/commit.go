@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -23,12 +24,17 @@ const ReleaseTimeout = 3 * time.Second
 // finishTransaction starts the two conditions of a commit, which proceed concurrently: the replicas replay the
 // record, and the other participants prepare.
 func (s *State) finishTransaction(t *Transaction, step *progress.Step) {
-	s.deleteCancellation(t)
+	if !step.HasContinuation {
+		s.deleteCancellation(t)
+	} else if t.Cancellation != nil {
+		t.Cancellation.Awaited = nil
+	}
 	for len(t.Pending) > 0 {
 		s.cancelOperation(t, t.Pending[0].Id)
 	}
 	t.Phase, t.Ending = phaseFinished, t.resetEnding()
 	t.Ending.Completion, t.Ending.Diagnostic, t.Ending.Result = step.Completion, string(step.Diagnostic), step.Result
+	t.Ending.HasContinuation = step.HasContinuation
 	s.report.Replays = append(s.report.Replays, t)
 	if len(step.ErrorCode) > 0 {
 		t.Ending.Failure = &enginepb.Failure{Code: string(step.ErrorCode), Message: string(step.ErrorMessage)}
@@ -155,10 +161,15 @@ func (s *State) commitIfReady(t *Transaction) {
 	if len(t.Ending.MessageOwners) > 0 {
 		commit.StartTime = s.GetLatestTimerTime()
 	}
+	outcome := s.History.NewOutcome()
+	if t.Ending.HasContinuation {
+		next := s.openNextStage(t)
+		commit.Sequence, outcome.Id = next.Number, keyspace.NewStageID(t.Id, next.GetCommittedStageCount())
+	} else {
+		s.deleteAllDeadlines(t)
+	}
 	s.sendOutcome(t, commit)
 	s.participant.CommitLocal(&t.local, t.takeMarkSequence(), commit)
-	s.deleteAllDeadlines(t)
-	outcome := s.History.NewOutcome()
 	outcome.Timestamp, outcome.Result = commit.Timestamp, progress.FindResult(t.Ending.Completion)
 	outcome.SideEffects = s.encodeSideEffects(t)
 	s.recordOutcome(t, outcome)
@@ -192,19 +203,30 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	t.awaitParticipants()
 	t.Ending.ReleaseTimeoutTime = s.Root.Time + ReleaseTimeout.Microseconds()
 	s.timers.Insert(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
-	s.sendOutcome(t, s.exchange.NewMessage(exchange.KindAbort, t.Number))
+	abort := s.exchange.NewMessage(exchange.KindAbort, t.Number)
+	var followUp *Transaction
+	var kept []progress.Effect
 	if t.FollowUp != nil {
-		s.startFollowUp(t)
+		followUp, kept = s.startFollowUp(t)
+		abort.Sequence = followUp.Number
+	}
+	for _, group := range t.Participants {
+		if int(group) != s.Group {
+			abort.Effects = s.selectEffects(kept, int(group))
+			s.exchange.SendMessage(int(group), abort)
+		}
+	}
+	if keptHere := s.selectEffects(kept, s.Group); len(keptHere) > 0 {
+		s.UsedWork += s.getOutcomeWork(t)
+		s.participant.KeepReservations(&t.local, &followUp.local, keptHere)
+	} else if !s.takeOutcomeWork(t) {
+		return
 	}
 	s.releaseAborted(t)
 }
 
 // releaseAborted is this group's part of an abort.
 func (s *State) releaseAborted(t *Transaction) {
-	hasBudget := s.takeOutcomeWork(t)
-	if !hasBudget {
-		return
-	}
 	s.participant.AbortLocal(&t.local, t.takeMarkSequence())
 	s.HandleAborted(s.Group, t.Number)
 }
@@ -222,7 +244,7 @@ func (s *State) sendOutcome(t *Transaction, message *exchange.Message) {
 func (s *State) HandleAborted(source int, number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil {
 		t.removeAwaited(source)
-		// releaseAborted has paid for the report if source is this group.
+		// The caller of releaseAborted has paid for the report if source is this group.
 		if len(t.Ending.Awaited) == 0 && (source == s.Group || s.takeOutcomeWork(t)) {
 			s.reportAbort(t)
 		}
@@ -237,10 +259,14 @@ func (s *State) reportAbort(t *Transaction) {
 	s.recordOutcome(t, outcome)
 }
 
-// recordOutcome moves a transaction from memory to the history. It sets the ID of outcome.
+// recordOutcome moves a transaction from memory to the history. An outcome without an ID takes that of t, and frees it.
 func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	audit := &s.audit
-	outcome.Id, outcome.StartDigest, outcome.Annotations = t.Id, s.getStartDigest(t), t.Annotations
+	if outcome.Id == "" {
+		outcome.Id = t.Id
+		s.ended.addTransaction(t)
+	}
+	outcome.StartDigest, outcome.Annotations = s.getStartDigest(t), t.Annotations
 	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime
 	audit.Completion, audit.Attesters, audit.Deployment = t.Ending.Completion, t.Ending.Attesters, nil
 	if deployment := s.catalog.GetDeployment(t.Deployment); deployment != nil {
@@ -277,9 +303,14 @@ func (s *State) getAuditWork(t *Transaction) int {
 	return s.GetByteWork(len(t.Input) + len(t.Record) + len(t.Ending.Completion) + len(t.Annotations))
 }
 
+// getOutcomeWork returns the charge for ending t in this group.
+func (s *State) getOutcomeWork(t *Transaction) int {
+	return max(0, len(t.local.Holds)+len(t.local.Effects)-core.FreeOutcomeWork) + s.getAuditWork(t)
+}
+
 // takeOutcomeWork reports whether this entry can end the local participation of t. Otherwise ContinueOutcome follows.
 func (s *State) takeOutcomeWork(t *Transaction) bool {
-	hasBudget := s.TakeWork(max(0, len(t.local.Holds)+len(t.local.Effects)-core.FreeOutcomeWork) + s.getAuditWork(t))
+	hasBudget := s.TakeWork(s.getOutcomeWork(t))
 	if !hasBudget {
 		s.tasks.Add(tasks.New(tasks.Outcome, t.Number, 0))
 	}
@@ -289,7 +320,9 @@ func (s *State) takeOutcomeWork(t *Transaction) bool {
 // ContinueOutcome is the turn of a tasks.Outcome.
 func (s *State) ContinueOutcome(number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil && t.Phase == phaseAborting {
-		s.releaseAborted(t)
+		if s.takeOutcomeWork(t) {
+			s.releaseAborted(t)
+		}
 	} else if s.expireTransaction(t) != nil {
 		s.commitIfReady(t)
 	}

@@ -40,8 +40,9 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		CancellationCount: t.CancellationCount, CancellationHash: t.CancellationHash, CancellationDisabled: t.CancellationDisabled,
 		RejectedOperations: t.RejectedOperations, TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
 		MigrationSequences: t.MigrationSequences,
-		ForbidsAbort:       t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
-		FollowUp: core.ExportStart(t.FollowUp), ParentAbort: t.ParentAbort, Annotations: t.Annotations,
+		RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime,
+		ForbidsAbort: t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
+		FollowUp: core.ExportStart(t.FollowUp), FollowUpReservations: t.FollowUpReservations, ParentAbort: t.ParentAbort, Annotations: t.Annotations,
 	}
 	if t.Cancellation.GetIsRequested() {
 		row.CancellationRequestTime = t.Cancellation.StartTime

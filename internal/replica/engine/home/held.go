@@ -92,6 +92,10 @@ func (s *State) RevertFinishedTransaction(number uint64) {
 	}
 }
 
+func (t *Transaction) isReverted() bool {
+	return t.Ending.GetHasReturned() && t.Ending.HoldCause == nil
+}
+
 // ResumeRevertedTransaction makes a transaction runnable after RevertFinishedTransaction.
 func (s *State) ResumeRevertedTransaction(number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil && t.Phase != phaseAborting {

@@ -36,8 +36,8 @@ func (s *State) ImportTransaction(row *exportpb.Transaction, formatVersion uint3
 	t.OperationCount, t.Participants, t.RejectedOperations = row.OperationCount, row.Participants, row.RejectedOperations
 	t.CancellationCount, t.CancellationHash = row.CancellationCount, row.CancellationHash
 	t.CancellationDisabled, t.TopicCursors, t.RecentRejections = row.CancellationDisabled, row.TopicCursors, row.RecentRejections
-	t.MigrationSequences = row.MigrationSequences
-	s.catalog.CountTransaction(t.Deployment, t.StartTime, 1)
+	t.MigrationSequences, t.RetentionStartTime, t.RetentionEndTime = row.MigrationSequences, row.RetentionStartTime, row.RetentionEndTime
+	s.catalog.CountTransaction(&t.Transaction, 1)
 	if row.IsHeldAfterPanic || row.MayHaveReadDamagedKey {
 		s.importHeldState(t, row)
 	}
@@ -82,7 +82,7 @@ func (s *State) importAbortState(t *Transaction, row *exportpb.Transaction) {
 	t.ForbidsAbort, t.SentRequests, t.MissedDeadline, t.ParentAbort = row.ForbidsAbort, row.SentRequests, row.MissedDeadline, row.ParentAbort
 	t.Annotations = row.Annotations
 	if row.FollowUp != nil {
-		t.FollowUp = core.ImportStart(row.FollowUp)
+		t.FollowUp, t.FollowUpReservations = core.ImportStart(row.FollowUp), row.FollowUpReservations
 	}
 	if row.MissedDeadline != 0 {
 		s.Root.OverdueTransactionCount++

@@ -46,17 +46,19 @@ func (s *State) CheckInvariants(c *core.Checker, reservedCounts map[uint32]uint6
 func (s *State) checkTransaction(c *core.Checker, t *Transaction) {
 	number, _ := s.FindTransactionNumber(t.Id)
 	c.Require(number == t.Number, "ID %q leads to transaction %d, expected %d", t.Id, number, t.Number)
+	c.Require(s.HasContinued(t.Number) == (t.GetCommittedStageCount() > 0),
+		"the index of later stages contradicts transaction %q with %d committed ones", t.Id, t.GetCommittedStageCount())
 	for timer := range t.visitTimers {
 		s.timers.RequireTimer(c, timer)
 	}
 	deadline := t.GetDeadline()
 	for _, extension := range slices.Backward(t.DeadlineExtensions) {
-		c.Require(extension.PreviousDeadline < deadline,
+		c.Require(extension.PreviousDeadline != deadline,
 			"the deadline of transaction %q was extended from %d to %d", t.Id, extension.PreviousDeadline, deadline)
 		deadline = extension.PreviousDeadline
 	}
 	c.Require(len(t.Pending) == 0 || t.CanMigrate(), "transaction %q has %d pending operations in %v", t.Id, len(t.Pending), t.Phase)
-	c.Require(t.Cancellation == nil || t.CanMigrate() && (t.Runnable || !t.Cancellation.HasWork),
+	c.Require(t.Cancellation == nil || t.MayReceive() && (t.Runnable || !t.Cancellation.HasWork),
 		"transaction %q has a cancellation in %v with runnable=%t", t.Id, t.Phase, t.Runnable)
 	c.Require(s.leaderWork.Contains(t.Number) == t.stored.needsLeader,
 		"the leader's work contradicts transaction %q with needsLeader=%t", t.Id, t.stored.needsLeader)

@@ -24,7 +24,7 @@ func (t *Transaction) CanMigrate() bool {
 // NewReplayTask returns the task whose result CheckReplay evaluates.
 func (t *Transaction) NewReplayTask() *programpb.Task {
 	task := t.NewTask(t.Record)
-	task.Kind = programpb.TaskKind_TASK_KIND_REPLAY
+	task.Kind, task.IsRecordConsumed = programpb.TaskKind_TASK_KIND_REPLAY, t.IsSuspended() || t.Ending.GetHasReturned()
 	return task
 }
 
@@ -97,6 +97,7 @@ func (t *Transaction) CheckReplay(
 	return &enginepb.Migration{
 		Transaction: t.Number, Source: t.Deployment, Target: target, RecordHash: t.HashRecord(t.Record),
 		NeedsStep: !t.IsSuspended(), CancellationDisabled: step.CancellationDisabled, ForbidsAbort: step.ForbidsAbort,
+		SkippedPatches: step.SkippedPatches,
 	}, ""
 }
 
@@ -153,10 +154,13 @@ func (s *State) ApplyMigration(migration *enginepb.Migration) {
 		s.resumeHeldTransaction(t)
 	}
 	s.releaseRejections(t)
+	for _, name := range migration.SkippedPatches {
+		s.appendToRecord(t, progress.AppendChoice(nil, &programpb.Choice{SkippedPatch: name}))
+	}
 	s.recordMigrationSequence(t, target)
-	s.catalog.CountTransaction(t.Deployment, t.StartTime, -1)
+	s.catalog.CountTransaction(&t.Transaction, -1)
 	t.Deployment, t.CancellationDisabled = target.Number, t.CancellationDisabled || migration.CancellationDisabled
-	s.catalog.CountTransaction(t.Deployment, t.StartTime, 1)
+	s.catalog.CountTransaction(&t.Transaction, 1)
 	t.Runnable = t.Runnable || migration.NeedsStep
 	t.ForbidsAbort = migration.ForbidsAbort
 	s.scheduleReview(t)

@@ -72,6 +72,8 @@ func (s *State) issueOperation(t *Transaction, issued *progress.Operation) {
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Value: seed[:]})
 	case progress.OperationStartOnAbort:
 		s.setFollowUp(t, pending, issued)
+	case progress.OperationPatch:
+		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Detail: string(issued.Endpoint)})
 	case progress.OperationParentAbort:
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Value: t.ParentAbort})
 	default:

@@ -177,7 +177,7 @@ func (s *State) suspendDeadline(t *Transaction) bool {
 
 // continueDeadline gives t the time that it had left when the hold of pending began.
 func (s *State) continueDeadline(t *Transaction, pending *enginepb.PendingOperation) {
-	if deadline := s.GetTimerTime() + pending.Fetch.Hold.DeadlineDelay; deadline > t.GetDeadline() {
+	if deadline := s.GetTimerTime() + pending.Fetch.Hold.DeadlineDelay; t.HasDeadline() && deadline > t.GetDeadline() {
 		s.moveDeadline(t, deadline)
 	}
 }

@@ -1,6 +1,8 @@
 package home
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -33,34 +35,70 @@ func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Tra
 			return true
 		}
 		cursor.Next = getSuccessor(timer)
-		if s.isScanned(cursor, timer) && !visit(s.FindTransaction(timer.Value)) {
+		if s.isScanned(cursor, timer) && !visit(s.FindTransaction(s.extensions.getPresentNumber(timer))) {
 			break
 		}
 	}
 	return false
 }
 
-// extensionIndex lets a scan visit each transaction at the deadline that it had when the scan began. It is derived from
-// Transaction.deadline_extensions. Apply does not read it.
+// extensionIndex lets a scan visit each transaction at the deadline that it had when the scan began, and under one number
+// for all its stages. It is derived from Transaction.deadline_extensions and scan_number. Apply does not read it.
 type extensionIndex struct {
-	// previousDeadlines holds (previous deadline, number).
+	// previousDeadlines holds (previous deadline, scan number).
 	previousDeadlines memory.Timeline
 	byTransaction     tables.Set[extensionRow]
+	// aliases maps each scan_number to the present number, and aliasedNumbers has the latter.
+	aliases        tables.Set[aliasRow]
+	aliasedNumbers tables.Set[uint64]
 }
 
 type extensionRow struct{ number, sequence, previousDeadline uint64 }
 
-func (x *extensionIndex) addExtension(number uint64, extension *enginepb.DeadlineExtension) {
-	x.previousDeadlines.Insert(memory.Event{Time: uint64(extension.PreviousDeadline), Subject: number})
-	x.byTransaction.Insert(extensionRow{number: number, sequence: extension.Sequence, previousDeadline: uint64(extension.PreviousDeadline)})
+type aliasRow struct{ scanNumber, number uint64 }
+
+func (t *Transaction) getScanNumber() uint64 { return cmp.Or(t.ScanNumber, t.Number) }
+
+func (x *extensionIndex) updatePosition(action tables.Action, t *Transaction, extension *enginepb.DeadlineExtension) {
+	position := memory.Event{Time: uint64(extension.PreviousDeadline), Subject: t.getScanNumber()}
+	if action == tables.Insert {
+		x.previousDeadlines.Insert(position)
+	} else {
+		x.previousDeadlines.Delete(position)
+	}
+	x.byTransaction.Update(action, extensionRow{number: position.Subject, sequence: extension.Sequence, previousDeadline: position.Time})
 }
 
-func (x *extensionIndex) removeExtensions(t *Transaction) {
-	for _, extension := range t.DeadlineExtensions {
-		x.previousDeadlines.Delete(memory.Event{Time: uint64(extension.PreviousDeadline), Subject: t.Number})
-		x.byTransaction.Delete(extensionRow{number: t.Number, sequence: extension.Sequence, previousDeadline: uint64(extension.PreviousDeadline)})
+// updateAlias treats the deadline of a later stage like one that is extended after every scan has begun.
+func (x *extensionIndex) updateAlias(action tables.Action, t *Transaction) {
+	if t.ScanNumber != 0 {
+		x.aliases.Update(action, aliasRow{t.ScanNumber, t.Number})
+		x.aliasedNumbers.Update(action, t.Number)
+		x.updatePosition(action, t, &enginepb.DeadlineExtension{Sequence: math.MaxInt64, PreviousDeadline: t.GetDeadline()})
 	}
-	t.DeadlineExtensions = nil
+}
+
+func (x *extensionIndex) addTransaction(t *Transaction) {
+	for _, extension := range t.DeadlineExtensions {
+		x.updatePosition(tables.Insert, t, extension)
+	}
+	x.updateAlias(tables.Insert, t)
+}
+
+func (x *extensionIndex) removeTransaction(t *Transaction) {
+	for _, extension := range t.DeadlineExtensions {
+		x.updatePosition(tables.Delete, t, extension)
+	}
+	x.updateAlias(tables.Delete, t)
+	t.DeadlineExtensions, t.ScanNumber = nil, 0
+}
+
+// getPresentNumber returns the number of the transaction at a position that isScanned has accepted.
+func (x *extensionIndex) getPresentNumber(position memory.Item) uint64 {
+	if alias, exists := x.aliases.SeekKey(position.Value, 0); exists {
+		return alias.number
+	}
+	return position.Value
 }
 
 // seekScanPosition returns the next present or previous deadline of the scan, as a timer.
@@ -75,7 +113,7 @@ func (s *State) seekScanPosition(cursor *ScanCursor) (timer memory.Item, exists 
 
 // isScanned reports whether a result of seekScanPosition was the deadline of its transaction when the scan began.
 func (s *State) isScanned(cursor *ScanCursor, timer memory.Item) bool {
-	if timer.Value > cursor.LastNumber {
+	if timer.Value > cursor.LastNumber || s.extensions.aliasedNumbers.Contains(timer.Value) {
 		return false
 	}
 	extensions := &s.extensions
@@ -138,7 +176,7 @@ func (s *State) CopyScannedTransactions(
 		}
 		if i%tables.PrefetchBatchSize == 0 {
 			for _, next := range scanned[i:min(i+tables.PrefetchBatchSize, len(scanned))] {
-				s.transactions.AddPrefetch(&s.Prefetches, next.Timer.Value)
+				s.transactions.AddPrefetch(&s.Prefetches, s.extensions.getPresentNumber(next.Timer))
 			}
 			s.PrefetchRecords()
 		}
@@ -146,7 +184,7 @@ func (s *State) CopyScannedTransactions(
 			buffer = slices.Grow(buffer, min(byteLimit, len(buffer)*len(scanned)*9/8))
 		}
 		start := len(buffer)
-		buffer = wire.Append(buffer, s.transactions.PeekRecord(scanned[i].Timer.Value, storage))
+		buffer = wire.Append(buffer, s.transactions.PeekRecord(s.extensions.getPresentNumber(scanned[i].Timer), storage))
 		scanned[i].Encoded = buffer[start:]
 	}
 	return scanned, isComplete

@@ -37,4 +37,5 @@ func (s *State) removeTransaction(t *Transaction) {
 		s.quarantined.Delete(t.Number)
 	}
 	s.deleteTransaction(t)
+	s.ended.addTransaction(t)
 }

@@ -52,6 +52,8 @@ type State struct {
 	// These are derived, and not in the state hash. transactionNumbers maps hashID to the number, and has a parity instead.
 	transactionNumbers memory.Index
 	extensions         extensionIndex
+	// laterStages has the numbers of the transactions that have committed a stage.
+	laterStages tables.Set[uint64]
 	// localParticipationCount counts the cells of transactions with holds or effects in this group.
 	localParticipationCount int
 
@@ -84,6 +86,7 @@ type Participant interface {
 	CheckLocal(p *holds.Participation) (failure *enginepb.Failure, mayChange bool)
 	CommitLocal(p *holds.Participation, markSequence uint64, commit *exchange.Message)
 	AbortLocal(p *holds.Participation, markSequence uint64)
+	KeepReservations(p, successor *holds.Participation, effects []progress.Effect)
 	UnprepareLocal(p *holds.Participation, markSequence uint64)
 	ImportHolds(p *holds.Participation, rows []*exportpb.Hold)
 	IndexHolds(p *holds.Participation)
@@ -178,8 +181,9 @@ func (s *State) indexTransaction(t *Transaction) {
 	if t.Phase != phaseAborting {
 		s.timers.InsertDeadline(t.GetDeadline(), t.Number)
 	}
-	for _, extension := range t.DeadlineExtensions {
-		s.extensions.addExtension(t.Number, extension)
+	s.extensions.addTransaction(t)
+	if t.GetCommittedStageCount() > 0 {
+		s.laterStages.Insert(t.Number)
 	}
 }
 
@@ -192,7 +196,7 @@ func (s *State) BuildIndexes() {
 		},
 		Add: func(t *Transaction) {
 			s.indexTransaction(t)
-			s.catalog.IndexStartDay(t.Deployment, t.StartTime, 1)
+			s.catalog.IndexStart(&t.Transaction, 1)
 			s.localParticipationCount += int(t.stored.participationCount)
 		},
 	}, tables.Indexer[*Transaction]{

@@ -7,13 +7,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
-	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 // ApplyStarts opens transactions, each with its first step.
@@ -62,10 +59,9 @@ func (s *State) openTransaction(start *enginepb.Start) *Transaction {
 	t := s.createTransaction(s.TakeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
 	t.StartDigest, t.Annotations = start.StartDigest, bytes.Clone(start.Annotations)
-	t.StartTime, t.HasDefaultDeadline = s.Root.Time, start.Duration <= 0
-	t.Duration = s.timers.StartDuration(core.GetDuration(start.Duration, limits.DefaultDeadline), timers.Deadline, t.Number) - t.StartTime
+	s.startDeadline(t, start.Duration)
 	s.indexTransaction(t)
-	s.catalog.CountTransaction(t.Deployment, t.StartTime, 1)
+	s.catalog.CountTransaction(&t.Transaction, 1)
 	return t
 }
 

@@ -83,8 +83,11 @@ func (t *Transaction) saveTimeout(pending *enginepb.PendingOperation) {
 	})
 }
 
-// getTimeToDeadline returns a positive duration.
+// getTimeToDeadline returns a positive duration, or zero if t has no deadline.
 func (s *State) getTimeToDeadline(t *Transaction) int64 {
+	if !t.HasDeadline() {
+		return 0
+	}
 	return max(1, s.GetRemainingDuration(t.GetDeadline()))
 }
 

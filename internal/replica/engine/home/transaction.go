@@ -90,6 +90,11 @@ func (t *Transaction) IsCold() bool {
 	})
 }
 
+// MayReceive reports whether the program of t, or that of a later stage, can still receive a message.
+func (t *Transaction) MayReceive() bool {
+	return t.CanMigrate() || t.Phase == phaseFinished && t.Ending.HasContinuation
+}
+
 // NeedsDecision reports whether the program has ended and the log has no decision on its replays.
 func (t *Transaction) NeedsDecision() bool {
 	return !t.Deleted && t.Phase == phaseFinished && t.Ending.GetAttesters() == 0
@@ -198,9 +203,11 @@ func (s *State) HashExecution(t *Transaction) Digest {
 	return HashExecution(s.catalog.GetDeployment(t.Deployment).GetDigest(), t.Id, t.Program, t.Input, t.Record)
 }
 
-// deleteTransaction removes the record of t, which has no timer and no hold any more.
+// deleteTransaction removes the record of t, which has no timer and no hold any more. The caller frees or moves its ID.
 func (s *State) deleteTransaction(t *Transaction) {
-	s.catalog.CountTransaction(t.Deployment, t.StartTime, -1)
+	s.catalog.CountTransaction(&t.Transaction, -1)
 	s.transactions.DeleteRecord(t)
-	s.ended.addTransaction(t)
+	if s.laterStages.GetCount() > 0 {
+		s.laterStages.Delete(t.Number)
+	}
 }

@@ -15,6 +15,7 @@ import (
 
 // checkEffects returns the reason why the transaction of p cannot apply effects now, or nil.
 func (s *State) checkEffects(p *holds.Participation, effects []progress.Effect) *enginepb.Failure {
+	var debits map[string]int64
 	for i := range effects {
 		switch e := &effects[i]; e.Kind {
 		case progress.EffectAdd:
@@ -25,6 +26,13 @@ func (s *State) checkEffects(p *holds.Participation, effects []progress.Effect) 
 			if p.SumGrants(e.Address).ExclusiveCount == 0 {
 				return core.NewFailure(abortcode.InvalidArgument, "the write to %s has no exclusive lock",
 					core.DescribeAddress(e.Address))
+			}
+		case progress.EffectKeep:
+			if debits == nil {
+				debits = listDebits(effects)
+			}
+			if failure := checkKeepEffect(p, e, debits); failure != nil {
+				return failure
 			}
 		case progress.EffectMessage, progress.EffectStart:
 		default:

@@ -122,7 +122,11 @@ func (s *State) ApplyStartCheck(check *enginepb.StartCheck) {
 func (s *State) HandleOutcome(source int, message *exchange.Message) {
 	transaction := core.NewReference(source, message.Transaction)
 	if p := s.holds.FindParticipation(transaction); p != nil {
-		if !s.TakeWork(max(0, len(p.Holds)+len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())) {
+		work := max(0, len(p.Holds)+len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())
+		if effects := findKeepEffects(p, message); len(effects) > 0 {
+			s.UsedWork += work
+			s.KeepReservations(p, s.holds.ModifyOrCreateParticipation(core.NewReference(source, message.Sequence)), effects)
+		} else if !s.TakeWork(work) {
 			c := tasks.NewContinuation(tasks.RemoteOutcome, message.EncodeStored())
 			c.Group = uint32(source)
 			s.tasks.DeferContinuation(c)

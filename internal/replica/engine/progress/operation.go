@@ -34,6 +34,7 @@ const (
 
 	operationDecodesReplyTag = 13*wire.TagStride + wire.VarintTag
 	operationTimeoutTimeTag  = 20*wire.TagStride + wire.VarintTag
+	operationReservationsTag = 21*wire.TagStride + wire.BytesTag
 
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
 	caseAddressTag       = 2*wire.TagStride + wire.BytesTag
@@ -65,6 +66,8 @@ type Operation struct {
 	Endpoint, Body       []byte
 	ContinuedOperation   uint32
 	DecodesReply         *bool
+	// Reservations holds encoded effects.
+	Reservations [][]byte
 
 	// DecodedCases is set by Step.
 	DecodedCases []SelectCase
@@ -104,6 +107,8 @@ func (o *Operation) decodeFields(encoded []byte) bool {
 			o.FetchID = reader.Number
 		case operationDecodesReplyTag:
 			o.DecodesReply = new(reader.Number != 0)
+		case operationReservationsTag:
+			o.Reservations = append(o.Reservations, reader.Bytes)
 		case operationContinuedTag:
 			o.ContinuedOperation = uint32(reader.Number)
 		}
@@ -282,13 +287,16 @@ const (
 
 	OperationStartOnAbort = programpb.OperationKind_OPERATION_KIND_START_ON_ABORT
 	OperationParentAbort  = programpb.OperationKind_OPERATION_KIND_PARENT_ABORT
+	OperationPatch        = programpb.OperationKind_OPERATION_KIND_PATCH
 )
 
 const (
-	EffectAdd     = programpb.EffectKind_EFFECT_KIND_ADD
-	EffectWrite   = programpb.EffectKind_EFFECT_KIND_WRITE
-	EffectMessage = programpb.EffectKind_EFFECT_KIND_MESSAGE
-	EffectStart   = programpb.EffectKind_EFFECT_KIND_START
+	EffectAdd      = programpb.EffectKind_EFFECT_KIND_ADD
+	EffectWrite    = programpb.EffectKind_EFFECT_KIND_WRITE
+	EffectMessage  = programpb.EffectKind_EFFECT_KIND_MESSAGE
+	EffectStart    = programpb.EffectKind_EFFECT_KIND_START
+	EffectKeep     = programpb.EffectKind_EFFECT_KIND_KEEP
+	EffectContinue = programpb.EffectKind_EFFECT_KIND_CONTINUE
 )
 
 // PollTimeout is Operation.timeout for After(0).

@@ -49,7 +49,9 @@ type Step struct {
 	Rejections [][]byte
 
 	ErrorCode, ErrorMessage, Result []byte
-	Effects                         []Effect
+	// Effects omits the CONTINUE effect, which has no owner.
+	Effects         []Effect
+	HasContinuation bool
 }
 
 // DecodeFields reuses the lists of d.
@@ -129,7 +131,11 @@ func (d *Step) decodeCompletion() (isWellFormed bool) {
 			if !isWellFormed || (e.Kind != EffectAdd && new(programpb.Effect).UnmarshalVTUnsafe(e.Encoded) != nil) {
 				return false
 			}
-			d.Effects = append(d.Effects, e)
+			if e.Kind == EffectContinue {
+				d.HasContinuation = true
+			} else {
+				d.Effects = append(d.Effects, e)
+			}
 		}
 	}
 	return !reader.IsMalformed
@@ -146,7 +152,7 @@ func (d *Step) HasValidAddresses() bool {
 	for i := range d.Operations {
 		issued := &d.Operations[i]
 		kind := keyspace.GetKind(issued.Address)
-		if issued.Kind != OperationSelect && issued.Cases != nil {
+		if issued.Kind != OperationSelect && issued.Cases != nil || !areValidReservations(issued.Reservations) {
 			return false
 		}
 		if (issued.Kind == OperationReserve && kind != keyspace.Counter) ||
@@ -167,7 +173,7 @@ func (d *Step) HasValidAddresses() bool {
 		}
 	}
 	slices.SortFunc(counters, bytes.Compare)
-	return len(slices.CompactFunc(counters, bytes.Equal)) == len(counters)
+	return len(slices.CompactFunc(counters, bytes.Equal)) == len(counters) && hasValidKeepEffects(d.Effects)
 }
 
 // GetFailure returns the error of the completion if that is a panic or an exhausted limit, and otherwise nil.

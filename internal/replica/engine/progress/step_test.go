@@ -3,6 +3,7 @@ package progress
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -31,6 +32,9 @@ func convertDecodedStep(view *Step) (*programpb.Step, *programpb.Completion) {
 			FetchId:      o.FetchID,
 			DecodesReply: o.DecodesReply,
 		}
+		for _, encoded := range o.Reservations {
+			converted.Reservations = append(converted.Reservations, (&Effect{Encoded: encoded}).DecodeDetails())
+		}
 		for c := range o.VisitCases {
 			convertedCase := &programpb.SelectCase{Index: c.Index, Address: c.Address, Sender: string(c.sender),
 				AfterSequence: c.AfterSequence}
@@ -57,12 +61,16 @@ func TestViewsMatchGeneratedCode(t *testing.T) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		step := testkit.NewRandomMessage(random, &programpb.Step{})
-		step.Completion = wire.Encode(testkit.NewRandomMessage(random, &programpb.Completion{}))
-		step.Readings, step.GoTypes = nil, nil // The step of a replay is never logged.
+		expected := testkit.NewRandomMessage(random, &programpb.Completion{})
+		step.Completion = wire.Encode(expected)
+		isContinuation := func(e *programpb.Effect) bool { return e.Kind == EffectContinue }
+		hasContinuation := slices.ContainsFunc(expected.Effects, isContinuation)
+		expected.Effects = slices.DeleteFunc(expected.Effects, isContinuation)
+		step.Readings, step.GoTypes, step.SkippedPatches = nil, nil, nil // The step of a replay is never logged.
 		view.DecodeFields(wire.Encode(step))
 		converted, completion := convertDecodedStep(&view)
 		if view.IsMalformed || view.IsCompletionMalformed || !proto.Equal(converted, step) ||
-			!bytes.Equal(wire.Encode(completion), step.Completion) {
+			!bytes.Equal(wire.Encode(completion), wire.Encode(expected)) || view.HasContinuation != hasContinuation {
 			t.Fatalf("seed %d: the view of %v is %+v", seed, step, view)
 		}
 	}

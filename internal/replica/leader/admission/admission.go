@@ -270,6 +270,9 @@ func (a *Controller) completeCheck(w *write) {
 
 // proposeMessage finishes a message that must not enter the log, and queues any other.
 func (a *Controller) proposeMessage(w *write) {
+	if w.hasEndedRecipient {
+		w.refusal, w.rejection = nil, deduplication.NewEndedRecipientError(w.source.Recipient)
+	}
 	if w.isDuplicate || w.refusal != nil || w.rejection != nil {
 		a.finishWrite(w)
 		return

@@ -23,6 +23,14 @@ type lookupBatch struct {
 	transactions, messages []*write
 	// usages is parallel to transactions, and set by the answer from the state.
 	usages []idUsage
+	// absentRecipients is as in stateAnswer.
+	absentRecipients []recipientLookup
+}
+
+// recipientLookup names the recipient of the message at messageIndex of a batch.
+type recipientLookup struct {
+	messageIndex int
+	id           string
 }
 
 // lookupQuery is what the state stage reads of a lookupBatch. Each list is parallel to one of the batch's.
@@ -30,6 +38,7 @@ type lookupQuery struct {
 	ids                []string
 	messages           []*enginepb.Message
 	digests            []messageDigest
+	recipients         []recipientLookup
 	needsMessageUsages bool
 	backlogAllowance   int
 }
@@ -39,6 +48,8 @@ type stateAnswer struct {
 	usages        []idUsage
 	receivers     []stateview.Receiver
 	messageUsages []messageUsage
+	// endingRecipients are open but receive no more. absentRecipients are not open, and follow ids in the history's answer.
+	endingRecipients, absentRecipients []recipientLookup
 }
 
 // idUsage is the open transaction that has an ID, or else its reservation. Both may be nil.
@@ -63,6 +74,9 @@ func (a *Controller) FlushLookups() {
 		now := min(state.GetTime(), state.GetDeduplicationTimeLimit())
 		answer := query.readState(copier)
 		link.PostToScheduling(func() { a.handleStateAnswer(batch, answer) })
+		for _, recipient := range answer.absentRecipients {
+			query.ids = append(query.ids, recipient.id)
+		}
 		store.Lookup(query.ids, query.digests, now, func(exists []bool, receipts []history.Receipt, err error) {
 			link.PostToScheduling(func() { a.handleHistoryAnswer(batch, exists, receipts, err) })
 		})
@@ -76,6 +90,9 @@ func (b *lookupBatch) newQuery(backlogAllowance int) *lookupQuery {
 	}
 	for i, w := range b.messages {
 		query.messages[i], query.digests[i] = w.message, w.digest
+		if w.source.Recipient != "" {
+			query.recipients = append(query.recipients, recipientLookup{i, w.source.Recipient})
+		}
 		query.needsMessageUsages = query.needsMessageUsages || w.overload.needsMessageUsage()
 	}
 	return query
@@ -101,6 +118,13 @@ func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 		}
 		answer.usages[i] = findIDUsage(copier, id)
 	}
+	for _, recipient := range q.recipients {
+		if number, isOpen := state.FindTransactionNumber(recipient.id); !isOpen {
+			answer.absentRecipients = append(answer.absentRecipients, recipient)
+		} else if !state.FindTransaction(number).MayReceive() {
+			answer.endingRecipients = append(answer.endingRecipients, recipient)
+		}
+	}
 	for i := 0; i < len(q.messages) && q.needsMessageUsages; i++ {
 		content := q.messages[i].Content
 		answer.messageUsages = append(answer.messageUsages, messageUsage{
@@ -121,11 +145,17 @@ func findIDUsage(copier *stateview.Copier, id string) idUsage {
 		panic(fmt.Sprintf("leader: the open ID %q has the number %d, which belongs to the ID %q", id, number, t.ID))
 	}
 	start := deduplication.Original{Program: strings.Clone(t.Program), Input: slices.Clone(t.Input)}
+	if state := copier.GetState(); state.HasContinued(number) {
+		start.Digest = state.FindTransaction(number).StartDigest
+	}
 	return idUsage{original: &originalWrite{start: start}}
 }
 
 func (a *Controller) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) {
-	batch.usages = answer.usages
+	batch.usages, batch.absentRecipients = answer.usages, answer.absentRecipients
+	for _, recipient := range answer.endingRecipients {
+		batch.messages[recipient.messageIndex].hasEndedRecipient = true
+	}
 	receivers := answer.receivers
 	for i, w := range batch.messages {
 		w.queue.lookupCount--
@@ -153,6 +183,9 @@ func (a *Controller) handleHistoryAnswer(batch *lookupBatch, exists []bool, rece
 		return
 	}
 	a.completeTransactionLookups(batch, exists)
+	for i, recipient := range batch.absentRecipients {
+		batch.messages[recipient.messageIndex].hasEndedRecipient = exists[len(batch.transactions)+i]
+	}
 	for i, w := range batch.messages {
 		if receipts[i].Exists {
 			a.handleDuplicateMessage(w, &originalWrite{contentDigest: receipts[i].ContentDigest})
@@ -226,7 +259,7 @@ func (a *Controller) compareWithOutcome(w *write, entry history.Entry) {
 		panic(fmt.Sprintf("leader: the history has the ID %q, but no outcome for it", w.getTransactionID()))
 	case w.start != nil:
 		start := deduplication.Original{Program: entry.Audit.GetProgram(), Input: entry.Audit.GetInput()}
-		if entry.Audit == nil {
+		if entry.Audit == nil || engine.FindStageStart(entry.Audit.Record) != nil {
 			start.Digest = entry.Outcome.StartDigest
 		}
 		a.handleDuplicateStart(w, &originalWrite{start: start, isExpired: entry.Audit == nil})

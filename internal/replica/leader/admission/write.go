@@ -57,8 +57,9 @@ type write struct {
 	predictedSteps []*enginepb.Step
 
 	// The remaining properties of a message.
-	digest        messageDigest
-	contentDigest uint64
+	digest            messageDigest
+	contentDigest     uint64
+	hasEndedRecipient bool
 	// prediction is the last of the runs that rest on the message, or nil.
 	prediction *steps.Run
 	// overload is the load at admission. The look-up decides whether it refuses the message.

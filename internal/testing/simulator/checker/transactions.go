@@ -164,6 +164,9 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart time
 func (c *Checker) openTransaction(g *groupLog, t *transaction, start *enginepb.Start, timerStart timerStart) {
 	t.deployments = []string{string(g.state.GetDeployment(start.Deployment).GetDigest())}
 	t.start, t.duration, t.commitCount = start, cmp.Or(start.Duration, limits.DefaultDeadline.Microseconds()), c.ledger.commitCount
+	if start.Duration == 0 && len(g.state.GetDeployment(start.Deployment).GetManifest().GetDeadlines()) > 0 {
+		t.duration = limits.NoDeadline.Microseconds() // No simulated program declares a deadline.
+	}
 	t.groupTimes, t.timerStart = c.listGroupTimes(), timerStart
 	t.bindContent(startContent{start.Program, start.Input})
 	c.addOperations(t, start.Step, timerStart)

@@ -1,0 +1,122 @@
+package execution
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
+
+// stageState is what an execution has from the previous stage of its transaction, and leaves to the next.
+type stageState struct {
+	committedCount uint32
+	// unclaimedAmounts has, by address, the inherited amounts that no call of ReserveAmount has taken.
+	unclaimedAmounts map[string]int64
+	// grants has the inherited and the granted reservations. inlineGrants is its initial storage.
+	grants       []ReservedAmount
+	inlineGrants [1]ReservedAmount
+	// continuation is nil until the program calls Continue.
+	continuation *programpb.Effect
+}
+
+// ReservedAmount is an amount of the counter at Address.
+type ReservedAmount struct {
+	Address []byte
+	Amount  int64
+}
+
+// beginStage precedes the program.
+func (e *Execution) beginStage(start *programpb.StageStart) {
+	e.stage.committedCount, e.stage.unclaimedAmounts = start.CommittedStageCount, map[string]int64{}
+	for _, kept := range start.Reservations {
+		e.stage.unclaimedAmounts[string(kept.Address)] = kept.Delta
+		e.stage.grants = append(e.stage.grants, ReservedAmount{kept.Address, kept.Delta})
+	}
+	for _, cursor := range start.TopicCursors {
+		e.advanceTopicSequence(cursor.Address, cursor.AfterSequence)
+	}
+}
+
+// GetStage returns the number of the present stage, counted from 1.
+func (e *Execution) GetStage() int {
+	e.requireActive()
+	return int(e.stage.committedCount) + 1
+}
+
+// GetInheritedAmount returns how much of the counter at address ReserveAmount grants without an operation.
+func (e *Execution) GetInheritedAmount(address []byte) int64 {
+	return e.stage.unclaimedAmounts[string(address)]
+}
+
+// ReserveAmount takes amount from the inherited reservation on address, and requests only what that lacks.
+func (e *Execution) ReserveAmount(address []byte, amount int64) (isGranted bool) {
+	if inherited := min(amount, e.GetInheritedAmount(address)); inherited > 0 {
+		e.stage.unclaimedAmounts[string(address)] -= inherited
+		amount -= inherited
+		defer func() { // This also runs if the branch is cancelled.
+			if !isGranted {
+				e.stage.unclaimedAmounts[string(address)] += inherited
+			}
+		}()
+	}
+	if amount == 0 {
+		return true
+	}
+	choice := e.AwaitChoice(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_RESERVE, Address: address, Amount: amount})
+	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
+		return false
+	}
+	e.stage.grants = append(e.stage.grants, ReservedAmount{address, amount})
+	return true
+}
+
+// Continue makes a commit begin the next stage, which runs program on input.
+func (e *Execution) Continue(program string, input []byte) {
+	e.requireNoContinuation()
+	e.RequireValidInput(program, input)
+	e.stage.continuation = &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_CONTINUE, Program: program, Value: input}
+}
+
+// requireNoContinuation stops a program that takes Continue for an immediate commit.
+func (e *Execution) requireNoContinuation() {
+	if e.stage.continuation != nil {
+		e.RequireNoError(Errorf(abortcode.InvalidArgument, "the program must return after Continue, which takes effect only then"))
+	}
+}
+
+// appendStageEffects appends the CONTINUE effect, and a KEEP for each reservation that the debits have not used up.
+func (e *Execution) appendStageEffects(effects []*programpb.Effect) []*programpb.Effect {
+	continuation := e.stage.continuation
+	if continuation == nil {
+		return effects
+	}
+	for _, address := range slices.Sorted(maps.Keys(e.topicSequences)) {
+		continuation.TopicCursors = append(continuation.TopicCursors, &programpb.SelectCase{Address: []byte(address), AfterSequence: e.topicSequences[address]})
+	}
+	amounts := slices.Clip(e.stage.grants)
+	for _, change := range e.effects.counters {
+		amounts = append(amounts, ReservedAmount{change.address, -change.debit})
+	}
+	return append(append(effects, NewKeepEffects(amounts)...), continuation)
+}
+
+// NewKeepEffects returns one for each address whose amounts have a positive sum, in ascending order. It sorts amounts.
+func NewKeepEffects(amounts []ReservedAmount) (effects []*programpb.Effect) {
+	slices.SortFunc(amounts, func(a, b ReservedAmount) int { return bytes.Compare(a.Address, b.Address) })
+	var sum int64
+	for index, reserved := range amounts {
+		sum += reserved.Amount
+		if index+1 < len(amounts) && bytes.Equal(amounts[index+1].Address, reserved.Address) {
+			continue
+		}
+		if sum > 0 {
+			effects = append(effects, &programpb.Effect{
+				Kind: programpb.EffectKind_EFFECT_KIND_KEEP, Address: reserved.Address, Delta: sum, ReservationIndex: uint32(len(effects)),
+			})
+		}
+		sum = 0
+	}
+	return effects
+}

@@ -1,0 +1,62 @@
+package participant
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+)
+
+// A KEEP effect passes a reservation to the successor of a transaction: its next stage, or the follow-up of its abort. The
+// owner moves the amount in the command that ends the predecessor, so no other transaction can reserve it in between.
+// The messages of the successor follow in the same stream, so such an outcome is never deferred.
+
+// checkKeepEffect returns a failure unless the reservations of p cover kept, and the debit of its counter.
+func checkKeepEffect(p *holds.Participation, kept *progress.Effect, debits map[string]int64) *enginepb.Failure {
+	if remaining := p.SumGrants(kept.Address).Reserved - debits[string(kept.Address)]; kept.Delta > remaining {
+		return core.NewFailure(abortcode.InvalidArgument, "keeping %d of %s exceeds the remaining reservation of %d",
+			kept.Delta, core.DescribeAddress(kept.Address), remaining)
+	}
+	return nil
+}
+
+// listDebits returns the amount that effects subtract from each address.
+func listDebits(effects []progress.Effect) map[string]int64 {
+	debits := map[string]int64{}
+	for i := range effects {
+		if e := &effects[i]; e.Kind == progress.EffectAdd && e.Delta < 0 {
+			debits[string(e.Address)] = -e.Delta
+		}
+	}
+	return debits
+}
+
+// findKeepEffects returns the effects with the KEEP effects that outcome applies to p, or nil if there are none.
+func findKeepEffects(p *holds.Participation, outcome *exchange.Message) []progress.Effect {
+	if outcome.Kind == exchange.KindAbort {
+		return outcome.Effects
+	}
+	if outcome.Sequence != 0 && slices.ContainsFunc(p.Effects, func(e progress.Effect) bool { return e.Kind == progress.EffectKeep }) {
+		return p.Effects
+	}
+	return nil
+}
+
+// KeepReservations grants successor the amounts of the KEEP effects among effects. The caller must end p in the same command,
+// because the amounts are reserved twice until then.
+func (s *State) KeepReservations(p, successor *holds.Participation, effects []progress.Effect) {
+	for i := range effects {
+		// No prepare has checked the effects of an abort.
+		if e := &effects[i]; e.Kind == progress.EffectKeep && e.Delta <= p.SumGrants(e.Address).Reserved {
+			h := successor.AllocateHold()
+			h.Request = progress.Request{ID: e.GetHoldID(), Kind: progress.OperationReserve, Address: bytes.Clone(e.Address), Amount: e.Delta}
+			successor.GrantHold(h, 0)
+			s.accounts.GetAccount(h.Address).Reserved += h.Amount
+		}
+	}
+}
