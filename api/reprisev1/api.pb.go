@@ -540,7 +540,7 @@ type StartRequest struct {
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Program string                 `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
 	Input   *Payload               `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
-	// The time from the start until the transaction aborts with "deadline". Zero selects the default.
+	// The time from the start until the transaction aborts with "deadline". Zero selects that of the program, by default none.
 	DeadlineMs int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Lists filter by them, and the outcome has them. Those of a repeated start are ignored.
 	Labels        map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -628,7 +628,11 @@ type MessageRequest struct {
 	// or one that had started by then may still receive it.
 	TtlMs int64 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Channels only: how many receivers get the message. Zero means one.
-	Consumers     uint32 `protobuf:"varint,8,opt,name=consumers,proto3" json:"consumers,omitempty"`
+	Consumers uint32 `protobuf:"varint,8,opt,name=consumers,proto3" json:"consumers,omitempty"`
+	// Channels only: the ID of the only transaction that can receive the message. That ID is also the key, so key may be empty.
+	// The message may precede the start by its TTL, and then lasts until the transaction ends. Once the program has
+	// returned or the transaction has aborted, a new message is refused with FAILED_PRECONDITION.
+	Recipient     string `protobuf:"bytes,9,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +721,13 @@ func (x *MessageRequest) GetConsumers() uint32 {
 		return x.Consumers
 	}
 	return 0
+}
+
+func (x *MessageRequest) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
 }
 
 type CancelRequest struct {
@@ -1002,7 +1013,8 @@ type Transaction struct {
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Status TransactionStatus      `protobuf:"varint,2,opt,name=status,proto3,enum=reprise.v1.TransactionStatus" json:"status,omitempty"`
 	// The home group.
-	Group     uint32   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Group uint32 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	// In an open transaction: that of its last committed stage, if there is one.
 	Result    *Payload `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	ErrorCode string   `protobuf:"bytes,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	// Only the scope inspect gets the part that quotes a panic, a worker's output or a replay mismatch.
@@ -1033,6 +1045,10 @@ type Transaction struct {
 	// These two belong to an outcome, until the retention period has passed.
 	Labels        map[string]string `protobuf:"bytes,18,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Interventions []*Intervention   `protobuf:"bytes,19,rep,name=interventions,proto3" json:"interventions,omitempty"`
+	// A stage that commits with Continue has an outcome of its own, under a derived ID. This is then the ID of its transaction.
+	StageOf *string `protobuf:"bytes,20,opt,name=stage_of,json=stageOf,proto3,oneof" json:"stage_of,omitempty"`
+	// The number of that stage, counted from 1, or that of the present stage of an open transaction that has continued.
+	Stage         *uint32 `protobuf:"varint,21,opt,name=stage,proto3,oneof" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1200,10 +1216,24 @@ func (x *Transaction) GetInterventions() []*Intervention {
 	return nil
 }
 
+func (x *Transaction) GetStageOf() string {
+	if x != nil && x.StageOf != nil {
+		return *x.StageOf
+	}
+	return ""
+}
+
+func (x *Transaction) GetStage() uint32 {
+	if x != nil && x.Stage != nil {
+		return *x.Stage
+	}
+	return 0
+}
+
 // Intervention is a cancellation, a termination or a resolution that a group has accepted.
 type Intervention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "cancel", "terminate", or "resolve_" followed by the action of a Resolution.
+	// "cancel", "terminate", "extend", or "resolve_" followed by the action of a Resolution.
 	Action string `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
 	// The subject of the caller's token. On a cluster without credentials it is empty or unverified.
 	Subject    string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -3639,7 +3669,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06labels\x18\x05 \x03(\v2$.reprise.v1.StartRequest.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcd\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x02\n" +
 	"\x0eMessageRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -3650,7 +3680,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"attributes\x18\x06 \x03(\v2*.reprise.v1.MessageRequest.AttributesEntryR\n" +
 	"attributes\x12\x15\n" +
 	"\x06ttl_ms\x18\a \x01(\x03R\x05ttlMs\x12\x1c\n" +
-	"\tconsumers\x18\b \x01(\rR\tconsumers\x1a=\n" +
+	"\tconsumers\x18\b \x01(\rR\tconsumers\x12\x1c\n" +
+	"\trecipient\x18\t \x01(\tR\trecipient\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
@@ -3675,7 +3706,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05sends\x18\x02 \x03(\v2\x17.reprise.v1.WriteResultR\x05sends\x12;\n" +
 	"\fpublications\x18\x03 \x03(\v2\x17.reprise.v1.WriteResultR\fpublications\x12=\n" +
 	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\x12;\n" +
-	"\fterminations\x18\x05 \x03(\v2\x17.reprise.v1.WriteResultR\fterminations\"\xf8\x06\n" +
+	"\fterminations\x18\x05 \x03(\v2\x17.reprise.v1.WriteResultR\fterminations\"\xca\a\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1d.reprise.v1.TransactionStatusR\x06status\x12\x14\n" +
@@ -3701,7 +3732,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\fside_effects\x18\x10 \x01(\v2\x17.reprise.v1.SideEffectsR\vsideEffects\x12+\n" +
 	"\x0fend_time_micros\x18\x11 \x01(\x03H\x03R\rendTimeMicros\x88\x01\x01\x12;\n" +
 	"\x06labels\x18\x12 \x03(\v2#.reprise.v1.Transaction.LabelsEntryR\x06labels\x12>\n" +
-	"\rinterventions\x18\x13 \x03(\v2\x18.reprise.v1.InterventionR\rinterventions\x1a9\n" +
+	"\rinterventions\x18\x13 \x03(\v2\x18.reprise.v1.InterventionR\rinterventions\x12\x1e\n" +
+	"\bstage_of\x18\x14 \x01(\tH\x04R\astageOf\x88\x01\x01\x12\x19\n" +
+	"\x05stage\x18\x15 \x01(\rH\x05R\x05stage\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
@@ -3709,7 +3742,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x15_cancellation_pendingB\n" +
 	"\n" +
 	"\b_overdueB\x12\n" +
-	"\x10_end_time_micros\"\x8a\x01\n" +
+	"\x10_end_time_microsB\v\n" +
+	"\t_stage_ofB\b\n" +
+	"\x06_stage\"\x8a\x01\n" +
 	"\fIntervention\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1f\n" +

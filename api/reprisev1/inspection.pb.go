@@ -281,7 +281,7 @@ type TransactionSummary struct {
 	// The SHA-256 of the executable, in hexadecimal.
 	Deployment      string `protobuf:"bytes,5,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	StartTimeMicros int64  `protobuf:"varint,6,opt,name=start_time_micros,json=startTimeMicros,proto3" json:"start_time_micros,omitempty"`
-	// Open transactions only.
+	// Open transactions with a deadline only.
 	DeadlineMicros int64 `protobuf:"varint,7,opt,name=deadline_micros,json=deadlineMicros,proto3" json:"deadline_micros,omitempty"`
 	// Finished transactions only: the time of the log entry with the outcome.
 	EndTimeMicros int64 `protobuf:"varint,8,opt,name=end_time_micros,json=endTimeMicros,proto3" json:"end_time_micros,omitempty"`
@@ -430,6 +430,13 @@ type TransactionDescription struct {
 	FollowUpProgram string          `protobuf:"bytes,34,opt,name=follow_up_program,json=followUpProgram,proto3" json:"follow_up_program,omitempty"`
 	FollowUpId      string          `protobuf:"bytes,35,opt,name=follow_up_id,json=followUpId,proto3" json:"follow_up_id,omitempty"`
 	Interventions   []*Intervention `protobuf:"bytes,36,rep,name=interventions,proto3" json:"interventions,omitempty"`
+	// These are set if the transaction has continued. The other fields then describe only this stage, which counts from 1.
+	Stage uint32 `protobuf:"varint,37,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The ID under which the previous stage has committed, and its result.
+	PreviousStageId string   `protobuf:"bytes,38,opt,name=previous_stage_id,json=previousStageId,proto3" json:"previous_stage_id,omitempty"`
+	PreviousResult  *Payload `protobuf:"bytes,39,opt,name=previous_result,json=previousResult,proto3" json:"previous_result,omitempty"`
+	// As in Transaction.
+	StageOf string `protobuf:"bytes,40,opt,name=stage_of,json=stageOf,proto3" json:"stage_of,omitempty"`
 	// The value and the stack of a panic, or another cause of a hold.
 	Diagnostic string   `protobuf:"bytes,5,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	Input      *Payload `protobuf:"bytes,6,opt,name=input,proto3" json:"input,omitempty"`
@@ -565,6 +572,34 @@ func (x *TransactionDescription) GetInterventions() []*Intervention {
 		return x.Interventions
 	}
 	return nil
+}
+
+func (x *TransactionDescription) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *TransactionDescription) GetPreviousStageId() string {
+	if x != nil {
+		return x.PreviousStageId
+	}
+	return ""
+}
+
+func (x *TransactionDescription) GetPreviousResult() *Payload {
+	if x != nil {
+		return x.PreviousResult
+	}
+	return nil
+}
+
+func (x *TransactionDescription) GetStageOf() string {
+	if x != nil {
+		return x.StageOf
+	}
+	return ""
 }
 
 func (x *TransactionDescription) GetDiagnostic() string {
@@ -1242,7 +1277,8 @@ type RecordedChoice struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
 	// "reserve", "select", "fetch", "lock", "read", "now" or "random". An entry of the kind "rejection", with the
-	// status "rejected", says that the program has refused the message which that operation received.
+	// status "rejected", says that the program has refused the message which that operation received. One of the kind
+	// "stage" says what the transaction has inherited. A "patch" has the status "ok" or "skipped".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// "ok", "insufficient_funds", "timeout", "outcome_unknown", "invalid_signature" or "fetch_failed".
 	Status string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
@@ -2457,7 +2493,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_overdue\"\xeb\t\n" +
+	"\b_overdue\"\x86\v\n" +
 	"\x16TransactionDescription\x128\n" +
 	"\asummary\x18\x01 \x01(\v2\x1e.reprise.v1.TransactionSummaryR\asummary\x126\n" +
 	"\x17observation_time_micros\x18\x02 \x01(\x03R\x15observationTimeMicros\x12+\n" +
@@ -2471,7 +2507,11 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x11follow_up_program\x18\" \x01(\tR\x0ffollowUpProgram\x12 \n" +
 	"\ffollow_up_id\x18# \x01(\tR\n" +
 	"followUpId\x12>\n" +
-	"\rinterventions\x18$ \x03(\v2\x18.reprise.v1.InterventionR\rinterventions\x12\x1e\n" +
+	"\rinterventions\x18$ \x03(\v2\x18.reprise.v1.InterventionR\rinterventions\x12\x14\n" +
+	"\x05stage\x18% \x01(\rR\x05stage\x12*\n" +
+	"\x11previous_stage_id\x18& \x01(\tR\x0fpreviousStageId\x12<\n" +
+	"\x0fprevious_result\x18' \x01(\v2\x13.reprise.v1.PayloadR\x0epreviousResult\x12\x19\n" +
+	"\bstage_of\x18( \x01(\tR\astageOf\x12\x1e\n" +
 	"\n" +
 	"diagnostic\x18\x05 \x01(\tR\n" +
 	"diagnostic\x12)\n" +
@@ -2734,50 +2774,51 @@ var file_reprise_v1_inspection_proto_depIdxs = []int32{
 	4,  // 3: reprise.v1.TransactionDescription.summary:type_name -> reprise.v1.TransactionSummary
 	31, // 4: reprise.v1.TransactionDescription.sent_requests:type_name -> reprise.v1.SentRequest
 	32, // 5: reprise.v1.TransactionDescription.interventions:type_name -> reprise.v1.Intervention
-	33, // 6: reprise.v1.TransactionDescription.input:type_name -> reprise.v1.Payload
-	33, // 7: reprise.v1.TransactionDescription.result:type_name -> reprise.v1.Payload
-	8,  // 8: reprise.v1.TransactionDescription.waits:type_name -> reprise.v1.TransactionWait
-	12, // 9: reprise.v1.TransactionDescription.choices:type_name -> reprise.v1.RecordedChoice
-	13, // 10: reprise.v1.TransactionDescription.participants:type_name -> reprise.v1.ParticipantDescription
-	15, // 11: reprise.v1.TransactionDescription.attestations:type_name -> reprise.v1.ReplicaAttestation
-	16, // 12: reprise.v1.TransactionDescription.timeline:type_name -> reprise.v1.TimelineEvent
-	7,  // 13: reprise.v1.ObjectKey.attributes:type_name -> reprise.v1.MessageAttribute
-	1,  // 14: reprise.v1.TransactionWait.kind:type_name -> reprise.v1.WaitKind
-	6,  // 15: reprise.v1.TransactionWait.keys:type_name -> reprise.v1.ObjectKey
-	9,  // 16: reprise.v1.TransactionWait.blockers:type_name -> reprise.v1.BlockingTransaction
-	10, // 17: reprise.v1.TransactionWait.unmatched_messages:type_name -> reprise.v1.UnmatchedMessage
-	11, // 18: reprise.v1.TransactionWait.fetch:type_name -> reprise.v1.FetchProgress
-	6,  // 19: reprise.v1.UnmatchedMessage.key:type_name -> reprise.v1.ObjectKey
-	33, // 20: reprise.v1.UnmatchedMessage.payload:type_name -> reprise.v1.Payload
-	33, // 21: reprise.v1.RecordedChoice.value:type_name -> reprise.v1.Payload
-	14, // 22: reprise.v1.ParticipantDescription.holds:type_name -> reprise.v1.GrantedHold
-	1,  // 23: reprise.v1.GrantedHold.kind:type_name -> reprise.v1.WaitKind
-	6,  // 24: reprise.v1.GrantedHold.key:type_name -> reprise.v1.ObjectKey
-	2,  // 25: reprise.v1.ReplicaAttestation.state:type_name -> reprise.v1.AttestationState
-	0,  // 26: reprise.v1.TransactionFilter.statuses:type_name -> reprise.v1.TransactionState
-	1,  // 27: reprise.v1.TransactionFilter.waits_for:type_name -> reprise.v1.WaitKind
-	30, // 28: reprise.v1.TransactionFilter.labels:type_name -> reprise.v1.TransactionFilter.LabelsEntry
-	17, // 29: reprise.v1.ListTransactionsRequest.filter:type_name -> reprise.v1.TransactionFilter
-	4,  // 30: reprise.v1.ListTransactionsResponse.transactions:type_name -> reprise.v1.TransactionSummary
-	20, // 31: reprise.v1.ListTransactionsResponse.unreachable_groups:type_name -> reprise.v1.UnreachableGroup
-	23, // 32: reprise.v1.ListReservationsResponse.keys:type_name -> reprise.v1.CounterReservations
-	26, // 33: reprise.v1.CounterBatch.values:type_name -> reprise.v1.CounterValue
-	34, // 34: reprise.v1.MapBatch.entries:type_name -> reprise.v1.MapEntry
-	3,  // 35: reprise.v1.InspectionService.DescribeTransaction:input_type -> reprise.v1.DescribeTransactionRequest
-	18, // 36: reprise.v1.InspectionService.ListTransactions:input_type -> reprise.v1.ListTransactionsRequest
-	21, // 37: reprise.v1.InspectionService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	24, // 38: reprise.v1.InspectionService.ExportCounters:input_type -> reprise.v1.ExportCountersRequest
-	27, // 39: reprise.v1.InspectionService.ExportMaps:input_type -> reprise.v1.ExportMapsRequest
-	5,  // 40: reprise.v1.InspectionService.DescribeTransaction:output_type -> reprise.v1.TransactionDescription
-	19, // 41: reprise.v1.InspectionService.ListTransactions:output_type -> reprise.v1.ListTransactionsResponse
-	22, // 42: reprise.v1.InspectionService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	25, // 43: reprise.v1.InspectionService.ExportCounters:output_type -> reprise.v1.CounterBatch
-	28, // 44: reprise.v1.InspectionService.ExportMaps:output_type -> reprise.v1.MapBatch
-	40, // [40:45] is the sub-list for method output_type
-	35, // [35:40] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	33, // 6: reprise.v1.TransactionDescription.previous_result:type_name -> reprise.v1.Payload
+	33, // 7: reprise.v1.TransactionDescription.input:type_name -> reprise.v1.Payload
+	33, // 8: reprise.v1.TransactionDescription.result:type_name -> reprise.v1.Payload
+	8,  // 9: reprise.v1.TransactionDescription.waits:type_name -> reprise.v1.TransactionWait
+	12, // 10: reprise.v1.TransactionDescription.choices:type_name -> reprise.v1.RecordedChoice
+	13, // 11: reprise.v1.TransactionDescription.participants:type_name -> reprise.v1.ParticipantDescription
+	15, // 12: reprise.v1.TransactionDescription.attestations:type_name -> reprise.v1.ReplicaAttestation
+	16, // 13: reprise.v1.TransactionDescription.timeline:type_name -> reprise.v1.TimelineEvent
+	7,  // 14: reprise.v1.ObjectKey.attributes:type_name -> reprise.v1.MessageAttribute
+	1,  // 15: reprise.v1.TransactionWait.kind:type_name -> reprise.v1.WaitKind
+	6,  // 16: reprise.v1.TransactionWait.keys:type_name -> reprise.v1.ObjectKey
+	9,  // 17: reprise.v1.TransactionWait.blockers:type_name -> reprise.v1.BlockingTransaction
+	10, // 18: reprise.v1.TransactionWait.unmatched_messages:type_name -> reprise.v1.UnmatchedMessage
+	11, // 19: reprise.v1.TransactionWait.fetch:type_name -> reprise.v1.FetchProgress
+	6,  // 20: reprise.v1.UnmatchedMessage.key:type_name -> reprise.v1.ObjectKey
+	33, // 21: reprise.v1.UnmatchedMessage.payload:type_name -> reprise.v1.Payload
+	33, // 22: reprise.v1.RecordedChoice.value:type_name -> reprise.v1.Payload
+	14, // 23: reprise.v1.ParticipantDescription.holds:type_name -> reprise.v1.GrantedHold
+	1,  // 24: reprise.v1.GrantedHold.kind:type_name -> reprise.v1.WaitKind
+	6,  // 25: reprise.v1.GrantedHold.key:type_name -> reprise.v1.ObjectKey
+	2,  // 26: reprise.v1.ReplicaAttestation.state:type_name -> reprise.v1.AttestationState
+	0,  // 27: reprise.v1.TransactionFilter.statuses:type_name -> reprise.v1.TransactionState
+	1,  // 28: reprise.v1.TransactionFilter.waits_for:type_name -> reprise.v1.WaitKind
+	30, // 29: reprise.v1.TransactionFilter.labels:type_name -> reprise.v1.TransactionFilter.LabelsEntry
+	17, // 30: reprise.v1.ListTransactionsRequest.filter:type_name -> reprise.v1.TransactionFilter
+	4,  // 31: reprise.v1.ListTransactionsResponse.transactions:type_name -> reprise.v1.TransactionSummary
+	20, // 32: reprise.v1.ListTransactionsResponse.unreachable_groups:type_name -> reprise.v1.UnreachableGroup
+	23, // 33: reprise.v1.ListReservationsResponse.keys:type_name -> reprise.v1.CounterReservations
+	26, // 34: reprise.v1.CounterBatch.values:type_name -> reprise.v1.CounterValue
+	34, // 35: reprise.v1.MapBatch.entries:type_name -> reprise.v1.MapEntry
+	3,  // 36: reprise.v1.InspectionService.DescribeTransaction:input_type -> reprise.v1.DescribeTransactionRequest
+	18, // 37: reprise.v1.InspectionService.ListTransactions:input_type -> reprise.v1.ListTransactionsRequest
+	21, // 38: reprise.v1.InspectionService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	24, // 39: reprise.v1.InspectionService.ExportCounters:input_type -> reprise.v1.ExportCountersRequest
+	27, // 40: reprise.v1.InspectionService.ExportMaps:input_type -> reprise.v1.ExportMapsRequest
+	5,  // 41: reprise.v1.InspectionService.DescribeTransaction:output_type -> reprise.v1.TransactionDescription
+	19, // 42: reprise.v1.InspectionService.ListTransactions:output_type -> reprise.v1.ListTransactionsResponse
+	22, // 43: reprise.v1.InspectionService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	25, // 44: reprise.v1.InspectionService.ExportCounters:output_type -> reprise.v1.CounterBatch
+	28, // 45: reprise.v1.InspectionService.ExportMaps:output_type -> reprise.v1.MapBatch
+	41, // [41:46] is the sub-list for method output_type
+	36, // [36:41] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_inspection_proto_init() }

@@ -593,6 +593,8 @@ type ReplicaState struct {
 	UnreadyCause         string `protobuf:"bytes,13,opt,name=unready_cause,json=unreadyCause,proto3" json:"unready_cause,omitempty"`
 	OpenTransactionCount uint64 `protobuf:"varint,14,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
 	HeldTransactionCount uint64 `protobuf:"varint,15,opt,name=held_transaction_count,json=heldTransactionCount,proto3" json:"held_transaction_count,omitempty"`
+	// The age of the oldest open transaction, rounded down to minutes.
+	OldestOpenTransactionMinutes uint64 `protobuf:"varint,36,opt,name=oldest_open_transaction_minutes,json=oldestOpenTransactionMinutes,proto3" json:"oldest_open_transaction_minutes,omitempty"`
 	// The sizes of the replicated state in memory. state_bytes includes the other two.
 	StateBytes           uint64 `protobuf:"varint,16,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	BufferedMessageBytes uint64 `protobuf:"varint,17,opt,name=buffered_message_bytes,json=bufferedMessageBytes,proto3" json:"buffered_message_bytes,omitempty"`
@@ -749,6 +751,13 @@ func (x *ReplicaState) GetOpenTransactionCount() uint64 {
 func (x *ReplicaState) GetHeldTransactionCount() uint64 {
 	if x != nil {
 		return x.HeldTransactionCount
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetOldestOpenTransactionMinutes() uint64 {
+	if x != nil {
+		return x.OldestOpenTransactionMinutes
 	}
 	return 0
 }
@@ -1424,7 +1433,7 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x0eSkippedReplica\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12.\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x16.reprise.v1.SkipReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xf1\b\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xb8\t\n" +
 	"\fReplicaState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
 	"\x11start_time_micros\x18\x02 \x01(\x03R\x0fstartTimeMicros\x12\x12\n" +
@@ -1442,7 +1451,8 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x06alarms\x18\f \x03(\v2\x18.reprise.v1.ReplicaAlarmR\x06alarms\x12#\n" +
 	"\runready_cause\x18\r \x01(\tR\funreadyCause\x124\n" +
 	"\x16open_transaction_count\x18\x0e \x01(\x04R\x14openTransactionCount\x124\n" +
-	"\x16held_transaction_count\x18\x0f \x01(\x04R\x14heldTransactionCount\x12\x1f\n" +
+	"\x16held_transaction_count\x18\x0f \x01(\x04R\x14heldTransactionCount\x12E\n" +
+	"\x1foldest_open_transaction_minutes\x18$ \x01(\x04R\x1coldestOpenTransactionMinutes\x12\x1f\n" +
 	"\vstate_bytes\x18\x10 \x01(\x04R\n" +
 	"stateBytes\x124\n" +
 	"\x16buffered_message_bytes\x18\x11 \x01(\x04R\x14bufferedMessageBytes\x12!\n" +

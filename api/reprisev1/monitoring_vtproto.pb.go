@@ -462,6 +462,13 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.OldestOpenTransactionMinutes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestOpenTransactionMinutes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.SkippedReplicas) > 0 {
 		for iNdEx := len(m.SkippedReplicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SkippedReplicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1363,6 +1370,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OldestOpenTransactionMinutes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestOpenTransactionMinutes))
 	}
 	l = len(m.ConfigurationHash)
 	if l > 0 {
@@ -3217,6 +3227,25 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestOpenTransactionMinutes", wireType)
+			}
+			m.OldestOpenTransactionMinutes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestOpenTransactionMinutes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationHash", wireType)
@@ -6158,6 +6187,25 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestOpenTransactionMinutes", wireType)
+			}
+			m.OldestOpenTransactionMinutes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestOpenTransactionMinutes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationHash", wireType)

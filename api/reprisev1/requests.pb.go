@@ -517,6 +517,157 @@ func (x *ResolutionResult) GetError() *Error {
 	return nil
 }
 
+type ExtendDeadlinesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256.
+	Extensions    []*DeadlineExtension `protobuf:"bytes,1,rep,name=extensions,proto3" json:"extensions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendDeadlinesRequest) Reset() {
+	*x = ExtendDeadlinesRequest{}
+	mi := &file_reprise_v1_requests_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendDeadlinesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendDeadlinesRequest) ProtoMessage() {}
+
+func (x *ExtendDeadlinesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_requests_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendDeadlinesRequest.ProtoReflect.Descriptor instead.
+func (*ExtendDeadlinesRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_requests_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExtendDeadlinesRequest) GetExtensions() []*DeadlineExtension {
+	if x != nil {
+		return x.Extensions
+	}
+	return nil
+}
+
+type DeadlineExtension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// The new TransactionSummary.deadline_micros. Exactly one of these two is set.
+	DeadlineMicros  int64 `protobuf:"varint,2,opt,name=deadline_micros,json=deadlineMicros,proto3" json:"deadline_micros,omitempty"`
+	RemovesDeadline bool  `protobuf:"varint,3,opt,name=removes_deadline,json=removesDeadline,proto3" json:"removes_deadline,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DeadlineExtension) Reset() {
+	*x = DeadlineExtension{}
+	mi := &file_reprise_v1_requests_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadlineExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadlineExtension) ProtoMessage() {}
+
+func (x *DeadlineExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_requests_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadlineExtension.ProtoReflect.Descriptor instead.
+func (*DeadlineExtension) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_requests_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeadlineExtension) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *DeadlineExtension) GetDeadlineMicros() int64 {
+	if x != nil {
+		return x.DeadlineMicros
+	}
+	return 0
+}
+
+func (x *DeadlineExtension) GetRemovesDeadline() bool {
+	if x != nil {
+		return x.RemovesDeadline
+	}
+	return false
+}
+
+type ExtendDeadlinesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The transactions that have ended, are aborting or do not exist.
+	EndedIds      []string `protobuf:"bytes,1,rep,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendDeadlinesResponse) Reset() {
+	*x = ExtendDeadlinesResponse{}
+	mi := &file_reprise_v1_requests_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendDeadlinesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendDeadlinesResponse) ProtoMessage() {}
+
+func (x *ExtendDeadlinesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_requests_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendDeadlinesResponse.ProtoReflect.Descriptor instead.
+func (*ExtendDeadlinesResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_requests_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExtendDeadlinesResponse) GetEndedIds() []string {
+	if x != nil {
+		return x.EndedIds
+	}
+	return nil
+}
+
 var File_reprise_v1_requests_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_requests_proto_rawDesc = "" +
@@ -567,10 +718,21 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x17ResolveRequestsResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.reprise.v1.ResolutionResultR\aresults\";\n" +
 	"\x10ResolutionResult\x12'\n" +
-	"\x05error\x18\x01 \x01(\v2\x11.reprise.v1.ErrorR\x05error2\xdd\x01\n" +
+	"\x05error\x18\x01 \x01(\v2\x11.reprise.v1.ErrorR\x05error\"W\n" +
+	"\x16ExtendDeadlinesRequest\x12=\n" +
+	"\n" +
+	"extensions\x18\x01 \x03(\v2\x1d.reprise.v1.DeadlineExtensionR\n" +
+	"extensions\"\x8e\x01\n" +
+	"\x11DeadlineExtension\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12'\n" +
+	"\x0fdeadline_micros\x18\x02 \x01(\x03R\x0edeadlineMicros\x12)\n" +
+	"\x10removes_deadline\x18\x03 \x01(\bR\x0fremovesDeadline\"6\n" +
+	"\x17ExtendDeadlinesResponse\x12\x1b\n" +
+	"\tended_ids\x18\x01 \x03(\tR\bendedIds2\xb9\x02\n" +
 	"\x0eRequestService\x12o\n" +
 	"\x16ListUnresolvedRequests\x12).reprise.v1.ListUnresolvedRequestsRequest\x1a*.reprise.v1.ListUnresolvedRequestsResponse\x12Z\n" +
-	"\x0fResolveRequests\x12\".reprise.v1.ResolveRequestsRequest\x1a#.reprise.v1.ResolveRequestsResponseB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
+	"\x0fResolveRequests\x12\".reprise.v1.ResolveRequestsRequest\x1a#.reprise.v1.ResolveRequestsResponse\x12Z\n" +
+	"\x0fExtendDeadlines\x12\".reprise.v1.ExtendDeadlinesRequest\x1a#.reprise.v1.ExtendDeadlinesResponseB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_requests_proto_rawDescOnce sync.Once
@@ -584,7 +746,7 @@ func file_reprise_v1_requests_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_requests_proto_rawDescData
 }
 
-var file_reprise_v1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_reprise_v1_requests_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_reprise_v1_requests_proto_goTypes = []any{
 	(*ListUnresolvedRequestsRequest)(nil),  // 0: reprise.v1.ListUnresolvedRequestsRequest
 	(*ListUnresolvedRequestsResponse)(nil), // 1: reprise.v1.ListUnresolvedRequestsResponse
@@ -593,26 +755,32 @@ var file_reprise_v1_requests_proto_goTypes = []any{
 	(*Resolution)(nil),                     // 4: reprise.v1.Resolution
 	(*ResolveRequestsResponse)(nil),        // 5: reprise.v1.ResolveRequestsResponse
 	(*ResolutionResult)(nil),               // 6: reprise.v1.ResolutionResult
-	nil,                                    // 7: reprise.v1.UnresolvedRequest.HeadersEntry
-	nil,                                    // 8: reprise.v1.Resolution.HeadersEntry
-	(*Error)(nil),                          // 9: reprise.v1.Error
+	(*ExtendDeadlinesRequest)(nil),         // 7: reprise.v1.ExtendDeadlinesRequest
+	(*DeadlineExtension)(nil),              // 8: reprise.v1.DeadlineExtension
+	(*ExtendDeadlinesResponse)(nil),        // 9: reprise.v1.ExtendDeadlinesResponse
+	nil,                                    // 10: reprise.v1.UnresolvedRequest.HeadersEntry
+	nil,                                    // 11: reprise.v1.Resolution.HeadersEntry
+	(*Error)(nil),                          // 12: reprise.v1.Error
 }
 var file_reprise_v1_requests_proto_depIdxs = []int32{
-	2, // 0: reprise.v1.ListUnresolvedRequestsResponse.requests:type_name -> reprise.v1.UnresolvedRequest
-	7, // 1: reprise.v1.UnresolvedRequest.headers:type_name -> reprise.v1.UnresolvedRequest.HeadersEntry
-	4, // 2: reprise.v1.ResolveRequestsRequest.resolutions:type_name -> reprise.v1.Resolution
-	8, // 3: reprise.v1.Resolution.headers:type_name -> reprise.v1.Resolution.HeadersEntry
-	6, // 4: reprise.v1.ResolveRequestsResponse.results:type_name -> reprise.v1.ResolutionResult
-	9, // 5: reprise.v1.ResolutionResult.error:type_name -> reprise.v1.Error
-	0, // 6: reprise.v1.RequestService.ListUnresolvedRequests:input_type -> reprise.v1.ListUnresolvedRequestsRequest
-	3, // 7: reprise.v1.RequestService.ResolveRequests:input_type -> reprise.v1.ResolveRequestsRequest
-	1, // 8: reprise.v1.RequestService.ListUnresolvedRequests:output_type -> reprise.v1.ListUnresolvedRequestsResponse
-	5, // 9: reprise.v1.RequestService.ResolveRequests:output_type -> reprise.v1.ResolveRequestsResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: reprise.v1.ListUnresolvedRequestsResponse.requests:type_name -> reprise.v1.UnresolvedRequest
+	10, // 1: reprise.v1.UnresolvedRequest.headers:type_name -> reprise.v1.UnresolvedRequest.HeadersEntry
+	4,  // 2: reprise.v1.ResolveRequestsRequest.resolutions:type_name -> reprise.v1.Resolution
+	11, // 3: reprise.v1.Resolution.headers:type_name -> reprise.v1.Resolution.HeadersEntry
+	6,  // 4: reprise.v1.ResolveRequestsResponse.results:type_name -> reprise.v1.ResolutionResult
+	12, // 5: reprise.v1.ResolutionResult.error:type_name -> reprise.v1.Error
+	8,  // 6: reprise.v1.ExtendDeadlinesRequest.extensions:type_name -> reprise.v1.DeadlineExtension
+	0,  // 7: reprise.v1.RequestService.ListUnresolvedRequests:input_type -> reprise.v1.ListUnresolvedRequestsRequest
+	3,  // 8: reprise.v1.RequestService.ResolveRequests:input_type -> reprise.v1.ResolveRequestsRequest
+	7,  // 9: reprise.v1.RequestService.ExtendDeadlines:input_type -> reprise.v1.ExtendDeadlinesRequest
+	1,  // 10: reprise.v1.RequestService.ListUnresolvedRequests:output_type -> reprise.v1.ListUnresolvedRequestsResponse
+	5,  // 11: reprise.v1.RequestService.ResolveRequests:output_type -> reprise.v1.ResolveRequestsResponse
+	9,  // 12: reprise.v1.RequestService.ExtendDeadlines:output_type -> reprise.v1.ExtendDeadlinesResponse
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_requests_proto_init() }
@@ -627,7 +795,7 @@ func file_reprise_v1_requests_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_requests_proto_rawDesc), len(file_reprise_v1_requests_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,9 @@ const (
 	// RequestServiceResolveRequestsProcedure is the fully-qualified name of the RequestService's
 	// ResolveRequests RPC.
 	RequestServiceResolveRequestsProcedure = "/reprise.v1.RequestService/ResolveRequests"
+	// RequestServiceExtendDeadlinesProcedure is the fully-qualified name of the RequestService's
+	// ExtendDeadlines RPC.
+	RequestServiceExtendDeadlinesProcedure = "/reprise.v1.RequestService/ExtendDeadlines"
 )
 
 // RequestServiceClient is a client for the reprise.v1.RequestService service.
@@ -49,6 +52,8 @@ type RequestServiceClient interface {
 	ListUnresolvedRequests(context.Context, *reprisev1.ListUnresolvedRequestsRequest) (*reprisev1.ListUnresolvedRequestsResponse, error)
 	// Records the answers in order. It is safe to repeat.
 	ResolveRequests(context.Context, *reprisev1.ResolveRequestsRequest) (*reprisev1.ResolveRequestsResponse, error)
+	// Moves deadlines of open transactions to later times. It shortens none, so it is safe to repeat.
+	ExtendDeadlines(context.Context, *reprisev1.ExtendDeadlinesRequest) (*reprisev1.ExtendDeadlinesResponse, error)
 }
 
 // NewRequestServiceClient constructs a client for the reprise.v1.RequestService service. By
@@ -74,6 +79,12 @@ func NewRequestServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(requestServiceMethods.ByName("ResolveRequests")),
 			connect.WithClientOptions(opts...),
 		),
+		extendDeadlines: connect.NewClient[reprisev1.ExtendDeadlinesRequest, reprisev1.ExtendDeadlinesResponse](
+			httpClient,
+			baseURL+RequestServiceExtendDeadlinesProcedure,
+			connect.WithSchema(requestServiceMethods.ByName("ExtendDeadlines")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -81,6 +92,7 @@ func NewRequestServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type requestServiceClient struct {
 	listUnresolvedRequests *connect.Client[reprisev1.ListUnresolvedRequestsRequest, reprisev1.ListUnresolvedRequestsResponse]
 	resolveRequests        *connect.Client[reprisev1.ResolveRequestsRequest, reprisev1.ResolveRequestsResponse]
+	extendDeadlines        *connect.Client[reprisev1.ExtendDeadlinesRequest, reprisev1.ExtendDeadlinesResponse]
 }
 
 // ListUnresolvedRequests calls reprise.v1.RequestService.ListUnresolvedRequests.
@@ -101,12 +113,23 @@ func (c *requestServiceClient) ResolveRequests(ctx context.Context, req *reprise
 	return nil, err
 }
 
+// ExtendDeadlines calls reprise.v1.RequestService.ExtendDeadlines.
+func (c *requestServiceClient) ExtendDeadlines(ctx context.Context, req *reprisev1.ExtendDeadlinesRequest) (*reprisev1.ExtendDeadlinesResponse, error) {
+	response, err := c.extendDeadlines.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RequestServiceHandler is an implementation of the reprise.v1.RequestService service.
 type RequestServiceHandler interface {
 	// Returns one page of the group's unresolved requests. It omits those whose first attempt is in flight.
 	ListUnresolvedRequests(context.Context, *reprisev1.ListUnresolvedRequestsRequest) (*reprisev1.ListUnresolvedRequestsResponse, error)
 	// Records the answers in order. It is safe to repeat.
 	ResolveRequests(context.Context, *reprisev1.ResolveRequestsRequest) (*reprisev1.ResolveRequestsResponse, error)
+	// Moves deadlines of open transactions to later times. It shortens none, so it is safe to repeat.
+	ExtendDeadlines(context.Context, *reprisev1.ExtendDeadlinesRequest) (*reprisev1.ExtendDeadlinesResponse, error)
 }
 
 // NewRequestServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -128,12 +151,20 @@ func NewRequestServiceHandler(svc RequestServiceHandler, opts ...connect.Handler
 		connect.WithSchema(requestServiceMethods.ByName("ResolveRequests")),
 		connect.WithHandlerOptions(opts...),
 	)
+	requestServiceExtendDeadlinesHandler := connect.NewUnaryHandlerSimple(
+		RequestServiceExtendDeadlinesProcedure,
+		svc.ExtendDeadlines,
+		connect.WithSchema(requestServiceMethods.ByName("ExtendDeadlines")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/reprise.v1.RequestService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RequestServiceListUnresolvedRequestsProcedure:
 			requestServiceListUnresolvedRequestsHandler.ServeHTTP(w, r)
 		case RequestServiceResolveRequestsProcedure:
 			requestServiceResolveRequestsHandler.ServeHTTP(w, r)
+		case RequestServiceExtendDeadlinesProcedure:
+			requestServiceExtendDeadlinesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -149,4 +180,8 @@ func (UnimplementedRequestServiceHandler) ListUnresolvedRequests(context.Context
 
 func (UnimplementedRequestServiceHandler) ResolveRequests(context.Context, *reprisev1.ResolveRequestsRequest) (*reprisev1.ResolveRequestsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RequestService.ResolveRequests is not implemented"))
+}
+
+func (UnimplementedRequestServiceHandler) ExtendDeadlines(context.Context, *reprisev1.ExtendDeadlinesRequest) (*reprisev1.ExtendDeadlinesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RequestService.ExtendDeadlines is not implemented"))
 }

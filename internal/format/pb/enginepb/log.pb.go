@@ -255,6 +255,7 @@ type Entry struct {
 	FetchReplies         []*FetchReply      `protobuf:"bytes,12,rep,name=fetch_replies,json=fetchReplies,proto3" json:"fetch_replies,omitempty"`
 	Steps                []*Step            `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
 	Migrations           []*Migration       `protobuf:"bytes,30,rep,name=migrations,proto3" json:"migrations,omitempty"`
+	DeadlineChanges      []*DeadlineChange  `protobuf:"bytes,31,rep,name=deadline_changes,json=deadlineChanges,proto3" json:"deadline_changes,omitempty"`
 	FetchClaims          []*FetchClaim      `protobuf:"bytes,14,rep,name=fetch_claims,json=fetchClaims,proto3" json:"fetch_claims,omitempty"`
 	Decisions            []*Decision        `protobuf:"bytes,15,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// Finished transactions that every replica replays again.
@@ -478,6 +479,13 @@ func (x *Entry) GetSteps() []*Step {
 func (x *Entry) GetMigrations() []*Migration {
 	if x != nil {
 		return x.Migrations
+	}
+	return nil
+}
+
+func (x *Entry) GetDeadlineChanges() []*DeadlineChange {
+	if x != nil {
+		return x.DeadlineChanges
 	}
 	return nil
 }
@@ -763,9 +771,10 @@ type Migration struct {
 	Target      uint32                 `protobuf:"varint,3,opt,name=target,proto3" json:"target,omitempty"`
 	RecordHash  uint64                 `protobuf:"fixed64,4,opt,name=record_hash,json=recordHash,proto3" json:"record_hash,omitempty"`
 	// The replay may have gone beyond the last step, so the transaction becomes runnable.
-	NeedsStep            bool `protobuf:"varint,5,opt,name=needs_step,json=needsStep,proto3" json:"needs_step,omitempty"`
-	CancellationDisabled bool `protobuf:"varint,6,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
-	ForbidsAbort         bool `protobuf:"varint,7,opt,name=forbids_abort,json=forbidsAbort,proto3" json:"forbids_abort,omitempty"`
+	NeedsStep            bool     `protobuf:"varint,5,opt,name=needs_step,json=needsStep,proto3" json:"needs_step,omitempty"`
+	CancellationDisabled bool     `protobuf:"varint,6,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
+	ForbidsAbort         bool     `protobuf:"varint,7,opt,name=forbids_abort,json=forbidsAbort,proto3" json:"forbids_abort,omitempty"`
+	SkippedPatches       []string `protobuf:"bytes,8,rep,name=skipped_patches,json=skippedPatches,proto3" json:"skipped_patches,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -849,6 +858,75 @@ func (x *Migration) GetForbidsAbort() bool {
 	return false
 }
 
+func (x *Migration) GetSkippedPatches() []string {
+	if x != nil {
+		return x.SkippedPatches
+	}
+	return nil
+}
+
+// DeadlineChange is void unless it gives an undecided transaction a later deadline.
+type DeadlineChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// On the timer clock. Zero removes the deadline.
+	Deadline      int64  `protobuf:"varint,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Subject       string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadlineChange) Reset() {
+	*x = DeadlineChange{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadlineChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadlineChange) ProtoMessage() {}
+
+func (x *DeadlineChange) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadlineChange.ProtoReflect.Descriptor instead.
+func (*DeadlineChange) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeadlineChange) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *DeadlineChange) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *DeadlineChange) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 // Exclusion names the one replica whose mismatch is ignored for some deployments.
 // It is cleared by an empty list.
 type Exclusion struct {
@@ -862,7 +940,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +952,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +965,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Exclusion) GetSlot() uint32 {
@@ -922,7 +1000,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1012,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1025,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Acknowledgment) GetGroup() uint32 {
@@ -983,7 +1061,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1073,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1086,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Start) GetId() string {
@@ -1085,7 +1163,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1175,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1188,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Message) GetContent() *MessageContent {
@@ -1156,19 +1234,21 @@ func (x *Message) GetPublicationSequence() uint64 {
 }
 
 type MessageContent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Sender        string                 `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
-	Attributes    []*programpb.Attribute `protobuf:"bytes,5,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Address    []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Id         string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Sender     string                 `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Payload    []byte                 `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
+	Attributes []*programpb.Attribute `protobuf:"bytes,5,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	// The key is the ID of the only transaction that can receive the message. Its TTL counts as a default one.
+	HasRecipient  bool `protobuf:"varint,6,opt,name=has_recipient,json=hasRecipient,proto3" json:"has_recipient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MessageContent) Reset() {
 	*x = MessageContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1260,7 @@ func (x *MessageContent) String() string {
 func (*MessageContent) ProtoMessage() {}
 
 func (x *MessageContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1273,7 @@ func (x *MessageContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageContent.ProtoReflect.Descriptor instead.
 func (*MessageContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MessageContent) GetAddress() []byte {
@@ -1231,6 +1311,13 @@ func (x *MessageContent) GetAttributes() []*programpb.Attribute {
 	return nil
 }
 
+func (x *MessageContent) GetHasRecipient() bool {
+	if x != nil {
+		return x.HasRecipient
+	}
+	return false
+}
+
 // Chunk is a unit of the ordered stream from one group to another.
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1246,7 +1333,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1345,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1358,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Chunk) GetGroup() uint32 {
@@ -1306,7 +1393,7 @@ type ChunkContent struct {
 
 func (x *ChunkContent) Reset() {
 	*x = ChunkContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1405,7 @@ func (x *ChunkContent) String() string {
 func (*ChunkContent) ProtoMessage() {}
 
 func (x *ChunkContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1418,7 @@ func (x *ChunkContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkContent.ProtoReflect.Descriptor instead.
 func (*ChunkContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChunkContent) GetClock() int64 {
@@ -1359,7 +1446,7 @@ type GroupMessage struct {
 	// RELEASE, REJECT, EXPIRE, EXPIRED and CONFIRM_GRANT. ANSWER: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
 	// awaits CONFIRM_RECEIPT; 4 for a lock that is granted without a wait.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	// PREPARE.
+	// PREPARE. ABORT: the KEEP effects of the follow-up.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
 	// PREPARED and COMMIT: the timestamp. REQUEST, START, STARTED and EXPIRE: the timeout on the owner's clock, or zero.
 	// UPDATE_WAIT: PendingOperation.timeout_time.
@@ -1374,6 +1461,7 @@ type GroupMessage struct {
 	// ANSWER.
 	Choice *programpb.Choice `protobuf:"bytes,7,opt,name=choice,proto3" json:"choice,omitempty"`
 	// The ANSWER that grants a message: the position that is compared with GroupCut.sequence.
+	// COMMIT and ABORT: the number of the transaction that inherits the reservations of the KEEP effects.
 	Sequence uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// CHECK and CHECKED.
 	Check *WaitCheck `protobuf:"bytes,80,opt,name=check,proto3" json:"check,omitempty"`
@@ -1391,7 +1479,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1491,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1504,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupMessage) GetKind() GroupMessageKind {
@@ -1542,7 +1630,7 @@ type DeadlockVictim struct {
 
 func (x *DeadlockVictim) Reset() {
 	*x = DeadlockVictim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1642,7 @@ func (x *DeadlockVictim) String() string {
 func (*DeadlockVictim) ProtoMessage() {}
 
 func (x *DeadlockVictim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1655,7 @@ func (x *DeadlockVictim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockVictim.ProtoReflect.Descriptor instead.
 func (*DeadlockVictim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeadlockVictim) GetTransaction() uint64 {
@@ -1604,7 +1692,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1704,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1717,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecipientQuery) GetMessage() uint64 {
@@ -1705,7 +1793,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1805,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1818,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -1814,7 +1902,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1914,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1927,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Failure) GetCode() string {
@@ -1866,7 +1954,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1966,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1979,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -1921,7 +2009,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2021,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2034,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -1991,7 +2079,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2091,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2104,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -2084,7 +2172,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2184,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2197,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Decision) GetTransaction() uint64 {
@@ -2144,7 +2232,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xa7\x12\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xf5\x12\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2172,7 +2260,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x05steps\x18\r \x03(\v2\x17.reprise.engine.v1.StepR\x05steps\x12<\n" +
 	"\n" +
 	"migrations\x18\x1e \x03(\v2\x1c.reprise.engine.v1.MigrationR\n" +
-	"migrations\x12@\n" +
+	"migrations\x12L\n" +
+	"\x10deadline_changes\x18\x1f \x03(\v2!.reprise.engine.v1.DeadlineChangeR\x0fdeadlineChanges\x12@\n" +
 	"\ffetch_claims\x18\x0e \x03(\v2\x1d.reprise.engine.v1.FetchClaimR\vfetchClaims\x129\n" +
 	"\tdecisions\x18\x0f \x03(\v2\x1b.reprise.engine.v1.DecisionR\tdecisions\x12'\n" +
 	"\x0freplay_requests\x18\x10 \x03(\x04R\x0ereplayRequests\x12+\n" +
@@ -2205,7 +2294,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.reprise.program.v1.ManifestR\bmanifest\x12;\n" +
 	"\x06action\x18\x03 \x01(\x0e2#.reprise.engine.v1.DeploymentActionR\x06action\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xf7\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xa0\x02\n" +
 	"\tMigration\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x16\n" +
@@ -2215,7 +2304,12 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"needs_step\x18\x05 \x01(\bR\tneedsStep\x123\n" +
 	"\x15cancellation_disabled\x18\x06 \x01(\bR\x14cancellationDisabled\x12#\n" +
-	"\rforbids_abort\x18\a \x01(\bR\fforbidsAbort\"U\n" +
+	"\rforbids_abort\x18\a \x01(\bR\fforbidsAbort\x12'\n" +
+	"\x0fskipped_patches\x18\b \x03(\tR\x0eskippedPatches\"m\n" +
+	"\x0eDeadlineChange\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1a\n" +
+	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\"U\n" +
 	"\tExclusion\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12 \n" +
 	"\vdeployments\x18\x02 \x03(\rR\vdeployments\x12\x12\n" +
@@ -2240,7 +2334,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\tconsumers\x18\x03 \x01(\rR\tconsumers\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12%\n" +
 	"\x0econtent_digest\x18\x05 \x01(\x06R\rcontentDigest\x121\n" +
-	"\x14publication_sequence\x18\x06 \x01(\x04R\x13publicationSequence\"\xab\x01\n" +
+	"\x14publication_sequence\x18\x06 \x01(\x04R\x13publicationSequence\"\xd0\x01\n" +
 	"\x0eMessageContent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2248,7 +2342,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12=\n" +
 	"\n" +
 	"attributes\x18\x05 \x03(\v2\x1d.reprise.program.v1.AttributeR\n" +
-	"attributes\"S\n" +
+	"attributes\x12#\n" +
+	"\rhas_recipient\x18\x06 \x01(\bR\fhasRecipient\"S\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2385,7 +2480,7 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(DeploymentAction)(0),       // 0: reprise.engine.v1.DeploymentAction
 	(GroupMessageKind)(0),       // 1: reprise.engine.v1.GroupMessageKind
@@ -2393,83 +2488,85 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*BackupCut)(nil),           // 3: reprise.engine.v1.BackupCut
 	(*DeploymentChange)(nil),    // 4: reprise.engine.v1.DeploymentChange
 	(*Migration)(nil),           // 5: reprise.engine.v1.Migration
-	(*Exclusion)(nil),           // 6: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),      // 7: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),               // 8: reprise.engine.v1.Start
-	(*Message)(nil),             // 9: reprise.engine.v1.Message
-	(*MessageContent)(nil),      // 10: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),               // 11: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),        // 12: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),        // 13: reprise.engine.v1.GroupMessage
-	(*DeadlockVictim)(nil),      // 14: reprise.engine.v1.DeadlockVictim
-	(*RecipientQuery)(nil),      // 15: reprise.engine.v1.RecipientQuery
-	(*TopicMessage)(nil),        // 16: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 17: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 18: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 19: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 20: reprise.engine.v1.Step
-	(*Decision)(nil),            // 21: reprise.engine.v1.Decision
-	(*QuarantineRelease)(nil),   // 22: reprise.engine.v1.QuarantineRelease
-	(*PhaseChange)(nil),         // 23: reprise.engine.v1.PhaseChange
-	(*FetchResolution)(nil),     // 24: reprise.engine.v1.FetchResolution
-	(*RestoreUpdate)(nil),       // 25: reprise.engine.v1.RestoreUpdate
-	(*ShardMap)(nil),            // 26: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 27: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 28: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 29: reprise.engine.v1.FetchUpdate
-	(*PlacementChange)(nil),     // 30: reprise.engine.v1.PlacementChange
-	(*programpb.Manifest)(nil),  // 31: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 32: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 33: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 34: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 35: reprise.program.v1.Choice
-	(*WaitCheck)(nil),           // 36: reprise.engine.v1.WaitCheck
+	(*DeadlineChange)(nil),      // 6: reprise.engine.v1.DeadlineChange
+	(*Exclusion)(nil),           // 7: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),      // 8: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),               // 9: reprise.engine.v1.Start
+	(*Message)(nil),             // 10: reprise.engine.v1.Message
+	(*MessageContent)(nil),      // 11: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),               // 12: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),        // 13: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),        // 14: reprise.engine.v1.GroupMessage
+	(*DeadlockVictim)(nil),      // 15: reprise.engine.v1.DeadlockVictim
+	(*RecipientQuery)(nil),      // 16: reprise.engine.v1.RecipientQuery
+	(*TopicMessage)(nil),        // 17: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 18: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 19: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 20: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 21: reprise.engine.v1.Step
+	(*Decision)(nil),            // 22: reprise.engine.v1.Decision
+	(*QuarantineRelease)(nil),   // 23: reprise.engine.v1.QuarantineRelease
+	(*PhaseChange)(nil),         // 24: reprise.engine.v1.PhaseChange
+	(*FetchResolution)(nil),     // 25: reprise.engine.v1.FetchResolution
+	(*RestoreUpdate)(nil),       // 26: reprise.engine.v1.RestoreUpdate
+	(*ShardMap)(nil),            // 27: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 28: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 29: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 30: reprise.engine.v1.FetchUpdate
+	(*PlacementChange)(nil),     // 31: reprise.engine.v1.PlacementChange
+	(*programpb.Manifest)(nil),  // 32: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 33: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 34: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 35: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 36: reprise.program.v1.Choice
+	(*WaitCheck)(nil),           // 37: reprise.engine.v1.WaitCheck
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	22, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
-	23, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
+	23, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
+	24, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
 	4,  // 2: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
-	6,  // 3: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
-	7,  // 4: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
-	8,  // 5: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
-	9,  // 6: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
-	11, // 7: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	24, // 8: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
-	18, // 9: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	20, // 10: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	7,  // 3: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
+	8,  // 4: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
+	9,  // 5: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
+	10, // 6: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
+	12, // 7: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
+	25, // 8: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
+	19, // 9: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	21, // 10: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
 	5,  // 11: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	19, // 12: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	21, // 13: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
-	3,  // 14: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	25, // 15: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
-	26, // 16: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	27, // 17: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	28, // 18: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	29, // 19: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	14, // 20: reprise.engine.v1.Entry.deadlock_victims:type_name -> reprise.engine.v1.DeadlockVictim
-	30, // 21: reprise.engine.v1.Entry.placement_change:type_name -> reprise.engine.v1.PlacementChange
-	31, // 22: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 23: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	20, // 24: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	10, // 25: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	32, // 26: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	13, // 27: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 28: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	33, // 29: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	34, // 30: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	35, // 31: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	36, // 32: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	17, // 33: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	16, // 34: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	15, // 35: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	10, // 36: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	35, // 37: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	17, // 38: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 12: reprise.engine.v1.Entry.deadline_changes:type_name -> reprise.engine.v1.DeadlineChange
+	20, // 13: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	22, // 14: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	3,  // 15: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	26, // 16: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
+	27, // 17: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	28, // 18: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	29, // 19: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	30, // 20: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	15, // 21: reprise.engine.v1.Entry.deadlock_victims:type_name -> reprise.engine.v1.DeadlockVictim
+	31, // 22: reprise.engine.v1.Entry.placement_change:type_name -> reprise.engine.v1.PlacementChange
+	32, // 23: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 24: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	21, // 25: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	11, // 26: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	33, // 27: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	14, // 28: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 29: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	34, // 30: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	35, // 31: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	36, // 32: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	37, // 33: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	18, // 34: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	17, // 35: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	16, // 36: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	11, // 37: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	36, // 38: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	18, // 39: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2485,14 +2582,14 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_start_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()
 	file_reprise_engine_v1_upgrade_proto_init()
-	file_reprise_engine_v1_log_proto_msgTypes[19].OneofWrappers = []any{}
+	file_reprise_engine_v1_log_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

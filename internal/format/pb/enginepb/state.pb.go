@@ -727,7 +727,7 @@ type Transaction struct {
 	// An encoded reprise.program.v1.Record.
 	Record    []byte `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
 	StartTime int64  `protobuf:"varint,6,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	// The time from start_time to the deadline.
+	// The time from start_time to the deadline, or limits.NoDeadline.
 	Duration int64 `protobuf:"varint,7,opt,name=duration,proto3" json:"duration,omitempty"`
 	Phase    Phase `protobuf:"varint,8,opt,name=phase,proto3,enum=reprise.engine.v1.Phase" json:"phase,omitempty"`
 	// The record has grown since the last step.
@@ -745,6 +745,13 @@ type Transaction struct {
 	MissedDeadline int64 `protobuf:"varint,103,opt,name=missed_deadline,json=missedDeadline,proto3" json:"missed_deadline,omitempty"`
 	// The last START_ON_ABORT operation, as the program, input and duration of a Start.
 	FollowUp *Start `protobuf:"bytes,104,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	// Operation.reservations of that operation, each encoded.
+	FollowUpReservations [][]byte `protobuf:"bytes,107,rep,name=follow_up_reservations,json=followUpReservations,proto3" json:"follow_up_reservations,omitempty"`
+	// Each stage has its own number. In a later one, this is the number by which scans know the transaction, or zero.
+	ScanNumber uint64 `protobuf:"varint,108,opt,name=scan_number,json=scanNumber,proto3" json:"scan_number,omitempty"`
+	// Without a deadline: the period that replaces start_time and limits.DefaultDeadline in the retention of messages, or zeros.
+	RetentionStartTime int64 `protobuf:"varint,109,opt,name=retention_start_time,json=retentionStartTime,proto3" json:"retention_start_time,omitempty"`
+	RetentionEndTime   int64 `protobuf:"varint,110,opt,name=retention_end_time,json=retentionEndTime,proto3" json:"retention_end_time,omitempty"`
 	// In a follow-up: an encoded reprise.program.v1.Abort.
 	ParentAbort []byte `protobuf:"bytes,105,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
 	// An encoded reprise.history.v1.Annotations.
@@ -770,7 +777,7 @@ type Transaction struct {
 	UsesFetchIds bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
 	// The operations with a fetch_id that were cancelled while pending, with only id and fetch_id.
 	CancelledFetches []*PendingOperation `protobuf:"bytes,37,rep,name=cancelled_fetches,json=cancelledFetches,proto3" json:"cancelled_fetches,omitempty"`
-	// The start named no deadline, so a longer wait extends duration.
+	// The start named no deadline and the SDK predates Manifest.deadlines, so a longer wait extends duration.
 	HasDefaultDeadline bool `protobuf:"varint,40,opt,name=has_default_deadline,json=hasDefaultDeadline,proto3" json:"has_default_deadline,omitempty"`
 	// Outcome.start_digest, or zero if the leader has not computed it.
 	StartDigest uint64 `protobuf:"fixed64,70,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
@@ -938,6 +945,34 @@ func (x *Transaction) GetFollowUp() *Start {
 		return x.FollowUp
 	}
 	return nil
+}
+
+func (x *Transaction) GetFollowUpReservations() [][]byte {
+	if x != nil {
+		return x.FollowUpReservations
+	}
+	return nil
+}
+
+func (x *Transaction) GetScanNumber() uint64 {
+	if x != nil {
+		return x.ScanNumber
+	}
+	return 0
+}
+
+func (x *Transaction) GetRetentionStartTime() int64 {
+	if x != nil {
+		return x.RetentionStartTime
+	}
+	return 0
+}
+
+func (x *Transaction) GetRetentionEndTime() int64 {
+	if x != nil {
+		return x.RetentionEndTime
+	}
+	return 0
 }
 
 func (x *Transaction) GetParentAbort() []byte {
@@ -1248,6 +1283,8 @@ type Ending struct {
 	HoldCause *Failure `protobuf:"bytes,10,opt,name=hold_cause,json=holdCause,proto3" json:"hold_cause,omitempty"`
 	// The transaction is held after a failure at its commit. awaited then lists the groups that have not answered UNPREPARE.
 	HasReturned bool `protobuf:"varint,11,opt,name=has_returned,json=hasReturned,proto3" json:"has_returned,omitempty"`
+	// The completion has a CONTINUE effect.
+	HasContinuation bool `protobuf:"varint,12,opt,name=has_continuation,json=hasContinuation,proto3" json:"has_continuation,omitempty"`
 	// Orders the end of the program among the waiting reservations of the home group. Zero if none can wait for it.
 	Sequence uint64 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The other groups that own a key to which the transaction sends or publishes.
@@ -1364,6 +1401,13 @@ func (x *Ending) GetHoldCause() *Failure {
 func (x *Ending) GetHasReturned() bool {
 	if x != nil {
 		return x.HasReturned
+	}
+	return false
+}
+
+func (x *Ending) GetHasContinuation() bool {
+	if x != nil {
+		return x.HasContinuation
 	}
 	return false
 }
@@ -2299,7 +2343,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xc6\r\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xfd\x0e\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2322,7 +2366,12 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\rforbids_abort\x18d \x01(\bR\fforbidsAbort\x12C\n" +
 	"\fcancellation\x18e \x01(\v2\x1f.reprise.engine.v1.CancellationR\fcancellation\x12'\n" +
 	"\x0fmissed_deadline\x18g \x01(\x03R\x0emissedDeadline\x125\n" +
-	"\tfollow_up\x18h \x01(\v2\x18.reprise.engine.v1.StartR\bfollowUp\x12!\n" +
+	"\tfollow_up\x18h \x01(\v2\x18.reprise.engine.v1.StartR\bfollowUp\x124\n" +
+	"\x16follow_up_reservations\x18k \x03(\fR\x14followUpReservations\x12\x1f\n" +
+	"\vscan_number\x18l \x01(\x04R\n" +
+	"scanNumber\x120\n" +
+	"\x14retention_start_time\x18m \x01(\x03R\x12retentionStartTime\x12,\n" +
+	"\x12retention_end_time\x18n \x01(\x03R\x10retentionEndTime\x12!\n" +
 	"\fparent_abort\x18i \x01(\fR\vparentAbort\x12 \n" +
 	"\vannotations\x18j \x01(\fR\vannotations\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
@@ -2349,7 +2398,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xe8\x04\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\x93\x05\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2367,7 +2416,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"hold_cause\x18\n" +
 	" \x01(\v2\x1a.reprise.engine.v1.FailureR\tholdCause\x12!\n" +
-	"\fhas_returned\x18\v \x01(\bR\vhasReturned\x12\x1a\n" +
+	"\fhas_returned\x18\v \x01(\bR\vhasReturned\x12)\n" +
+	"\x10has_continuation\x18\f \x01(\bR\x0fhasContinuation\x12\x1a\n" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +

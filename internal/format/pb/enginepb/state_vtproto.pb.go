@@ -692,6 +692,38 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.RetentionEndTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionEndTime))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.RetentionStartTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionStartTime))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ScanNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScanNumber))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xe0
+	}
+	if len(m.FollowUpReservations) > 0 {
+		for iNdEx := len(m.FollowUpReservations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FollowUpReservations[iNdEx])
+			copy(dAtA[i:], m.FollowUpReservations[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FollowUpReservations[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xda
+		}
+	}
 	if len(m.Annotations) > 0 {
 		i -= len(m.Annotations)
 		copy(dAtA[i:], m.Annotations)
@@ -1212,6 +1244,16 @@ func (m *Ending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.HasContinuation {
+		i--
+		if m.HasContinuation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.HasReturned {
 		i--
@@ -2097,23 +2139,24 @@ func (m *Transaction) ResetVT() {
 		f8 := m.UnconfirmedReceipts[:0]
 		f9 := m.ParentAbort[:0]
 		f10 := m.Annotations[:0]
+		f11 := m.FollowUpReservations[:0]
 		for _, mm := range m.SentRequests {
 			mm.Reset()
 		}
-		f11 := m.SentRequests[:0]
+		f12 := m.SentRequests[:0]
 		for _, mm := range m.TopicCursors {
 			mm.Reset()
 		}
-		f12 := m.TopicCursors[:0]
+		f13 := m.TopicCursors[:0]
 		for _, mm := range m.RecentRejections {
 			mm.Reset()
 		}
-		f13 := m.RecentRejections[:0]
-		f14 := m.MigrationSequences[:0]
+		f14 := m.RecentRejections[:0]
+		f15 := m.MigrationSequences[:0]
 		for _, mm := range m.QuarantinedRequests {
 			mm.Reset()
 		}
-		f15 := m.QuarantinedRequests[:0]
+		f16 := m.QuarantinedRequests[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -2126,11 +2169,12 @@ func (m *Transaction) ResetVT() {
 		m.UnconfirmedReceipts = f8
 		m.ParentAbort = f9
 		m.Annotations = f10
-		m.SentRequests = f11
-		m.TopicCursors = f12
-		m.RecentRejections = f13
-		m.MigrationSequences = f14
-		m.QuarantinedRequests = f15
+		m.FollowUpReservations = f11
+		m.SentRequests = f12
+		m.TopicCursors = f13
+		m.RecentRejections = f14
+		m.MigrationSequences = f15
+		m.QuarantinedRequests = f16
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2522,6 +2566,21 @@ func (m *Transaction) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.FollowUpReservations) > 0 {
+		for _, b := range m.FollowUpReservations {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ScanNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScanNumber))
+	}
+	if m.RetentionStartTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionStartTime))
+	}
+	if m.RetentionEndTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionEndTime))
+	}
 	if len(m.SentRequests) > 0 {
 		for _, e := range m.SentRequests {
 			if size, ok := interface{}(e).(interface {
@@ -2676,6 +2735,9 @@ func (m *Ending) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasReturned {
+		n += 2
+	}
+	if m.HasContinuation {
 		n += 2
 	}
 	if m.Sequence != 0 {
@@ -5337,6 +5399,95 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				m.Annotations = []byte{}
 			}
 			iNdEx = postIndex
+		case 107:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowUpReservations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowUpReservations = append(m.FollowUpReservations, make([]byte, postIndex-iNdEx))
+			copy(m.FollowUpReservations[len(m.FollowUpReservations)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 108:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanNumber", wireType)
+			}
+			m.ScanNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScanNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 109:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionStartTime", wireType)
+			}
+			m.RetentionStartTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionStartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionEndTime", wireType)
+			}
+			m.RetentionEndTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionEndTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentRequests", wireType)
@@ -6339,6 +6490,26 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasReturned = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasContinuation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasContinuation = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
@@ -10640,6 +10811,94 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Annotations = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 107:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowUpReservations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowUpReservations = append(m.FollowUpReservations, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 108:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanNumber", wireType)
+			}
+			m.ScanNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScanNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 109:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionStartTime", wireType)
+			}
+			m.RetentionStartTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionStartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionEndTime", wireType)
+			}
+			m.RetentionEndTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionEndTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentRequests", wireType)
@@ -11640,6 +11899,26 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasReturned = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasContinuation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasContinuation = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)

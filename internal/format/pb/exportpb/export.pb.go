@@ -1174,6 +1174,7 @@ type Message struct {
 	// Topics: the sequence that the choice of a receiver records.
 	PublicationSequence uint64 `protobuf:"varint,15,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
 	IsCopy              bool   `protobuf:"varint,16,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	HasRecipient        bool   `protobuf:"varint,120,opt,name=has_recipient,json=hasRecipient,proto3" json:"has_recipient,omitempty"`
 	// As in reprise.engine.v1.StoredMessage.
 	ReturnTime          int64 `protobuf:"varint,100,opt,name=return_time,json=returnTime,proto3" json:"return_time,omitempty"`
 	OriginExpiryTime    int64 `protobuf:"varint,101,opt,name=origin_expiry_time,json=originExpiryTime,proto3" json:"origin_expiry_time,omitempty"`
@@ -1324,6 +1325,13 @@ func (x *Message) GetIsCopy() bool {
 	return false
 }
 
+func (x *Message) GetHasRecipient() bool {
+	if x != nil {
+		return x.HasRecipient
+	}
+	return false
+}
+
 func (x *Message) GetReturnTime() int64 {
 	if x != nil {
 		return x.ReturnTime
@@ -1448,16 +1456,20 @@ type Transaction struct {
 	// Only the bridge sets this, if it has been granted a lock. The importer ignores it.
 	HasLocked bool `protobuf:"varint,30,opt,name=has_locked,json=hasLocked,proto3" json:"has_locked,omitempty"`
 	// As in reprise.engine.v1.Transaction.
-	ForbidsAbort        bool                     `protobuf:"varint,100,opt,name=forbids_abort,json=forbidsAbort,proto3" json:"forbids_abort,omitempty"`
-	SentRequests        []*programpb.SentRequest `protobuf:"bytes,101,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
-	MissedDeadline      int64                    `protobuf:"varint,102,opt,name=missed_deadline,json=missedDeadline,proto3" json:"missed_deadline,omitempty"`
-	FollowUp            *ScheduledStart          `protobuf:"bytes,103,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
-	ParentAbort         []byte                   `protobuf:"bytes,104,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
-	Annotations         []byte                   `protobuf:"bytes,120,opt,name=annotations,proto3" json:"annotations,omitempty"`
-	TopicCursors        []*programpb.SelectCase  `protobuf:"bytes,105,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
-	RecentRejections    []*programpb.Choice      `protobuf:"bytes,106,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
-	MigrationSequences  []uint64                 `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
-	QuarantinedRequests []*QuarantinedRequest    `protobuf:"bytes,107,rep,name=quarantined_requests,json=quarantinedRequests,proto3" json:"quarantined_requests,omitempty"`
+	ForbidsAbort   bool                     `protobuf:"varint,100,opt,name=forbids_abort,json=forbidsAbort,proto3" json:"forbids_abort,omitempty"`
+	SentRequests   []*programpb.SentRequest `protobuf:"bytes,101,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
+	MissedDeadline int64                    `protobuf:"varint,102,opt,name=missed_deadline,json=missedDeadline,proto3" json:"missed_deadline,omitempty"`
+	FollowUp       *ScheduledStart          `protobuf:"bytes,103,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	ParentAbort    []byte                   `protobuf:"bytes,104,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
+	Annotations    []byte                   `protobuf:"bytes,120,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	// Encoded KEEP effects.
+	FollowUpReservations [][]byte                `protobuf:"bytes,121,rep,name=follow_up_reservations,json=followUpReservations,proto3" json:"follow_up_reservations,omitempty"`
+	RetentionStartTime   int64                   `protobuf:"varint,122,opt,name=retention_start_time,json=retentionStartTime,proto3" json:"retention_start_time,omitempty"`
+	RetentionEndTime     int64                   `protobuf:"varint,123,opt,name=retention_end_time,json=retentionEndTime,proto3" json:"retention_end_time,omitempty"`
+	TopicCursors         []*programpb.SelectCase `protobuf:"bytes,105,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
+	RecentRejections     []*programpb.Choice     `protobuf:"bytes,106,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
+	MigrationSequences   []uint64                `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
+	QuarantinedRequests  []*QuarantinedRequest   `protobuf:"bytes,107,rep,name=quarantined_requests,json=quarantinedRequests,proto3" json:"quarantined_requests,omitempty"`
 	// With is_held_after_panic, which covers every cause of a hold: the fields of reprise.engine.v1.Ending.
 	HoldCode            string   `protobuf:"bytes,108,opt,name=hold_code,json=holdCode,proto3" json:"hold_code,omitempty"`
 	HoldMessage         string   `protobuf:"bytes,109,opt,name=hold_message,json=holdMessage,proto3" json:"hold_message,omitempty"`
@@ -1747,6 +1759,27 @@ func (x *Transaction) GetAnnotations() []byte {
 		return x.Annotations
 	}
 	return nil
+}
+
+func (x *Transaction) GetFollowUpReservations() [][]byte {
+	if x != nil {
+		return x.FollowUpReservations
+	}
+	return nil
+}
+
+func (x *Transaction) GetRetentionStartTime() int64 {
+	if x != nil {
+		return x.RetentionStartTime
+	}
+	return 0
+}
+
+func (x *Transaction) GetRetentionEndTime() int64 {
+	if x != nil {
+		return x.RetentionEndTime
+	}
+	return 0
 }
 
 func (x *Transaction) GetTopicCursors() []*programpb.SelectCase {
@@ -3297,7 +3330,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0eQuarantinedKey\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12*\n" +
 	"\x0einitial_amount\x18d \x01(\x03H\x00R\rinitialAmount\x88\x01\x01B\x11\n" +
-	"\x0f_initial_amount\"\xb8\x05\n" +
+	"\x0f_initial_amount\"\xdd\x05\n" +
 	"\aMessage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x0e\n" +
@@ -3320,14 +3353,15 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0econsumer_count\x18\r \x01(\rR\rconsumerCount\x12\x1b\n" +
 	"\tis_listed\x18\x0e \x01(\bR\bisListed\x121\n" +
 	"\x14publication_sequence\x18\x0f \x01(\x04R\x13publicationSequence\x12\x17\n" +
-	"\ais_copy\x18\x10 \x01(\bR\x06isCopy\x12\x1f\n" +
+	"\ais_copy\x18\x10 \x01(\bR\x06isCopy\x12#\n" +
+	"\rhas_recipient\x18x \x01(\bR\fhasRecipient\x12\x1f\n" +
 	"\vreturn_time\x18d \x01(\x03R\n" +
 	"returnTime\x12,\n" +
 	"\x12origin_expiry_time\x18e \x01(\x03R\x10originExpiryTime\x122\n" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x89\x10\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x9f\x11\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3370,7 +3404,10 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0fmissed_deadline\x18f \x01(\x03R\x0emissedDeadline\x12>\n" +
 	"\tfollow_up\x18g \x01(\v2!.reprise.export.v1.ScheduledStartR\bfollowUp\x12!\n" +
 	"\fparent_abort\x18h \x01(\fR\vparentAbort\x12 \n" +
-	"\vannotations\x18x \x01(\fR\vannotations\x12C\n" +
+	"\vannotations\x18x \x01(\fR\vannotations\x124\n" +
+	"\x16follow_up_reservations\x18y \x03(\fR\x14followUpReservations\x120\n" +
+	"\x14retention_start_time\x18z \x01(\x03R\x12retentionStartTime\x12,\n" +
+	"\x12retention_end_time\x18{ \x01(\x03R\x10retentionEndTime\x12C\n" +
 	"\rtopic_cursors\x18i \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12G\n" +
 	"\x11recent_rejections\x18j \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x120\n" +
 	"\x13migration_sequences\x18\x8e\x01 \x03(\x04R\x12migrationSequences\x12X\n" +

@@ -48,21 +48,24 @@ const (
 	OperationKind_OPERATION_KIND_START_ON_ABORT OperationKind = 8
 	// Answer: OK, with an encoded Abort in Choice.value if an abort has started this transaction.
 	OperationKind_OPERATION_KIND_PARENT_ABORT OperationKind = 9
+	// Records that the transaction runs the patch that endpoint names. Answer: OK, with that name in Choice.detail.
+	OperationKind_OPERATION_KIND_PATCH OperationKind = 10
 )
 
 // Enum value maps for OperationKind.
 var (
 	OperationKind_name = map[int32]string{
-		0: "OPERATION_KIND_UNSPECIFIED",
-		1: "OPERATION_KIND_RESERVE",
-		2: "OPERATION_KIND_SELECT",
-		3: "OPERATION_KIND_FETCH",
-		4: "OPERATION_KIND_LOCK",
-		5: "OPERATION_KIND_READ",
-		6: "OPERATION_KIND_NOW",
-		7: "OPERATION_KIND_RANDOM",
-		8: "OPERATION_KIND_START_ON_ABORT",
-		9: "OPERATION_KIND_PARENT_ABORT",
+		0:  "OPERATION_KIND_UNSPECIFIED",
+		1:  "OPERATION_KIND_RESERVE",
+		2:  "OPERATION_KIND_SELECT",
+		3:  "OPERATION_KIND_FETCH",
+		4:  "OPERATION_KIND_LOCK",
+		5:  "OPERATION_KIND_READ",
+		6:  "OPERATION_KIND_NOW",
+		7:  "OPERATION_KIND_RANDOM",
+		8:  "OPERATION_KIND_START_ON_ABORT",
+		9:  "OPERATION_KIND_PARENT_ABORT",
+		10: "OPERATION_KIND_PATCH",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":    0,
@@ -75,6 +78,7 @@ var (
 		"OPERATION_KIND_RANDOM":         7,
 		"OPERATION_KIND_START_ON_ABORT": 8,
 		"OPERATION_KIND_PARENT_ABORT":   9,
+		"OPERATION_KIND_PATCH":          10,
 	}
 )
 
@@ -178,6 +182,10 @@ const (
 	EffectKind_EFFECT_KIND_MESSAGE EffectKind = 3
 	// Starts program with value as input under transaction ID id, unless that ID already exists.
 	EffectKind_EFFECT_KIND_START EffectKind = 4
+	// Keeps delta of the reservations on the counter at address for the next stage. There is at most one per address.
+	EffectKind_EFFECT_KIND_KEEP EffectKind = 5
+	// Begins the transaction's next stage, which runs program with value as input.
+	EffectKind_EFFECT_KIND_CONTINUE EffectKind = 6
 )
 
 // Enum value maps for EffectKind.
@@ -188,6 +196,8 @@ var (
 		2: "EFFECT_KIND_WRITE",
 		3: "EFFECT_KIND_MESSAGE",
 		4: "EFFECT_KIND_START",
+		5: "EFFECT_KIND_KEEP",
+		6: "EFFECT_KIND_CONTINUE",
 	}
 	EffectKind_value = map[string]int32{
 		"EFFECT_KIND_UNSPECIFIED": 0,
@@ -195,6 +205,8 @@ var (
 		"EFFECT_KIND_WRITE":       2,
 		"EFFECT_KIND_MESSAGE":     3,
 		"EFFECT_KIND_START":       4,
+		"EFFECT_KIND_KEEP":        5,
+		"EFFECT_KIND_CONTINUE":    6,
 	}
 )
 
@@ -317,8 +329,10 @@ type Operation struct {
 	// For a SELECT that follows a Rejection: 1 plus the ID of the rejected operation, whose timeout time it keeps.
 	// digest does not cover it. From worker protocol 2.
 	ContinuedOperation uint32 `protobuf:"varint,15,opt,name=continued_operation,json=continuedOperation,proto3" json:"continued_operation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// START_ON_ABORT: the KEEP effects for the reservations that the follow-up inherits, in ascending order of address.
+	Reservations  []*Effect `protobuf:"bytes,21,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -447,6 +461,13 @@ func (x *Operation) GetContinuedOperation() uint32 {
 		return x.ContinuedOperation
 	}
 	return 0
+}
+
+func (x *Operation) GetReservations() []*Effect {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
 }
 
 // SelectCase is one channel key or topic key that a SELECT waits on.
@@ -618,7 +639,11 @@ type Choice struct {
 	// FETCH: the idempotency key also derives from digest, and so from the body.
 	KeyHasDigest bool `protobuf:"varint,43,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
 	// FETCH: the FetchResolution.call_id with which an operator has given this answer, or has last sent the request.
-	ResolutionId  uint64 `protobuf:"fixed64,44,opt,name=resolution_id,json=resolutionId,proto3" json:"resolution_id,omitempty"`
+	ResolutionId uint64 `protobuf:"fixed64,44,opt,name=resolution_id,json=resolutionId,proto3" json:"resolution_id,omitempty"`
+	// If set, this is the only field, and the element is a marker at the beginning of the record.
+	StageStart *StageStart `protobuf:"bytes,50,opt,name=stage_start,json=stageStart,proto3" json:"stage_start,omitempty"`
+	// If set, this is the only field, and the element is a marker: the transaction had passed this patch when it migrated.
+	SkippedPatch  string `protobuf:"bytes,51,opt,name=skipped_patch,json=skippedPatch,proto3" json:"skipped_patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +818,93 @@ func (x *Choice) GetResolutionId() uint64 {
 	return 0
 }
 
+func (x *Choice) GetStageStart() *StageStart {
+	if x != nil {
+		return x.StageStart
+	}
+	return nil
+}
+
+func (x *Choice) GetSkippedPatch() string {
+	if x != nil {
+		return x.SkippedPatch
+	}
+	return ""
+}
+
+// StageStart is what a stage inherits from the previous one, or a follow-up from its parent.
+type StageStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of stages that the transaction has committed.
+	CommittedStageCount uint32 `protobuf:"varint,1,opt,name=committed_stage_count,json=committedStageCount,proto3" json:"committed_stage_count,omitempty"`
+	// The result of the last of them.
+	Result []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// KEEP effects.
+	Reservations []*Effect `protobuf:"bytes,3,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	// As in Effect.
+	TopicCursors  []*SelectCase `protobuf:"bytes,4,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageStart) Reset() {
+	*x = StageStart{}
+	mi := &file_reprise_program_v1_program_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageStart) ProtoMessage() {}
+
+func (x *StageStart) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_program_v1_program_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageStart.ProtoReflect.Descriptor instead.
+func (*StageStart) Descriptor() ([]byte, []int) {
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StageStart) GetCommittedStageCount() uint32 {
+	if x != nil {
+		return x.CommittedStageCount
+	}
+	return 0
+}
+
+func (x *StageStart) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *StageStart) GetReservations() []*Effect {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+func (x *StageStart) GetTopicCursors() []*SelectCase {
+	if x != nil {
+		return x.TopicCursors
+	}
+	return nil
+}
+
 // Rejection states that the message that answered a SELECT is not valid for the program. The message becomes
 // available to other transactions, and to this one after a migration.
 type Rejection struct {
@@ -805,7 +917,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[4]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +929,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[4]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +942,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{4}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Rejection) GetOperation() uint32 {
@@ -858,7 +970,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[5]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +982,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[5]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +995,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{5}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetChoices() []*Choice {
@@ -910,7 +1022,7 @@ type SentRequest struct {
 
 func (x *SentRequest) Reset() {
 	*x = SentRequest{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1034,7 @@ func (x *SentRequest) String() string {
 func (*SentRequest) ProtoMessage() {}
 
 func (x *SentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1047,7 @@ func (x *SentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentRequest.ProtoReflect.Descriptor instead.
 func (*SentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{6}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SentRequest) GetOperation() uint32 {
@@ -987,7 +1099,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1111,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1124,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{7}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Abort) GetTransactionId() string {
@@ -1067,6 +1179,10 @@ type Effect struct {
 	// MESSAGE on a channel: the number of consumers. Zero means one.
 	Consumers uint32 `protobuf:"varint,9,opt,name=consumers,proto3" json:"consumers,omitempty"`
 	Program   string `protobuf:"bytes,10,opt,name=program,proto3" json:"program,omitempty"`
+	// CONTINUE: the address and the sequence of the last publication that the transaction has seen on each topic key.
+	TopicCursors []*SelectCase `protobuf:"bytes,11,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
+	// KEEP: its index among those of its completion or operation.
+	ReservationIndex uint32 `protobuf:"varint,12,opt,name=reservation_index,json=reservationIndex,proto3" json:"reservation_index,omitempty"`
 	// START: the digests of the deployments that are tried in order if the newest refuses the child. Workers leave it
 	// empty, and the home group adds it for the participant.
 	FallbackDeployments [][]byte `protobuf:"bytes,15,rep,name=fallback_deployments,json=fallbackDeployments,proto3" json:"fallback_deployments,omitempty"`
@@ -1076,7 +1192,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1204,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1217,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{8}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Effect) GetKind() EffectKind {
@@ -1174,6 +1290,20 @@ func (x *Effect) GetProgram() string {
 	return ""
 }
 
+func (x *Effect) GetTopicCursors() []*SelectCase {
+	if x != nil {
+		return x.TopicCursors
+	}
+	return nil
+}
+
+func (x *Effect) GetReservationIndex() uint32 {
+	if x != nil {
+		return x.ReservationIndex
+	}
+	return 0
+}
+
 func (x *Effect) GetFallbackDeployments() [][]byte {
 	if x != nil {
 		return x.FallbackDeployments
@@ -1198,7 +1328,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1340,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1353,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{9}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Completion) GetErrorCode() string {
@@ -1280,15 +1410,17 @@ type Task struct {
 	// A client has just sent input, so it must also pass the checks from which a recorded input is exempt.
 	IsNewInput bool `protobuf:"varint,20,opt,name=is_new_input,json=isNewInput,proto3" json:"is_new_input,omitempty"`
 	// VALIDATE_REPLY: the choice that the fetch would get, and its endpoint.
-	Reply         *Choice `protobuf:"bytes,21,opt,name=reply,proto3" json:"reply,omitempty"`
-	Endpoint      string  `protobuf:"bytes,22,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reply    *Choice `protobuf:"bytes,21,opt,name=reply,proto3" json:"reply,omitempty"`
+	Endpoint string  `protobuf:"bytes,22,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// REPLAY: a step has consumed the whole record.
+	IsRecordConsumed bool `protobuf:"varint,23,opt,name=is_record_consumed,json=isRecordConsumed,proto3" json:"is_record_consumed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1432,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1445,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Task) GetKind() TaskKind {
@@ -1400,6 +1532,13 @@ func (x *Task) GetEndpoint() string {
 	return ""
 }
 
+func (x *Task) GetIsRecordConsumed() bool {
+	if x != nil {
+		return x.IsRecordConsumed
+	}
+	return false
+}
+
 // LoggedFetch lets a worker report a fetch with the body that an earlier SDK has encoded for the same request.
 type LoggedFetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1411,7 +1550,7 @@ type LoggedFetch struct {
 
 func (x *LoggedFetch) Reset() {
 	*x = LoggedFetch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1562,7 @@ func (x *LoggedFetch) String() string {
 func (*LoggedFetch) ProtoMessage() {}
 
 func (x *LoggedFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1575,7 @@ func (x *LoggedFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedFetch.ProtoReflect.Descriptor instead.
 func (*LoggedFetch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LoggedFetch) GetOperation() uint32 {
@@ -1477,14 +1616,16 @@ type Step struct {
 	// The types of readings. Earlier SDKs omit them.
 	GoTypes []*GoType `protobuf:"bytes,30,rep,name=go_types,json=goTypes,proto3" json:"go_types,omitempty"`
 	// Set in a transaction's first step and in a REPLAY if the executable sets Operation.fetch_id.
-	HasFetchIds   bool `protobuf:"varint,13,opt,name=has_fetch_ids,json=hasFetchIds,proto3" json:"has_fetch_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasFetchIds bool `protobuf:"varint,13,opt,name=has_fetch_ids,json=hasFetchIds,proto3" json:"has_fetch_ids,omitempty"`
+	// REPLAY only: the patches that need a Choice.skipped_patch.
+	SkippedPatches []string `protobuf:"bytes,31,rep,name=skipped_patches,json=skippedPatches,proto3" json:"skipped_patches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1637,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1650,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Step) GetOperations() []*Operation {
@@ -1589,6 +1730,13 @@ func (x *Step) GetHasFetchIds() bool {
 	return false
 }
 
+func (x *Step) GetSkippedPatches() []string {
+	if x != nil {
+		return x.SkippedPatches
+	}
+	return nil
+}
+
 // Reading describes what a program has decoded from a recorded value.
 type Reading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1610,7 +1758,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1770,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1783,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{13}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reading) GetSubject() string {
@@ -1692,7 +1840,7 @@ type GoType struct {
 
 func (x *GoType) Reset() {
 	*x = GoType{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1852,7 @@ func (x *GoType) String() string {
 func (*GoType) ProtoMessage() {}
 
 func (x *GoType) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1865,7 @@ func (x *GoType) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoType.ProtoReflect.Descriptor instead.
 func (*GoType) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GoType) GetKind() string {
@@ -1748,7 +1896,7 @@ type GoMember struct {
 
 func (x *GoMember) Reset() {
 	*x = GoMember{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1908,7 @@ func (x *GoMember) String() string {
 func (*GoMember) ProtoMessage() {}
 
 func (x *GoMember) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1921,7 @@ func (x *GoMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoMember.ProtoReflect.Descriptor instead.
 func (*GoMember) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{15}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GoMember) GetName() string {
@@ -1815,7 +1963,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1975,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1988,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{16}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TaskResult) GetStep() []byte {
@@ -1889,14 +2037,17 @@ type Manifest struct {
 	Maps            []string               `protobuf:"bytes,6,rep,name=maps,proto3" json:"maps,omitempty"`
 	Endpoints       []string               `protobuf:"bytes,7,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// One for each value type of each map. Earlier SDKs report none.
-	MapSchemas    []*MapSchema `protobuf:"bytes,20,rep,name=map_schemas,json=mapSchemas,proto3" json:"map_schemas,omitempty"`
+	MapSchemas []*MapSchema `protobuf:"bytes,20,rep,name=map_schemas,json=mapSchemas,proto3" json:"map_schemas,omitempty"`
+	// For each of programs, the time until the deadline of a start that names none, or zero for no deadline. Earlier SDKs
+	// omit the list, and get limits.DefaultDeadline.
+	Deadlines     []int64 `protobuf:"varint,21,rep,packed,name=deadlines,proto3" json:"deadlines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2059,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2072,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{17}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Manifest) GetProtocolVersion() uint32 {
@@ -1980,6 +2131,13 @@ func (x *Manifest) GetMapSchemas() []*MapSchema {
 	return nil
 }
 
+func (x *Manifest) GetDeadlines() []int64 {
+	if x != nil {
+		return x.Deadlines
+	}
+	return nil
+}
+
 // MapSchema is the result of payload.ListFieldPaths for a value type of the map name.
 type MapSchema struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1992,7 +2150,7 @@ type MapSchema struct {
 
 func (x *MapSchema) Reset() {
 	*x = MapSchema{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2162,7 @@ func (x *MapSchema) String() string {
 func (*MapSchema) ProtoMessage() {}
 
 func (x *MapSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2175,7 @@ func (x *MapSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapSchema.ProtoReflect.Descriptor instead.
 func (*MapSchema) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{18}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MapSchema) GetName() string {
@@ -2050,7 +2208,7 @@ type TaskBatch struct {
 
 func (x *TaskBatch) Reset() {
 	*x = TaskBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2220,7 @@ func (x *TaskBatch) String() string {
 func (*TaskBatch) ProtoMessage() {}
 
 func (x *TaskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2233,7 @@ func (x *TaskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskBatch.ProtoReflect.Descriptor instead.
 func (*TaskBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{19}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaskBatch) GetTasks() []*Task {
@@ -2095,7 +2253,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2265,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2278,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{20}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResultBatch) GetResults() []*TaskResult {
@@ -2134,7 +2292,7 @@ var File_reprise_program_v1_program_proto protoreflect.FileDescriptor
 
 const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
-	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xf1\x03\n" +
+	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xb1\x04\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2150,7 +2308,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	" \x01(\fR\x04body\x12\x19\n" +
 	"\bfetch_id\x18\v \x01(\x06R\afetchId\x12(\n" +
 	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12/\n" +
-	"\x13continued_operation\x18\x0f \x01(\rR\x12continuedOperationB\x10\n" +
+	"\x13continued_operation\x18\x0f \x01(\rR\x12continuedOperation\x12>\n" +
+	"\freservations\x18\x15 \x03(\v2\x1a.reprise.program.v1.EffectR\freservationsB\x10\n" +
 	"\x0e_decodes_replyJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"\xba\x01\n" +
 	"\n" +
 	"SelectCase\x12\x14\n" +
@@ -2163,7 +2322,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xe9\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xcf\x06\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2191,7 +2350,16 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\trejection\x18\x0f \x01(\v2\x1d.reprise.program.v1.RejectionR\trejection\x12\x19\n" +
 	"\bfetch_id\x18\x0e \x01(\x06R\afetchId\x12$\n" +
 	"\x0ekey_has_digest\x18+ \x01(\bR\fkeyHasDigest\x12#\n" +
-	"\rresolution_id\x18, \x01(\x06R\fresolutionId\"A\n" +
+	"\rresolution_id\x18, \x01(\x06R\fresolutionId\x12?\n" +
+	"\vstage_start\x182 \x01(\v2\x1e.reprise.program.v1.StageStartR\n" +
+	"stageStart\x12#\n" +
+	"\rskipped_patch\x183 \x01(\tR\fskippedPatch\"\xdd\x01\n" +
+	"\n" +
+	"StageStart\x122\n" +
+	"\x15committed_stage_count\x18\x01 \x01(\rR\x13committedStageCount\x12\x16\n" +
+	"\x06result\x18\x02 \x01(\fR\x06result\x12>\n" +
+	"\freservations\x18\x03 \x03(\v2\x1a.reprise.program.v1.EffectR\freservations\x12C\n" +
+	"\rtopic_cursors\x18\x04 \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\"A\n" +
 	"\tRejection\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +
@@ -2210,7 +2378,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12D\n" +
 	"\rsent_requests\x18\x04 \x03(\v2\x1f.reprise.program.v1.SentRequestR\fsentRequests\x12 \n" +
 	"\ffollow_up_id\x18\x05 \x01(\tR\n" +
-	"followUpId\"\xf0\x02\n" +
+	"followUpId\"\xe2\x03\n" +
 	"\x06Effect\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.reprise.program.v1.EffectKindR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x14\n" +
@@ -2224,7 +2392,9 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\bduration\x18\b \x01(\x03R\bduration\x12\x1c\n" +
 	"\tconsumers\x18\t \x01(\rR\tconsumers\x12\x18\n" +
 	"\aprogram\x18\n" +
-	" \x01(\tR\aprogram\x121\n" +
+	" \x01(\tR\aprogram\x12C\n" +
+	"\rtopic_cursors\x18\v \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12+\n" +
+	"\x11reservation_index\x18\f \x01(\rR\x10reservationIndex\x121\n" +
 	"\x14fallback_deployments\x18\x0f \x03(\fR\x13fallbackDeployments\"\xd3\x01\n" +
 	"\n" +
 	"Completion\x12\x1d\n" +
@@ -2233,7 +2403,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x124\n" +
 	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\x123\n" +
-	"\x13undecodable_replies\x18\x0f \x03(\rB\x02\x10\x00R\x12undecodableReplies\"\xfd\x03\n" +
+	"\x13undecodable_replies\x18\x0f \x03(\rB\x02\x10\x00R\x12undecodableReplies\"\xab\x04\n" +
 	"\x04Task\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.reprise.program.v1.TaskKindR\x04kind\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x12\n" +
@@ -2247,10 +2417,11 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\fis_new_input\x18\x14 \x01(\bR\n" +
 	"isNewInput\x120\n" +
 	"\x05reply\x18\x15 \x01(\v2\x1a.reprise.program.v1.ChoiceR\x05reply\x12\x1a\n" +
-	"\bendpoint\x18\x16 \x01(\tR\bendpoint\"C\n" +
+	"\bendpoint\x18\x16 \x01(\tR\bendpoint\x12,\n" +
+	"\x12is_record_consumed\x18\x17 \x01(\bR\x10isRecordConsumed\"C\n" +
 	"\vLoggedFetch\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf9\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa2\x04\n" +
 	"\x04Step\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.reprise.program.v1.OperationR\n" +
@@ -2270,7 +2441,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"rejections\x127\n" +
 	"\breadings\x18\f \x03(\v2\x1b.reprise.program.v1.ReadingR\breadings\x125\n" +
 	"\bgo_types\x18\x1e \x03(\v2\x1a.reprise.program.v1.GoTypeR\agoTypes\x12\"\n" +
-	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\xbc\x01\n" +
+	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\x12'\n" +
+	"\x0fskipped_patches\x18\x1f \x03(\tR\x0eskippedPatches\"\xbc\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
@@ -2293,7 +2465,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\ffailure_code\x18\x03 \x01(\tR\vfailureCode\x12'\n" +
 	"\x0ffailure_message\x18\x04 \x01(\tR\x0efailureMessage\x12\x1f\n" +
 	"\vworker_time\x18\x05 \x01(\rR\n" +
-	"workerTime\"\x93\x02\n" +
+	"workerTime\"\xb1\x02\n" +
 	"\bManifest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1a\n" +
 	"\bprograms\x18\x02 \x03(\tR\bprograms\x12\x1a\n" +
@@ -2303,7 +2475,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x04maps\x18\x06 \x03(\tR\x04maps\x12\x1c\n" +
 	"\tendpoints\x18\a \x03(\tR\tendpoints\x12>\n" +
 	"\vmap_schemas\x18\x14 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\n" +
-	"mapSchemas\"T\n" +
+	"mapSchemas\x12\x1c\n" +
+	"\tdeadlines\x18\x15 \x03(\x03R\tdeadlines\"T\n" +
 	"\tMapSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x1d\n" +
@@ -2312,7 +2485,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\tTaskBatch\x12.\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x18.reprise.program.v1.TaskR\x05tasks\"G\n" +
 	"\vResultBatch\x128\n" +
-	"\aresults\x18\x01 \x03(\v2\x1e.reprise.program.v1.TaskResultR\aresults*\xa9\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x1e.reprise.program.v1.TaskResultR\aresults*\xc3\x02\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OPERATION_KIND_RESERVE\x10\x01\x12\x19\n" +
@@ -2323,21 +2496,25 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x12OPERATION_KIND_NOW\x10\x06\x12\x19\n" +
 	"\x15OPERATION_KIND_RANDOM\x10\a\x12!\n" +
 	"\x1dOPERATION_KIND_START_ON_ABORT\x10\b\x12\x1f\n" +
-	"\x1bOPERATION_KIND_PARENT_ABORT\x10\t*\xcd\x01\n" +
+	"\x1bOPERATION_KIND_PARENT_ABORT\x10\t\x12\x18\n" +
+	"\x14OPERATION_KIND_PATCH\x10\n" +
+	"*\xcd\x01\n" +
 	"\fChoiceStatus\x12\x14\n" +
 	"\x10CHOICE_STATUS_OK\x10\x00\x12$\n" +
 	" CHOICE_STATUS_INSUFFICIENT_FUNDS\x10\x01\x12\x19\n" +
 	"\x15CHOICE_STATUS_TIMEOUT\x10\x02\x12!\n" +
 	"\x1dCHOICE_STATUS_OUTCOME_UNKNOWN\x10\x03\x12#\n" +
 	"\x1fCHOICE_STATUS_INVALID_SIGNATURE\x10\x04\x12\x1e\n" +
-	"\x1aCHOICE_STATUS_FETCH_FAILED\x10\x05*\x85\x01\n" +
+	"\x1aCHOICE_STATUS_FETCH_FAILED\x10\x05*\xb5\x01\n" +
 	"\n" +
 	"EffectKind\x12\x1b\n" +
 	"\x17EFFECT_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fEFFECT_KIND_ADD\x10\x01\x12\x15\n" +
 	"\x11EFFECT_KIND_WRITE\x10\x02\x12\x17\n" +
 	"\x13EFFECT_KIND_MESSAGE\x10\x03\x12\x15\n" +
-	"\x11EFFECT_KIND_START\x10\x04*\xb4\x01\n" +
+	"\x11EFFECT_KIND_START\x10\x04\x12\x14\n" +
+	"\x10EFFECT_KIND_KEEP\x10\x05\x12\x18\n" +
+	"\x14EFFECT_KIND_CONTINUE\x10\x06*\xb4\x01\n" +
 	"\bTaskKind\x12\x12\n" +
 	"\x0eTASK_KIND_STEP\x10\x00\x12\x1e\n" +
 	"\x1aTASK_KIND_VALIDATE_MESSAGE\x10\x01\x12\"\n" +
@@ -2359,7 +2536,7 @@ func file_reprise_program_v1_program_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_program_v1_program_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_reprise_program_v1_program_proto_goTypes = []any{
 	(OperationKind)(0),  // 0: reprise.program.v1.OperationKind
 	(ChoiceStatus)(0),   // 1: reprise.program.v1.ChoiceStatus
@@ -2369,53 +2546,59 @@ var file_reprise_program_v1_program_proto_goTypes = []any{
 	(*SelectCase)(nil),  // 5: reprise.program.v1.SelectCase
 	(*Attribute)(nil),   // 6: reprise.program.v1.Attribute
 	(*Choice)(nil),      // 7: reprise.program.v1.Choice
-	(*Rejection)(nil),   // 8: reprise.program.v1.Rejection
-	(*Record)(nil),      // 9: reprise.program.v1.Record
-	(*SentRequest)(nil), // 10: reprise.program.v1.SentRequest
-	(*Abort)(nil),       // 11: reprise.program.v1.Abort
-	(*Effect)(nil),      // 12: reprise.program.v1.Effect
-	(*Completion)(nil),  // 13: reprise.program.v1.Completion
-	(*Task)(nil),        // 14: reprise.program.v1.Task
-	(*LoggedFetch)(nil), // 15: reprise.program.v1.LoggedFetch
-	(*Step)(nil),        // 16: reprise.program.v1.Step
-	(*Reading)(nil),     // 17: reprise.program.v1.Reading
-	(*GoType)(nil),      // 18: reprise.program.v1.GoType
-	(*GoMember)(nil),    // 19: reprise.program.v1.GoMember
-	(*TaskResult)(nil),  // 20: reprise.program.v1.TaskResult
-	(*Manifest)(nil),    // 21: reprise.program.v1.Manifest
-	(*MapSchema)(nil),   // 22: reprise.program.v1.MapSchema
-	(*TaskBatch)(nil),   // 23: reprise.program.v1.TaskBatch
-	(*ResultBatch)(nil), // 24: reprise.program.v1.ResultBatch
+	(*StageStart)(nil),  // 8: reprise.program.v1.StageStart
+	(*Rejection)(nil),   // 9: reprise.program.v1.Rejection
+	(*Record)(nil),      // 10: reprise.program.v1.Record
+	(*SentRequest)(nil), // 11: reprise.program.v1.SentRequest
+	(*Abort)(nil),       // 12: reprise.program.v1.Abort
+	(*Effect)(nil),      // 13: reprise.program.v1.Effect
+	(*Completion)(nil),  // 14: reprise.program.v1.Completion
+	(*Task)(nil),        // 15: reprise.program.v1.Task
+	(*LoggedFetch)(nil), // 16: reprise.program.v1.LoggedFetch
+	(*Step)(nil),        // 17: reprise.program.v1.Step
+	(*Reading)(nil),     // 18: reprise.program.v1.Reading
+	(*GoType)(nil),      // 19: reprise.program.v1.GoType
+	(*GoMember)(nil),    // 20: reprise.program.v1.GoMember
+	(*TaskResult)(nil),  // 21: reprise.program.v1.TaskResult
+	(*Manifest)(nil),    // 22: reprise.program.v1.Manifest
+	(*MapSchema)(nil),   // 23: reprise.program.v1.MapSchema
+	(*TaskBatch)(nil),   // 24: reprise.program.v1.TaskBatch
+	(*ResultBatch)(nil), // 25: reprise.program.v1.ResultBatch
 }
 var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	0,  // 0: reprise.program.v1.Operation.kind:type_name -> reprise.program.v1.OperationKind
 	5,  // 1: reprise.program.v1.Operation.cases:type_name -> reprise.program.v1.SelectCase
-	6,  // 2: reprise.program.v1.SelectCase.attributes:type_name -> reprise.program.v1.Attribute
-	0,  // 3: reprise.program.v1.Choice.kind:type_name -> reprise.program.v1.OperationKind
-	1,  // 4: reprise.program.v1.Choice.status:type_name -> reprise.program.v1.ChoiceStatus
-	6,  // 5: reprise.program.v1.Choice.attributes:type_name -> reprise.program.v1.Attribute
-	8,  // 6: reprise.program.v1.Choice.rejection:type_name -> reprise.program.v1.Rejection
-	7,  // 7: reprise.program.v1.Record.choices:type_name -> reprise.program.v1.Choice
-	10, // 8: reprise.program.v1.Abort.sent_requests:type_name -> reprise.program.v1.SentRequest
-	2,  // 9: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
-	6,  // 10: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
-	12, // 11: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
-	3,  // 12: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
-	15, // 13: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
-	7,  // 14: reprise.program.v1.Task.reply:type_name -> reprise.program.v1.Choice
-	4,  // 15: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
-	8,  // 16: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
-	17, // 17: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
-	18, // 18: reprise.program.v1.Step.go_types:type_name -> reprise.program.v1.GoType
-	19, // 19: reprise.program.v1.GoType.members:type_name -> reprise.program.v1.GoMember
-	22, // 20: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
-	14, // 21: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
-	20, // 22: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 2: reprise.program.v1.Operation.reservations:type_name -> reprise.program.v1.Effect
+	6,  // 3: reprise.program.v1.SelectCase.attributes:type_name -> reprise.program.v1.Attribute
+	0,  // 4: reprise.program.v1.Choice.kind:type_name -> reprise.program.v1.OperationKind
+	1,  // 5: reprise.program.v1.Choice.status:type_name -> reprise.program.v1.ChoiceStatus
+	6,  // 6: reprise.program.v1.Choice.attributes:type_name -> reprise.program.v1.Attribute
+	9,  // 7: reprise.program.v1.Choice.rejection:type_name -> reprise.program.v1.Rejection
+	8,  // 8: reprise.program.v1.Choice.stage_start:type_name -> reprise.program.v1.StageStart
+	13, // 9: reprise.program.v1.StageStart.reservations:type_name -> reprise.program.v1.Effect
+	5,  // 10: reprise.program.v1.StageStart.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	7,  // 11: reprise.program.v1.Record.choices:type_name -> reprise.program.v1.Choice
+	11, // 12: reprise.program.v1.Abort.sent_requests:type_name -> reprise.program.v1.SentRequest
+	2,  // 13: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
+	6,  // 14: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
+	5,  // 15: reprise.program.v1.Effect.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	13, // 16: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
+	3,  // 17: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
+	16, // 18: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
+	7,  // 19: reprise.program.v1.Task.reply:type_name -> reprise.program.v1.Choice
+	4,  // 20: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
+	9,  // 21: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
+	18, // 22: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
+	19, // 23: reprise.program.v1.Step.go_types:type_name -> reprise.program.v1.GoType
+	20, // 24: reprise.program.v1.GoType.members:type_name -> reprise.program.v1.GoMember
+	23, // 25: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
+	15, // 26: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
+	21, // 27: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_reprise_program_v1_program_proto_init() }
@@ -2430,7 +2613,7 @@ func file_reprise_program_v1_program_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_program_v1_program_proto_rawDesc), len(file_reprise_program_v1_program_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
