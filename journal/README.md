@@ -170,6 +170,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Web console](web-console.md)
 - [Labels, subjects and exports of maps](labels-and-subjects.md)
 - [The copy in PostgreSQL](sql-copy.md)
+- [Long contracts: stages, deadlines, recipients and patches](stages.md)
 
 ### Testing
 

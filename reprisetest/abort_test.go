@@ -161,7 +161,7 @@ func TestEveryAbortStartsTheFollowUp(t *testing.T) {
 	} {
 		c, bank := newPayoutCluster(t)
 		bank.Latency = time.Second
-		x := c.Start("payout", "payout", payoutPlan{"follow-up", test.next})
+		x := c.Start("payout", "payout", payoutPlan{"follow-up", test.next}, reprisetest.WithDeadline(time.Hour))
 		if test.abort != nil {
 			test.abort(x)
 		}

@@ -21,7 +21,7 @@ var (
 )
 
 // Programs lists what the shipment executable serves.
-var Programs = []reprise.Program{reprise.NewProgram("ship", Ship), reprise.NewProgram("deposit", CreditDeposit)}
+var Programs = []reprise.Program{reprise.NewProgram("ship", Ship).WithDeadline(90 * 24 * time.Hour), reprise.NewProgram("deposit", CreditDeposit)}
 
 // Ship holds the fees and the customs bond until all legs are delivered, customs has cleared the goods and
 // every dispute is settled. Then it pays everyone in one commit.

@@ -23,7 +23,7 @@ var methodClasses = []struct {
 		"PlacementService":   {"ChangePlacement"},
 		"QuarantineService":  {"EndQuarantine"},
 		"RegistryService":    {"PutEntries", "ExchangeEntries"},
-		"RequestService":     {"ResolveRequests"},
+		"RequestService":     {"ResolveRequests", "ExtendDeadlines"},
 		"RestoreService":     {"UpdateRestore"},
 		"UpgradeService":     {"AdvanceUpgrade"},
 	}},

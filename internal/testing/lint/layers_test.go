@@ -79,6 +79,7 @@ var layers = []struct{ name, imports string }{
 	// The SDK.
 	{sdkLayer, "program"},
 	{"examples", sdkLayer},
+	{"examples/recipes/webhook", "client"},
 	{"reprisetest", sdkLayer + " rpc replica/engine"},
 
 	// Commands. Those of reprise that use localcluster are `dev` and `restore dev`.
