@@ -7,7 +7,10 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 type placementService = reprisev1connect.PlacementServiceClient
@@ -27,7 +30,7 @@ func (c *Client) GetPlacement(ctx context.Context) (*reprisev1.Placement, error)
 	return placement, err
 }
 
-// ChangePlacement sets the target towards which shards move, or pauses the moves. It needs the scope admin.
+// ChangePlacement sets the target towards which shards move, or pauses the moves. It needs the scope administer.
 func (c *Client) ChangePlacement(ctx context.Context, request *reprisev1.ChangePlacementRequest) (*reprisev1.Placement, error) {
 	return callLeaderService(ctx, c, 0, reprisev1connect.NewPlacementServiceClient, placementService.ChangePlacement, request)
 }
@@ -56,4 +59,15 @@ func (c *Client) MeasureShardLoad(ctx context.Context, interval time.Duration) (
 		}
 	}
 	return total, err
+}
+
+// InitializeNode makes a running node with an empty data directory an original member of its group. Use it only for a
+// group that has never run, as `reprise cluster bootstrap` does. It needs the scope administer.
+func (c *Client) InitializeNode(ctx context.Context, group, slot int) error {
+	if group < 0 || group >= len(c.GetTopology().Groups) || slot < 0 || slot >= platform.GroupSize {
+		return newError(validation.NewError("node", "the topology has no node %d/%d", group, slot), nil)
+	}
+	node := routing.GetNodeClient(c.router, platform.NodeID{Group: group, Slot: slot}, reprisev1connect.NewPlacementServiceClient)
+	_, err := runCall(ctx, c, node.InitializeNode, &reprisev1.InitializeNodeRequest{})
+	return err
 }

@@ -297,6 +297,78 @@ func (x *ShardLoad) GetWriteCounts() []uint32 {
 	return nil
 }
 
+type InitializeNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitializeNodeRequest) Reset() {
+	*x = InitializeNodeRequest{}
+	mi := &file_reprise_v1_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitializeNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitializeNodeRequest) ProtoMessage() {}
+
+func (x *InitializeNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitializeNodeRequest.ProtoReflect.Descriptor instead.
+func (*InitializeNodeRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_placement_proto_rawDescGZIP(), []int{5}
+}
+
+type InitializeNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitializeNodeResponse) Reset() {
+	*x = InitializeNodeResponse{}
+	mi := &file_reprise_v1_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitializeNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitializeNodeResponse) ProtoMessage() {}
+
+func (x *InitializeNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitializeNodeResponse.ProtoReflect.Descriptor instead.
+func (*InitializeNodeResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_placement_proto_rawDescGZIP(), []int{6}
+}
+
 var File_reprise_v1_placement_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_placement_proto_rawDesc = "" +
@@ -318,11 +390,14 @@ const file_reprise_v1_placement_proto_rawDesc = "" +
 	"\flast_failure\x18\b \x01(\tR\vlastFailure\"\x15\n" +
 	"\x13GetShardLoadRequest\".\n" +
 	"\tShardLoad\x12!\n" +
-	"\fwrite_counts\x18\x01 \x03(\rR\vwriteCounts2\xf0\x01\n" +
+	"\fwrite_counts\x18\x01 \x03(\rR\vwriteCounts\"\x17\n" +
+	"\x15InitializeNodeRequest\"\x18\n" +
+	"\x16InitializeNodeResponse2\xc9\x02\n" +
 	"\x10PlacementService\x12F\n" +
 	"\fGetPlacement\x12\x1f.reprise.v1.GetPlacementRequest\x1a\x15.reprise.v1.Placement\x12L\n" +
 	"\x0fChangePlacement\x12\".reprise.v1.ChangePlacementRequest\x1a\x15.reprise.v1.Placement\x12F\n" +
-	"\fGetShardLoad\x12\x1f.reprise.v1.GetShardLoadRequest\x1a\x15.reprise.v1.ShardLoadB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
+	"\fGetShardLoad\x12\x1f.reprise.v1.GetShardLoadRequest\x1a\x15.reprise.v1.ShardLoad\x12W\n" +
+	"\x0eInitializeNode\x12!.reprise.v1.InitializeNodeRequest\x1a\".reprise.v1.InitializeNodeResponseB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_placement_proto_rawDescOnce sync.Once
@@ -336,27 +411,31 @@ func file_reprise_v1_placement_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_placement_proto_rawDescData
 }
 
-var file_reprise_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_reprise_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_reprise_v1_placement_proto_goTypes = []any{
 	(*GetPlacementRequest)(nil),    // 0: reprise.v1.GetPlacementRequest
 	(*ChangePlacementRequest)(nil), // 1: reprise.v1.ChangePlacementRequest
 	(*Placement)(nil),              // 2: reprise.v1.Placement
 	(*GetShardLoadRequest)(nil),    // 3: reprise.v1.GetShardLoadRequest
 	(*ShardLoad)(nil),              // 4: reprise.v1.ShardLoad
-	(*ShardMap)(nil),               // 5: reprise.v1.ShardMap
+	(*InitializeNodeRequest)(nil),  // 5: reprise.v1.InitializeNodeRequest
+	(*InitializeNodeResponse)(nil), // 6: reprise.v1.InitializeNodeResponse
+	(*ShardMap)(nil),               // 7: reprise.v1.ShardMap
 }
 var file_reprise_v1_placement_proto_depIdxs = []int32{
-	5, // 0: reprise.v1.ChangePlacementRequest.target:type_name -> reprise.v1.ShardMap
-	5, // 1: reprise.v1.Placement.shard_map:type_name -> reprise.v1.ShardMap
-	5, // 2: reprise.v1.Placement.target:type_name -> reprise.v1.ShardMap
+	7, // 0: reprise.v1.ChangePlacementRequest.target:type_name -> reprise.v1.ShardMap
+	7, // 1: reprise.v1.Placement.shard_map:type_name -> reprise.v1.ShardMap
+	7, // 2: reprise.v1.Placement.target:type_name -> reprise.v1.ShardMap
 	0, // 3: reprise.v1.PlacementService.GetPlacement:input_type -> reprise.v1.GetPlacementRequest
 	1, // 4: reprise.v1.PlacementService.ChangePlacement:input_type -> reprise.v1.ChangePlacementRequest
 	3, // 5: reprise.v1.PlacementService.GetShardLoad:input_type -> reprise.v1.GetShardLoadRequest
-	2, // 6: reprise.v1.PlacementService.GetPlacement:output_type -> reprise.v1.Placement
-	2, // 7: reprise.v1.PlacementService.ChangePlacement:output_type -> reprise.v1.Placement
-	4, // 8: reprise.v1.PlacementService.GetShardLoad:output_type -> reprise.v1.ShardLoad
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
+	5, // 6: reprise.v1.PlacementService.InitializeNode:input_type -> reprise.v1.InitializeNodeRequest
+	2, // 7: reprise.v1.PlacementService.GetPlacement:output_type -> reprise.v1.Placement
+	2, // 8: reprise.v1.PlacementService.ChangePlacement:output_type -> reprise.v1.Placement
+	4, // 9: reprise.v1.PlacementService.GetShardLoad:output_type -> reprise.v1.ShardLoad
+	6, // 10: reprise.v1.PlacementService.InitializeNode:output_type -> reprise.v1.InitializeNodeResponse
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -374,7 +453,7 @@ func file_reprise_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_placement_proto_rawDesc), len(file_reprise_v1_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,7 +42,8 @@ func newClusterInitCommand() *cobra.Command {
 		Long: `Create the topology file, the credentials and a first administrator token in DIRECTORY, and say what to
 copy to each machine and to run there. It contacts no machine, and overwrites nothing.
 
-The nodes are placed on the machines in turn, so five consecutive machines form a group.`,
+The nodes are placed on the machines in turn, so five consecutive machines form a group. If each is written as
+HOST@ZONE, no group gets more than two nodes in one zone.`,
 		Args: cobra.MinimumNArgs(1), RunE: options.createCluster,
 	}
 	flags := command.Flags()
@@ -58,10 +59,10 @@ The nodes are placed on the machines in turn, so five consecutive machines form 
 }
 
 func (o *clusterInitOptions) registerMachineFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.machinesPath, "machines", "", "a `FILE` with one host name or IP address per line; # starts a comment")
+	flags.StringVar(&o.machinesPath, "machines", "", "a `FILE` with one HOST or HOST@ZONE per line; # starts a comment")
 	flags.IntVar(&o.clientPort, "client-port", defaultPort, "the client `PORT` of the first node on each machine")
 	flags.IntVar(&o.peerPort, "peer-port", defaultPeerPort, "the peer `PORT` of the first node on each machine")
-	flags.BoolVar(&o.allowsSharedHosts, sharedHostsFlag, false, "allow two nodes of one group on one machine")
+	flags.BoolVar(&o.allowsSharedHosts, sharedHostsFlag, false, "allow two nodes of one group on one machine, or three in one zone")
 	flags.StringSliceVar(&o.nodes.Hosts, "host", nil, "a further `NAME` under which curl and browsers reach the nodes; repeatable")
 }
 

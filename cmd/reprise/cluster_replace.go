@@ -37,7 +37,7 @@ type clusterReplaceOptions struct {
 func newClusterReplaceCommand() *cobra.Command {
 	options := &clusterReplaceOptions{}
 	command := &cobra.Command{
-		Use:   "replace GROUP/SLOT HOST --topology FILE",
+		Use:   "replace GROUP/SLOT HOST[@ZONE] --topology FILE",
 		Short: "Move a stopped or lost node to another machine",
 		Long: `Move a stopped or lost node to another machine. All nodes and Go clients learn its address without a restart,
 and the previous machine can no longer take part.
@@ -124,6 +124,7 @@ func loadClusterTopology(ctx context.Context, cluster *client.Client, path strin
 func (o *clusterReplaceOptions) planReplacement(ctx context.Context, cluster *client.Client, planned *topology.Topology, id platform.NodeID, host string) (*topology.Topology, error) {
 	previous := planned.GetNode(id)
 	next := topology.NewNode(host, cmp.Or(o.clientPort, getPort(previous.Client)), cmp.Or(o.peerPort, getPort(previous.Peer)))
+	next.Zone = cmp.Or(next.Zone, previous.Zone)
 	if next.HasSameAddresses(previous) {
 		next = previous // A repeated command writes the same entry.
 	}

@@ -21,7 +21,7 @@ const (
 
 type clusterStatusOptions struct {
 	clusterFlags
-	waits, listsNodes bool
+	waits, listsNodes, listsShards bool
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -40,12 +40,19 @@ endpoint that is missing, fails or signs with an unknown key are alarms too.`,
 	options.registerFlags(command.Flags(), defaultStatusTimeout)
 	command.Flags().BoolVar(&options.waits, "wait", false, "wait until the cluster is healthy, for at most --timeout")
 	command.Flags().BoolVar(&options.listsNodes, "nodes", false, "list the nodes of healthy groups too")
+	command.Flags().BoolVar(&options.listsShards, "shards", false, "measure the load for a second, and list the busiest shards instead")
+	command.MarkFlagsMutuallyExclusive("shards", "wait")
 	return command
 }
 
 func (o *clusterStatusOptions) showStatus(command *cobra.Command) error {
 	if err := o.validateFlags(); err != nil {
 		return err
+	}
+	if o.listsShards {
+		return o.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
+			return printBusiestShards(ctx, command.OutOrStdout(), cluster, o.printsJSON)
+		})
 	}
 	getStatus := o.requestStatus
 	if o.waits {

@@ -73,6 +73,7 @@ majority of the group has loaded them. SIGTERM hands over leadership and stops t
 		cobra.CheckErr(command.MarkPersistentFlagRequired(name))
 	}
 	flags := command.Flags()
+	flags.StringVar(&options.config.ListenHost, "listen", "", "listen on this `HOST`, such as 0.0.0.0 in a container, with the ports of the topology file")
 	flags.BoolVar(&options.config.EnableFaultInjection, "enable-fault-injection", false, "serve POST /debug/partition, which cuts the node off from peers")
 	flags.Var(durationtext.NewFlag(&options.config.InjectedRoundTrip, 0), "inject-round-trip", "for benchmarks: delay each message from a node by half of this")
 	flags.Var(durationtext.NewFlag(&options.config.InjectedSyncDelay, 0), "inject-fsync-delay", "for benchmarks: add this to each fsync")

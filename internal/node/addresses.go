@@ -58,6 +58,17 @@ func (n *node) describeForeignAddress(clientAddress string) string {
 		"if it is the replacement, run 'reprise cluster replace', and start it with the topology file that this updates", n.addresses.Client, n.config.Self, clientAddress)
 }
 
+// checkOwnCertificate returns an error if the registry has a later certificate for this node's slot.
+func (n *node) checkOwnCertificate() error {
+	if n.credentials == nil {
+		return nil
+	}
+	if err := n.credentials.CheckOwnCertificate(); err != nil {
+		return fmt.Errorf("%w; if its machine was replaced, stop it; otherwise run 'reprise credentials renew'", err)
+	}
+	return nil
+}
+
 // applyAddresses passes the registry's addresses on. It returns a channel that is closed when they may have changed.
 func (n *node) applyAddresses(api *server.Server) <-chan struct{} {
 	changed, self := n.registryStore.GetChangeSignal(), n.config.Self
@@ -66,6 +77,8 @@ func (n *node) applyAddresses(api *server.Server) <-chan struct{} {
 	if registered := addresses.GetNode(self); !registered.HasSameAddresses(n.addresses) {
 		api.SetRefusal(n.describeForeignAddress(registered.Client))
 		addresses.Groups[self.Group].Nodes[self.Slot] = n.addresses
+	} else if err := n.checkOwnCertificate(); err != nil {
+		api.SetRefusal(err.Error())
 	} else if addresses.Groups[self.Group].IsRetired {
 		api.SetRefusal(fmt.Sprintf("group %d is retired; stop this node", self.Group))
 	} else {
@@ -86,13 +99,20 @@ var errAddressesOutdated = errors.New("the cluster and the topology file agree o
 // followAddresses calls applyAddresses after each change, until ctx ends or it returns errAddressesOutdated.
 func (n *node) followAddresses(ctx context.Context, api *server.Server, changed <-chan struct{}) error {
 	inFile := n.config.Topology.GetNode(n.config.Self)
-	for {
+	for wasRetired := false; ; {
+		var renewalCheck <-chan time.Time
+		wasRetired = wasRetired || n.checkOwnCertificate() != nil
+		if wasRetired {
+			renewalCheck = time.After(certificateReloadInterval)
+		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-changed:
-			changed = n.applyAddresses(api)
+		case <-renewalCheck:
+			wasRetired = n.checkOwnCertificate() != nil
 		}
+		changed = n.applyAddresses(api)
 		if !inFile.HasSameAddresses(n.addresses) && inFile.HasSameAddresses(n.getClusterAddresses().GetNode(n.config.Self)) {
 			return errAddressesOutdated
 		}
@@ -105,8 +125,8 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 	self := n.config.Self
 	if registered := n.getClusterAddresses().GetNode(self); !registered.HasSameAddresses(n.addresses) {
 		return errors.New(n.describeForeignAddress(registered.Client))
-	} else if registered.Generation != 0 {
-		return nil
+	} else if err := n.checkOwnCertificate(); err != nil || registered.Generation != 0 {
+		return err
 	}
 	timeout, missingCount := addressCheckTimeout, 1
 	if hasIdentity, err := consensus.HasIdentity(disk.OS{}, n.config.DataDirectory); err == nil && !hasIdentity {
@@ -118,11 +138,12 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 	type answer struct {
 		slot     int
 		topology *reprisev1.Topology
+		isMember bool
 	}
 	answers := make(chan answer, platform.GroupSize)
 	for offset := 1; offset < platform.GroupSize; offset++ {
 		peer := platform.NodeID{Group: self.Group, Slot: (self.Slot + offset) % platform.GroupSize}
-		go func() { answers <- answer{peer.Slot, n.requestTopology(ctx, peer)} }()
+		go func() { answers <- answer{peer.Slot, n.requestTopology(ctx, peer), n.hasJoinedGroup(ctx, peer)} }()
 	}
 	for range platform.GroupSize - 1 {
 		// A peer that does not answer neither raises nor withdraws an objection.
@@ -134,7 +155,9 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 				continue
 			}
 			n.addressObjections[next.slot] = nil
-			missingCount--
+			if next.isMember {
+				missingCount--
+			}
 			if missingCount == 0 {
 				clear(n.addressObjections[:])
 				return nil
@@ -142,6 +165,12 @@ func (n *node) checkSlotOwnership(ctx context.Context) error {
 		}
 	}
 	return cmp.Or(n.addressObjections[:]...)
+}
+
+// hasJoinedGroup reports whether peer has heard of an election. A new machine that runs no replica has not.
+func (n *node) hasJoinedGroup(ctx context.Context, peer platform.NodeID) bool {
+	status, _ := routing.GetNodeClient(n.router, peer, reprisev1connect.NewAdminServiceClient).GetNodeStatus(ctx, &reprisev1.GetNodeStatusRequest{})
+	return status.GetTerm() > 0
 }
 
 // requestTopology returns nil if peer refuses the call, or ctx ends. It repeats a call that fails slowly, because a
@@ -183,7 +212,7 @@ func (n *node) waitUntilSlotIsOwned(ctx context.Context) bool {
 func (n *node) waitUntilReplaced(ctx context.Context) bool {
 	for {
 		changed := n.registryStore.GetChangeSignal()
-		if !n.getClusterAddresses().GetNode(n.config.Self).HasSameAddresses(n.addresses) {
+		if !n.getClusterAddresses().GetNode(n.config.Self).HasSameAddresses(n.addresses) || n.checkOwnCertificate() != nil {
 			return true
 		}
 		select {

@@ -15,6 +15,15 @@ import (
 
 // Initialize formats an empty data directory as an original member of its group.
 func Initialize(config Config) error {
+	unlock, err := lockDataDirectory(&config)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return initializeLockedDirectory(config)
+}
+
+func initializeLockedDirectory(config Config) error {
 	if id := config.Topology.ClusterID; clusterid.GetOrigin(id) != id {
 		return fmt.Errorf("cluster_id %q is that of a restored cluster; run 'reprise restore node BACKUP' before its first start, "+
 			"and start a node whose disk was lost later with an empty directory", id)
@@ -22,12 +31,7 @@ func Initialize(config Config) error {
 	if err := checkArchiveIsUnused(config); err != nil {
 		return err
 	}
-	unlock, err := lockDataDirectory(&config)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	err = consensus.Initialize(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self)
+	err := consensus.Initialize(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,10 @@ func (n *node) runInstances(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
+		if request, isRequested := errors.AsType[initializationRequest](err); isRequested {
+			request <- initializeLockedDirectory(n.config)
+			continue
+		}
 		if errors.Is(err, platform.ErrUnsupportedFormat) || errors.Is(err, keyspace.ErrShardMapMismatch) {
 			return err
 		}
@@ -99,10 +103,11 @@ func (n *node) runInstance(ctx context.Context) error {
 		Fetcher:    n.metrics.MeasureFetcher(fetcher),
 		FileSystem: n.metrics.MeasureFileSystem(delaySyncs(config.InjectedSyncDelay, disk.OS{})), Directory: config.DataDirectory,
 		Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
-		MemoryBytes:      int(getAvailableMemoryBytes()),
-		DataCacheBytes:   getDataCacheBytes(configured.settings.DataCacheBytes),
-		Statistics:       n.metrics.Statistics,
-		MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
+		MemoryBytes:       int(getAvailableMemoryBytes()),
+		DataCacheBytes:    getDataCacheBytes(configured.settings.DataCacheBytes),
+		IsPreferredLeader: config.Topology.LeaderZone != "" && config.Topology.LeaderZone == n.getClusterAddresses().GetNode(config.Self).Zone,
+		Statistics:        n.metrics.Statistics,
+		MarkerFileSystem:  disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
 		ListUnusedDeployments: func(done func(ids []string)) {
 			watchers.Go(func() {
 				ids := n.listUnusedDeployments(ctx)

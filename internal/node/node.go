@@ -50,6 +50,8 @@ type Config struct {
 	InjectedRoundTrip, InjectedSyncDelay time.Duration
 	// CredentialsDirectory, unless empty, holds the node's credentials. It turns on TLS and tokens.
 	CredentialsDirectory string
+	// ListenHost, unless empty, replaces the host of both own addresses for listening.
+	ListenHost string
 	// AllowInsecureNetwork allows addresses other than loopback without credentials.
 	AllowInsecureNetwork bool
 	Logger               *slog.Logger
@@ -244,6 +246,10 @@ func (n *node) addRoutes(routes *server.Routes) {
 }
 
 func (n *node) openListener(address string) (net.Listener, error) {
+	if n.config.ListenHost != "" {
+		_, port, _ := net.SplitHostPort(address) // The topology is valid.
+		address = net.JoinHostPort(n.config.ListenHost, port)
+	}
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err

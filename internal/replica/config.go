@@ -12,6 +12,9 @@ import (
 
 // Config is the environment of a replica.
 type Config struct {
+	// IsPreferredLeader makes a leader without this flag hand over to the replica, unless its machine is slower.
+	IsPreferredLeader bool
+
 	ClusterID  string
 	Self       platform.NodeID
 	GroupCount int

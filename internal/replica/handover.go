@@ -48,15 +48,16 @@ func (d machineDelays) hasSlowerNetwork(other machineDelays) bool {
 }
 
 // handoverPolicy moves leadership away from a slow machine. Such a leader delays every transaction that involves
-// its group, whereas a majority outruns such a follower.
+// its group, whereas a majority outruns such a follower. Among equally fast machines it selects a preferred one.
 type handoverPolicy struct {
 	environment
-	consensus  handoverConsensus
-	statuses   *peerStatuses
-	leadership *leadership
-	shutdown   shutdownCoordinator
+	consensus   handoverConsensus
+	statuses    *peerStatuses
+	leadership  *leadership
+	shutdown    shutdownCoordinator
+	isPreferred bool
 
-	// lastAdequateTime is when this replica last knew no faster peer.
+	// lastAdequateTime is when this replica last knew no better peer.
 	lastAdequateTime, lastOfferTime time.Duration
 }
 
@@ -67,10 +68,10 @@ type handoverConsensus interface {
 }
 
 func newHandoverPolicy(
-	env environment, node handoverConsensus, statuses *peerStatuses, leadership *leadership,
+	env environment, node handoverConsensus, statuses *peerStatuses, leadership *leadership, isPreferred bool,
 ) *handoverPolicy {
 	return &handoverPolicy{
-		environment: env, consensus: node, statuses: statuses, leadership: leadership,
+		environment: env, consensus: node, statuses: statuses, leadership: leadership, isPreferred: isPreferred,
 		shutdown: shutdownCoordinator{statuses: statuses, leadership: leadership},
 	}
 }
@@ -85,12 +86,13 @@ func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 	status.ShortestWriteDuration = int64(own.shortestWriteDuration)
 	status.LatestWriteDuration = int64(own.latestWriteDuration)
 	status.MajorityRoundTrip = int64(own.majorityRoundTrip)
+	status.IsPreferredLeader = h.isPreferred
 	h.shutdown.fillStatus(status)
 }
 
 func (h *handoverPolicy) handleTick() {
 	now, own := h.loop.Now(), h.getOwnDelays()
-	peers := h.listFasterPeers(own)
+	peers := h.listBetterPeers(own)
 	switch {
 	case len(peers) == 0 || !h.leadership.isServing():
 		h.lastAdequateTime = now
@@ -104,7 +106,7 @@ func (h *handoverPolicy) offerLeadership(own machineDelays, peers []peerDelays) 
 	// A peer whose disk is stalled or full still reports its earlier writes, but cannot lead.
 	for _, peer := range peers {
 		if h.consensus.OfferLeadership(peer.slot) {
-			h.logger.Info("offering leadership to a node on a faster machine", "to_slot", peer.slot,
+			h.logger.Info("offering leadership to a node on a faster machine or in the leader_zone", "to_slot", peer.slot,
 				"write_duration", own.shortestWriteDuration, "to_write_duration", peer.latestWriteDuration,
 				"round_trip", own.majorityRoundTrip, "to_round_trip", peer.majorityRoundTrip)
 			return
@@ -117,8 +119,9 @@ type peerDelays struct {
 	machineDelays
 }
 
-// listFasterPeers returns the peers with a faster network, or with a faster disk and no slower network.
-func (h *handoverPolicy) listFasterPeers(own machineDelays) (peers []peerDelays) {
+// listBetterPeers returns the peers with a faster network, or with a faster disk and no slower network. Unless this
+// replica is preferred, it adds the preferred peers that are not slower.
+func (h *handoverPolicy) listBetterPeers(own machineDelays) (peers []peerDelays) {
 	for slot := range platform.GroupSize {
 		status := h.statuses.getStatus(slot)
 		if status == nil || !status.Voter || !status.HistoryComplete {
@@ -126,7 +129,8 @@ func (h *handoverPolicy) listFasterPeers(own machineDelays) (peers []peerDelays)
 		}
 		// A slow network outweighs the other delays, because a leader without a lease sends no request at all.
 		delays := newMachineDelays(status)
-		if own.hasSlowerNetwork(delays) || own.hasSlowerDisk(delays) && !delays.hasSlowerNetwork(own) {
+		isPreferred := status.IsPreferredLeader && !h.isPreferred && !delays.hasSlowerDisk(own) && !delays.hasSlowerNetwork(own)
+		if isPreferred || own.hasSlowerNetwork(delays) || own.hasSlowerDisk(delays) && !delays.hasSlowerNetwork(own) {
 			peers = append(peers, peerDelays{slot, delays})
 		}
 	}

@@ -207,7 +207,7 @@ func (r *Replica) createComponents(env environment) {
 	r.configuration = newConfigurationManager(env, clusterid.GetOrigin(r.config.ClusterID), r.machine, r.history, r.statuses, r.leadership)
 	r.configuration.keepArchive = r.archive.keepUntilDetached
 	r.configuration.setFile(config.Endpoints, config.Fingerprints, config.Settings, config.Archive)
-	r.handover = newHandoverPolicy(env, r.consensus, r.statuses, r.leadership)
+	r.handover = newHandoverPolicy(env, r.consensus, r.statuses, r.leadership, config.IsPreferredLeader)
 	r.lostState = newLostStateDetector(env, config.GroupCount, r.machine, r.peers, r.alarms, r.leadership)
 	r.checkpoints = newCheckpointer(
 		env, config.FileSystem, config.Directory, r.machine, r.loader, r.divergence, r.consensus.RequestSnapshot)

@@ -26,9 +26,10 @@ func (t *Topology) ParseNodeID(name string) (platform.NodeID, error) {
 	return ids[index], nil
 }
 
-// NewNode returns the addresses of a node on host.
-func NewNode(host string, clientPort, peerPort int) Node {
-	return Node{Client: net.JoinHostPort(host, strconv.Itoa(clientPort)), Peer: net.JoinHostPort(host, strconv.Itoa(peerPort))}
+// NewNode returns the addresses of a node on machine, which is HOST or HOST@ZONE.
+func NewNode(machine string, clientPort, peerPort int) Node {
+	host, zone, _ := strings.Cut(machine, zoneSeparator)
+	return Node{Zone: zone, Client: net.JoinHostPort(host, strconv.Itoa(clientPort)), Peer: net.JoinHostPort(host, strconv.Itoa(peerPort))}
 }
 
 // GetHost returns the host of a valid node's peer address, in the same form for all its spellings.
@@ -38,26 +39,76 @@ func (n Node) GetHost() string {
 	return host
 }
 
-// AssignNodes places groupCount groups on hosts in turn. The nodes of one host get consecutive ports.
+// AssignNodes places groupCount groups on hosts, which are machines as for NewNode. It takes them in turn, except to keep
+// a group within maxNodesPerZone. The nodes of one machine get consecutive ports.
 func AssignNodes(hosts []string, groupCount, firstClientPort, firstPeerPort int) ([]Group, error) {
 	if len(hosts) == 0 || groupCount < 1 || groupCount > keyspace.ShardCount {
 		return nil, fmt.Errorf("there are %d machines and %d groups, expected at least 1 machine and 1 to %d groups", len(hosts), groupCount, keyspace.ShardCount)
 	}
 	groups, nodeCounts := make([]Group, groupCount), map[string]int{}
+	hasZones := getZone(hosts[0]) != ""
+	if index := slices.IndexFunc(hosts, func(host string) bool { return hasZones != (getZone(host) != "") }); index >= 0 {
+		return nil, fmt.Errorf("only one of the machines %q and %q has a zone, expected all or none", hosts[0], hosts[index])
+	}
 	for index := range groupCount * platform.GroupSize {
 		host, group := hosts[index%len(hosts)], &groups[index/platform.GroupSize]
+		if hasZones {
+			host = selectMachine(hosts, nodeCounts, *group)
+		}
 		group.Nodes = append(group.Nodes, NewNode(host, firstClientPort+nodeCounts[host], firstPeerPort+nodeCounts[host]))
 		nodeCounts[host]++
 	}
 	return groups, validateGroups(groups)
 }
 
-// CheckHosts returns an error if two nodes of the group are on one host. It resolves no names.
+const (
+	zoneSeparator = "@"
+	// maxNodesPerZone leaves a majority after the loss of a zone.
+	maxNodesPerZone = platform.GroupSize - platform.Majority
+)
+
+func getZone(machine string) string {
+	_, zone, _ := strings.Cut(machine, zoneSeparator)
+	return zone
+}
+
+func (g Group) countNodesInZone(zone string) (count int) {
+	for _, node := range g.Nodes {
+		if node.Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// selectMachine returns the machine for the next node of group. It takes from the zone with the most machines left, so
+// that later groups find enough zones. CheckHosts refuses the result if no machine fits.
+func selectMachine(machines []string, nodeCounts map[string]int, group Group) string {
+	type pool struct {
+		zone      string
+		nodeCount int
+	}
+	poolSizes, ranks := map[pool]int{}, map[string][]int{}
+	for _, machine := range machines {
+		poolSizes[pool{getZone(machine), nodeCounts[machine]}]++
+	}
+	for _, machine := range machines {
+		host, zone, _ := strings.Cut(machine, zoneSeparator)
+		sharedIndex := slices.IndexFunc(group.Nodes, func(node Node) bool { return strings.HasPrefix(node.Peer, net.JoinHostPort(host, "")) })
+		ranks[machine] = []int{group.countNodesInZone(zone) / maxNodesPerZone, min(sharedIndex, 0), nodeCounts[machine], -poolSizes[pool{zone, nodeCounts[machine]}]}
+	}
+	return slices.MinFunc(machines, func(a, b string) int { return slices.Compare(ranks[a], ranks[b]) })
+}
+
+// CheckHosts returns an error if two nodes of the group are on one host, or three in one zone. It resolves no names.
 func (t *Topology) CheckHosts(group int) error {
 	slotsByHost := map[string]int{}
 	for slot, node := range t.Groups[group].Nodes {
 		if otherSlot, isUsed := slotsByHost[node.GetHost()]; isUsed {
 			return fmt.Errorf("nodes %d/%d and %d/%d are both on the host %s, so they would fail together", group, otherSlot, group, slot, node.GetHost())
+		}
+		if count := t.Groups[group].countNodesInZone(node.Zone); node.Zone != "" && count > maxNodesPerZone {
+			return fmt.Errorf("group %d has %d nodes in the zone %q, expected at most %d, so it would fail with that zone", group, count, node.Zone, maxNodesPerZone)
 		}
 		slotsByHost[node.GetHost()] = slot
 	}

@@ -13,11 +13,13 @@ import (
 // Topology is the content of a topology file. Every node of a cluster uses the same one.
 type Topology struct {
 	// ClusterID keeps nodes of different clusters from exchanging messages or data directories.
-	ClusterID string              `toml:"cluster_id"`
-	Groups    []Group             `toml:"groups"`
-	Endpoints map[string]Endpoint `toml:"endpoints,omitempty"`
-	Archive   Archive             `toml:"archive,omitempty"`
-	Settings  Settings            `toml:"settings,omitempty"`
+	ClusterID string `toml:"cluster_id"`
+	// LeaderZone, unless empty, is the zone whose nodes should lead.
+	LeaderZone string              `toml:"leader_zone,omitempty"`
+	Groups     []Group             `toml:"groups"`
+	Endpoints  map[string]Endpoint `toml:"endpoints,omitempty"`
+	Archive    Archive             `toml:"archive,omitempty"`
+	Settings   Settings            `toml:"settings,omitempty"`
 }
 
 // Group lists platform.GroupSize nodes by slot.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -48,6 +49,9 @@ func (t *Topology) Validate() error {
 	}
 	if err := validateGroups(t.Groups); err != nil {
 		return err
+	}
+	if t.LeaderZone != "" && !slices.ContainsFunc(t.ListNodeIDs(), func(id platform.NodeID) bool { return t.GetNode(id).Zone == t.LeaderZone }) {
+		return newFieldError("leader_zone", "is %q, expected the zone of a node", t.LeaderZone)
 	}
 	if err := ValidateEndpoints(t.Endpoints); err != nil {
 		return err

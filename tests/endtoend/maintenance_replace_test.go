@@ -73,7 +73,7 @@ func (h *replacementHarness) saveEditedTopology(id platform.NodeID, next topolog
 }
 
 // startMachine runs a node with its files and its log in directory.
-func (h *replacementHarness) startMachine(id platform.NodeID, topologyPath, directory string) (kill func()) {
+func (h *replacementHarness) startMachine(id platform.NodeID, topologyPath, directory string, arguments ...string) (kill func()) {
 	logFile, err := os.Create(filepath.Join(directory, "node.log"))
 	h.requireNoError(err)
 	defer logFile.Close()
@@ -81,6 +81,7 @@ func (h *replacementHarness) startMachine(id platform.NodeID, topologyPath, dire
 	command := exec.CommandContext(ctx, filepath.Join(binaryDirectory, "reprise"), "node", "--topology", topologyPath,
 		"--group", fmt.Sprint(id.Group), "--slot", fmt.Sprint(id.Slot), "--data-dir", directory+"/data", "--runtime-dir", directory+"/runtime",
 		"--credentials", credentials.GetNodeDirectory(h.credentialsDirectory, id))
+	command.Args = append(command.Args, arguments...)
 	command.Stderr, command.Env = logFile, append(os.Environ(), "GOMAXPROCS=2")
 	h.requireNoError(command.Start())
 	kill = func() {

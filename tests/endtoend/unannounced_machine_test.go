@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -112,9 +111,14 @@ func TestUnannouncedMachinesDoNotConfirmEachOther(t *testing.T) {
 	testkit.RequireNoError(t, startReplacementHarness(t, 1).startUnannouncedMachines(3))
 }
 
-func TestKnownIssueFourUnannouncedMachinesConfirmEachOther(t *testing.T) {
+func TestFourUnannouncedMachinesDoNotConfirmEachOther(t *testing.T) {
 	t.Parallel()
-	testkit.ExpectFailure(t, startReplacementHarness(t, 1).startUnannouncedMachines(4))
+	testkit.RequireNoError(t, startReplacementHarness(t, 1).startUnannouncedMachines(4))
+}
+
+func TestKnownIssueFiveUnannouncedMachinesRunReplicas(t *testing.T) {
+	t.Parallel()
+	testkit.ExpectFailure(t, startReplacementHarness(t, 1).startUnannouncedMachines(5))
 }
 
 func TestUnannouncedMachineDoesNotRetireTheCertificateOfItsSlot(t *testing.T) {
@@ -146,7 +150,11 @@ func restartRetiredMachine(t *testing.T) *replacementHarness {
 		h.waitUntil("the peer has the new certificate", func() bool { return h.hasNewCertificate(h.cluster.GetPaths(id).DataDirectory, replaced) })
 	}
 	h.requireNoError(h.cluster.Restart(replaced))
-	h.waitForClusterStatus(h.cluster.GetClientAddresses()[0], "the old machine answers", func(*reprisev1.ClusterStatus) bool { return true })
+	h.waitUntilListening(h.cluster.GetClientAddresses()[0])
+	h.waitUntil("the old machine mentions its replacement", func() bool {
+		_, body := h.callWithToken(replaced, "", "/livez", "")
+		return strings.Contains(body, "if its machine was replaced")
+	})
 	return h
 }
 
@@ -165,13 +173,10 @@ func TestStatusSkipsARetiredMachine(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRetiredMachineDoesNotLearnOfItsReplacement(t *testing.T) {
+func TestRetiredMachineLearnsOfItsReplacement(t *testing.T) {
 	t.Parallel()
 	h := restartRetiredMachine(t)
-	time.Sleep(2 * time.Second) // The registry synchronizes every second.
-	var violation error
-	if _, body := h.callWithToken(platform.NodeID{}, "", "/livez", ""); !strings.Contains(body, "if its machine was replaced") {
-		violation = errors.New("/livez of the old machine does not mention its replacement")
+	if _, body := h.callWithToken(platform.NodeID{}, "", "/livez", ""); !strings.Contains(body, "is retired") {
+		t.Fatalf("/livez of the old machine is %q, expected the retirement of its certificate", body)
 	}
-	testkit.ExpectFailure(t, violation)
 }

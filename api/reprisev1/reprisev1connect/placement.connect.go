@@ -44,6 +44,9 @@ const (
 	// PlacementServiceGetShardLoadProcedure is the fully-qualified name of the PlacementService's
 	// GetShardLoad RPC.
 	PlacementServiceGetShardLoadProcedure = "/reprise.v1.PlacementService/GetShardLoad"
+	// PlacementServiceInitializeNodeProcedure is the fully-qualified name of the PlacementService's
+	// InitializeNode RPC.
+	PlacementServiceInitializeNodeProcedure = "/reprise.v1.PlacementService/InitializeNode"
 )
 
 // PlacementServiceClient is a client for the reprise.v1.PlacementService service.
@@ -53,6 +56,8 @@ type PlacementServiceClient interface {
 	ChangePlacement(context.Context, *reprisev1.ChangePlacementRequest) (*reprisev1.Placement, error)
 	// Returns the load of the called node.
 	GetShardLoad(context.Context, *reprisev1.GetShardLoadRequest) (*reprisev1.ShardLoad, error)
+	// Does what `reprise node init` does, on a running node. It has no effect if that node is or has been a member.
+	InitializeNode(context.Context, *reprisev1.InitializeNodeRequest) (*reprisev1.InitializeNodeResponse, error)
 }
 
 // NewPlacementServiceClient constructs a client for the reprise.v1.PlacementService service. By
@@ -84,6 +89,12 @@ func NewPlacementServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(placementServiceMethods.ByName("GetShardLoad")),
 			connect.WithClientOptions(opts...),
 		),
+		initializeNode: connect.NewClient[reprisev1.InitializeNodeRequest, reprisev1.InitializeNodeResponse](
+			httpClient,
+			baseURL+PlacementServiceInitializeNodeProcedure,
+			connect.WithSchema(placementServiceMethods.ByName("InitializeNode")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -92,6 +103,7 @@ type placementServiceClient struct {
 	getPlacement    *connect.Client[reprisev1.GetPlacementRequest, reprisev1.Placement]
 	changePlacement *connect.Client[reprisev1.ChangePlacementRequest, reprisev1.Placement]
 	getShardLoad    *connect.Client[reprisev1.GetShardLoadRequest, reprisev1.ShardLoad]
+	initializeNode  *connect.Client[reprisev1.InitializeNodeRequest, reprisev1.InitializeNodeResponse]
 }
 
 // GetPlacement calls reprise.v1.PlacementService.GetPlacement.
@@ -121,6 +133,15 @@ func (c *placementServiceClient) GetShardLoad(ctx context.Context, req *reprisev
 	return nil, err
 }
 
+// InitializeNode calls reprise.v1.PlacementService.InitializeNode.
+func (c *placementServiceClient) InitializeNode(ctx context.Context, req *reprisev1.InitializeNodeRequest) (*reprisev1.InitializeNodeResponse, error) {
+	response, err := c.initializeNode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PlacementServiceHandler is an implementation of the reprise.v1.PlacementService service.
 type PlacementServiceHandler interface {
 	GetPlacement(context.Context, *reprisev1.GetPlacementRequest) (*reprisev1.Placement, error)
@@ -128,6 +149,8 @@ type PlacementServiceHandler interface {
 	ChangePlacement(context.Context, *reprisev1.ChangePlacementRequest) (*reprisev1.Placement, error)
 	// Returns the load of the called node.
 	GetShardLoad(context.Context, *reprisev1.GetShardLoadRequest) (*reprisev1.ShardLoad, error)
+	// Does what `reprise node init` does, on a running node. It has no effect if that node is or has been a member.
+	InitializeNode(context.Context, *reprisev1.InitializeNodeRequest) (*reprisev1.InitializeNodeResponse, error)
 }
 
 // NewPlacementServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -155,6 +178,12 @@ func NewPlacementServiceHandler(svc PlacementServiceHandler, opts ...connect.Han
 		connect.WithSchema(placementServiceMethods.ByName("GetShardLoad")),
 		connect.WithHandlerOptions(opts...),
 	)
+	placementServiceInitializeNodeHandler := connect.NewUnaryHandlerSimple(
+		PlacementServiceInitializeNodeProcedure,
+		svc.InitializeNode,
+		connect.WithSchema(placementServiceMethods.ByName("InitializeNode")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/reprise.v1.PlacementService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PlacementServiceGetPlacementProcedure:
@@ -163,6 +192,8 @@ func NewPlacementServiceHandler(svc PlacementServiceHandler, opts ...connect.Han
 			placementServiceChangePlacementHandler.ServeHTTP(w, r)
 		case PlacementServiceGetShardLoadProcedure:
 			placementServiceGetShardLoadHandler.ServeHTTP(w, r)
+		case PlacementServiceInitializeNodeProcedure:
+			placementServiceInitializeNodeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,4 +213,8 @@ func (UnimplementedPlacementServiceHandler) ChangePlacement(context.Context, *re
 
 func (UnimplementedPlacementServiceHandler) GetShardLoad(context.Context, *reprisev1.GetShardLoadRequest) (*reprisev1.ShardLoad, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.PlacementService.GetShardLoad is not implemented"))
+}
+
+func (UnimplementedPlacementServiceHandler) InitializeNode(context.Context, *reprisev1.InitializeNodeRequest) (*reprisev1.InitializeNodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.PlacementService.InitializeNode is not implemented"))
 }

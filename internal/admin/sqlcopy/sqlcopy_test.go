@@ -145,6 +145,18 @@ func TestWatermarkWaitsForAnAddedGroupInWhichAnIDCommitsAgain(t *testing.T) {
 	f.RequireRows("SELECT transaction_id, balance FROM reprise.get_statement('accounts', 'a', 'epoch', to_timestamp(130))", "c-1|1", "c-1|3")
 }
 
+func TestRemovedGroupDoesNotHoldTheWatermarkBack(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	f.cluster.addBatch(1, 110, newDeposit("c-1", 105, "a", 1))
+	f.cluster.addBatch(1, 0)
+	f.cluster.listBatches(1)[1].IsFinal = true
+	f.cluster.addBatch(0, 130, newDeposit("c-2", 120, "a", 2))
+	f.startExporter()
+	f.waitForWatermark(130)
+	f.RequireRows("SELECT transaction_id, balance FROM reprise.get_statement('accounts', 'a', 'epoch', to_timestamp(130))", "c-1|1", "c-2|3")
+}
+
 func TestConcurrentExportersInsertEachRowOnce(t *testing.T) {
 	t.Parallel()
 	const groupCount, batchCount = 3, 100

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
@@ -79,13 +80,18 @@ func (n *Node) ReloadCertificate() error {
 }
 
 // verifyCertificate returns an error unless the authority has issued certificate to a node, and it is not retired.
-// Dates are ignored, because a node with a wrong clock learns the time only from its peers.
 func (n *Node) verifyCertificate(certificate *x509.Certificate) error {
+	return cmp.Or(n.verifyIssuer(certificate), n.CheckCertificate(certificate))
+}
+
+// verifyIssuer ignores dates, because a node with a wrong clock learns the time only from its peers.
+func (n *Node) verifyIssuer(certificate *x509.Certificate) error {
 	_, err := certificate.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName, CurrentTime: certificate.NotAfter})
 	if err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: []*x509.Certificate{certificate}, Err: err}
 	}
-	return n.CheckCertificate(certificate)
+	_, err = parseNodeID(certificate, n.clusterID)
+	return err
 }
 
 // GetExpiryTime returns the end of the validity of the certificate in use.
@@ -124,11 +130,13 @@ func (n *Node) NewAnonymousTLSConfig() *tls.Config {
 }
 
 // NewAPIServerTLSConfig returns the configuration of the client port. A connection has a peer
-// certificate only if it comes from a node of the cluster.
+// certificate only if it comes from a node of the cluster. That may be retired: the server must call CheckCertificate
+// for each request, whose answer can state the reason.
 func (n *Node) NewAPIServerTLSConfig() *tls.Config {
 	forClients, forNodes := n.newTLSConfig(), n.NewMutualTLSConfig()
 	forClients.MinVersion = tls.VersionTLS12
 	forClients.NextProtos = []string{"h2", "http/1.1"}
+	forNodes.VerifyConnection = func(state tls.ConnectionState) error { return n.verifyIssuer(state.PeerCertificates[0]) }
 	forNodes.NextProtos = forClients.NextProtos
 	forClients.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if hello.ServerName == nodeServerName {

@@ -60,6 +60,18 @@ func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
 	return nil
 }
 
+// CheckOwnCertificate is CheckCertificate for the certificate in use.
+func (n *Node) CheckOwnCertificate() error { return n.CheckCertificate(n.certificate.Load().Leaf) }
+
+// FindCertificateEntry returns the registry's entry for the slot of a verified certificate, or nil.
+func (n *Node) FindCertificateEntry(certificate *x509.Certificate) *reprisev1.RegistryEntry {
+	id, err := parseNodeID(certificate, n.clusterID)
+	if registry := n.registry.Load(); err == nil && registry != nil {
+		return (*registry).FindEntry(n.entryPrefix + id.String())
+	}
+	return nil
+}
+
 const retirementText = "is retired, because that node has used a later one"
 
 // IsRetirementError reports whether err has the message of CheckCertificate for a retired certificate, also if

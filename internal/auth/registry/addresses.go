@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"encoding/json"
 	"strconv"
 
@@ -76,6 +77,7 @@ func ApplyAddresses(base *topology.Topology, entries []*reprisev1.RegistryEntry)
 		var value addressValue
 		entry := entriesByName[AddressPrefix+id.String()]
 		if entry != nil && json.Unmarshal([]byte(entry.Value), &value) == nil && value.Version == addressFormatVersion {
+			value.Zone = cmp.Or(value.Zone, applied.GetNode(id).Zone)
 			applied.Groups[id.Group].Nodes[id.Slot] = value.getNode(entry.Revision)
 		}
 		applied.Groups[id.Group].IsRetired = entriesByName[retirementPrefix+strconv.Itoa(id.Group)] != nil

@@ -231,6 +231,7 @@ func (r *Registry) exchangeWithNode(ctx context.Context, id platform.NodeID, ent
 	}
 	response, err := peer.ExchangeEntries(ctx, &reprisev1.ExchangeEntriesRequest{Version: formatVersion, Digest: r.state.Load().digest, Entries: entries})
 	if err != nil {
+		_ = r.Merge(listAttachedEntries(err)) // ExchangeEntries reports and retries a failed write.
 		return nil
 	}
 	if id.Group == r.config.Self.Group && response.TimeMicros != 0 {

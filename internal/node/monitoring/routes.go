@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
@@ -23,10 +21,10 @@ const maxLiveLoopDelay = 30 * time.Second
 func (m *Monitor) AddRoutes(routes *server.Routes) {
 	cluster := newClusterMonitor(routes.Router.GetTopology, func(ctx context.Context, id platform.NodeID) (*reprisev1.NodeReport, error) {
 		client := routing.GetNodeClient(routes.Router, id, reprisev1connect.NewMonitoringServiceClient)
-		for {
+		for attemptCount := 1; ; attemptCount++ {
 			report, err := client.GetNodeReport(ctx, &reprisev1.GetNodeReportRequest{})
-			// Each such refusal closes one connection that predates a renewal. A failed handshake is no wire error.
-			if !connect.IsWireError(err) || !credentials.IsRetirementError(err) {
+			// Each such refusal closes one connection that predates a renewal.
+			if attemptCount == maxReportAttempts || !credentials.IsRetirementError(err) {
 				return report, err
 			}
 		}
@@ -78,3 +76,6 @@ func (s service) GetNodeReport(context.Context, *reprisev1.GetNodeReportRequest)
 func (s service) GetClusterStatus(context.Context, *reprisev1.GetClusterStatusRequest) (*reprisev1.ClusterStatus, error) {
 	return s.cluster.getStatus(), nil
 }
+
+// maxReportAttempts ends the attempts of a node whose present certificate is retired.
+const maxReportAttempts = 8

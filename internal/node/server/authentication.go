@@ -94,7 +94,9 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 		// The certificate may have been retired since the handshake. Its node then connects again with the new one.
 		if err := a.credentials.CheckCertificate(request.TLS.PeerCertificates[0]); err != nil {
 			response.Header().Set("Connection", "close")
-			refuseRequest(response, request, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "%v", err)), maxDeployRequestBytes)
+			refusal := rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "%v", err))
+			registry.AttachEntry(refusal, a.credentials.FindCertificateEntry(request.TLS.PeerCertificates[0]))
+			refuseRequest(response, request, refusal, maxDeployRequestBytes)
 			return
 		}
 		if required == accessLongPoll || required == accessRelay {

@@ -20,7 +20,7 @@ var methodClasses = []struct {
 		"AdminService":       {"Deploy", "StageDeployment", "ActivateDeployment", "ChangeDeployment", "MigrateTransactions"},
 		"BufferService":      {"DeleteMessages"},
 		"GroupBufferService": {"DeleteMessages"},
-		"PlacementService":   {"ChangePlacement"},
+		"PlacementService":   {"ChangePlacement", "InitializeNode"},
 		"QuarantineService":  {"EndQuarantine"},
 		"RegistryService":    {"PutEntries", "ExchangeEntries"},
 		"RequestService":     {"ResolveRequests", "ExtendDeadlines"},

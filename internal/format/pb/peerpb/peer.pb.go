@@ -532,8 +532,10 @@ type Status struct {
 	// The last entry that the sender knows to be in the archive of archive_url.
 	ArchivedIndex uint64 `protobuf:"varint,140,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
 	ArchiveUrl    string `protobuf:"bytes,141,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node is in the zone that should have the leader.
+	IsPreferredLeader bool `protobuf:"varint,100,opt,name=is_preferred_leader,json=isPreferredLeader,proto3" json:"is_preferred_leader,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -725,6 +727,13 @@ func (x *Status) GetArchiveUrl() string {
 		return x.ArchiveUrl
 	}
 	return ""
+}
+
+func (x *Status) GetIsPreferredLeader() bool {
+	if x != nil {
+		return x.IsPreferredLeader
+	}
+	return false
 }
 
 type StateHash struct {
@@ -1584,7 +1593,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
 	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
-	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xb1\b\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xe1\b\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1610,7 +1619,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTrip\x12&\n" +
 	"\x0earchived_index\x18\x8c\x01 \x01(\x04R\rarchivedIndex\x12 \n" +
 	"\varchive_url\x18\x8d\x01 \x01(\tR\n" +
-	"archiveUrlB\x10\n" +
+	"archiveUrl\x12.\n" +
+	"\x13is_preferred_leader\x18d \x01(\bR\x11isPreferredLeaderB\x10\n" +
 	"\x0e_applied_indexJ\x04\b\r\x10\x0eJ\x04\b4\x105J\x04\b5\x106\"I\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
