@@ -33,7 +33,14 @@ Before the first start of a new cluster, run 'reprise node init' for each of its
 empty data directory never creates a group: it waits to be rebuilt from its peers.
 
 SIGHUP reloads the endpoints, retention and attestation_wait from the topology file. They take effect once a
-majority of the group has loaded them. SIGTERM hands over leadership and stops the node.`,
+majority of the group has loaded them.
+
+SIGINT and SIGTERM stop the node in these steps, each with a time limit. A second signal ends it at once.
+  1. A leader logs the replies of endpoints with effects, and leaves new requests to its successor. A follower waits for
+     that if its group needs it for a majority. (12 s, or 2 s more than the longest timeout of those endpoints)
+  2. It finishes the writes in progress, and delays new ones. (1 s)
+  3. It transfers its leadership. (1 s)
+  4. It closes its client port and answers the remaining requests. Waits and streams end with "unavailable". (6 s)`,
 		Args:        cobra.NoArgs,
 		Annotations: map[string]string{reloadsAnnotation: "true"},
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -74,7 +81,7 @@ majority of the group has loaded them. SIGTERM hands over leadership and stops t
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.config.ListenHost, "listen", "", "listen on this `HOST`, such as 0.0.0.0 in a container, with the ports of the topology file")
-	flags.BoolVar(&options.config.EnableFaultInjection, "enable-fault-injection", false, "serve POST /debug/partition, which cuts the node off from peers")
+	flags.BoolVar(&options.config.EnableFaultInjection, "enable-fault-injection", false, `serve POST /debug/partition, whose body {"blocked_slots": [1, 2]} cuts the node off from those peers`)
 	flags.Var(durationtext.NewFlag(&options.config.InjectedRoundTrip, 0), "inject-round-trip", "for benchmarks: delay each message from a node by half of this")
 	flags.Var(durationtext.NewFlag(&options.config.InjectedSyncDelay, 0), "inject-fsync-delay", "for benchmarks: add this to each fsync")
 	flags.BoolVar(&options.config.EnableProfiling, "enable-profiling", false, "serve Go profiles under /debug/pprof/")

@@ -1,7 +1,8 @@
 // Package transport implements platform.Network over TCP.
 //
 // Two nodes share one connection for the bulk channels and one for the others. Whichever node sends
-// first dials, and both send on it, so that TCP acknowledgments travel with replies.
+// first dials, and both send on it, so that TCP acknowledgments travel with replies. A connection whose data is not
+// acknowledged in time is replaced. Messages beyond maxQueuedBytes are dropped, and the protocols resend them.
 package transport
 
 import (
