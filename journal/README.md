@@ -157,6 +157,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Certificates, tokens and scopes](credentials.md)
 - [Diagnostics for administrators only](diagnostics.md)
 - [Where revocations live](cluster-registry.md)
+- [Routing and outcome streams during a resize](routing-during-a-resize.md)
 - [Bring-up, reloading and shutdown](bring-up-and-reload.md)
 - [The shard map](shard-map.md)
 - [Replicated configuration](replicated-configuration.md)
