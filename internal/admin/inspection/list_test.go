@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/node/groupview"
@@ -15,7 +16,7 @@ import (
 // FuzzListCursor passes each accepted cursor through the coordinator and a group's scan.
 func FuzzListCursor(f *testing.F) {
 	newListing := func() *listing {
-		return &listing{filter: &reprisev1.TransactionFilter{}, pageSize: 2, buffers: make([]*reprisev1.ScanTransactionsResponse, 2)}
+		return &listing{shardMap: keyspace.NewInitialShardMap(2), filter: &reprisev1.TransactionFilter{}, pageSize: 2, buffers: make([]*reprisev1.ScanTransactionsResponse, 2)}
 	}
 	seed := newListing()
 	_ = seed.loadCursor("")
