@@ -24,12 +24,16 @@ Single runs on 32 cores at 30,000/s. Sizes and steal time differ, so no pair iso
 | 400 slow steps: p99 of the others | 4.0 s | 2.0 s |
 
 **The partition is not solved.** The returning group's proofs are not held back by the queue in the healthy group, only its starts are. That queue therefore lasts, and the
-healthy group's window stays full, at 30 to 70 ms per entry and about half its usual throughput. A profile had no dominant function. A smaller share for a lasting backlog of chunks is untried.
+healthy group's window stays full, at 30 to 70 ms per entry and about half its usual throughput. With 1 million suspended and 23 s of steal time, a partition of 15 s gave 4.2 s.
+In its profile, applying entries took 79% of a core, without a dominant function. Evicting idle records and polling pending cancellations after each entry took 6% each.
+Untried: holding back the returning group's messages by its peers' queue delay.
 
 A step of 60 ms outlasted the 50 ms of a batch, and cost an interrupted attempt and two new processes. Its program's workers now get a longer limit. The replays of ten replicas still fill all cores.
 
 ## What failed
 
+- **A quarter of the weight for a backlog of chunks** gave 6.9 s at 1 million and 25 s at 3 million, with 171 and 100 s of steal time. Both groups' starts fell to zero, probably because those refused
+  for their destination filled the player's queue.
 - **A window of 2,560** left goodput at 54,700/s, and raised the unaffected p99 from 342 ms to 2.9 s.
 - **`SCHED_IDLE` for a slow program's further workers** gave 1.7 s instead of 2.0 s, and would starve their heartbeats on a busy machine.
 - **One worker for a slow program unless 40% of the cores are idle** gave 2.3 s, in a run with 45 s of steal time. It was dropped.
