@@ -33,7 +33,7 @@ func (c *Cluster) Resize(ctx context.Context, groupCount int) (*reprisev1.Placem
 }
 
 func (c *Cluster) runResizeCommand(ctx context.Context, arguments ...string) (*reprisev1.Placement, error) {
-	command := exec.CommandContext(ctx, c.config.Binary, append([]string{"cluster", "resize", "--json"}, arguments...)...)
+	command := exec.CommandContext(ctx, c.config.Binary, append([]string{"cluster", "resize", "--experimental", "--json"}, arguments...)...)
 	var output, messages bytes.Buffer
 	command.Stdout, command.Stderr = &output, &messages
 	command.Env = append(os.Environ(), credentials.AddressVariable+"="+strings.Join(c.GetClientAddresses(), ","),
