@@ -52,7 +52,7 @@ func (n *Node) loadInitialSnapshot() {
 		return
 	}
 	n.stage.Submit(platform.QueueSnapshot, func() func() {
-		if err := store.Verify(manifest); err != nil {
+		if err := store.Verify(snapshot.RemoveSegments(manifest)); err != nil {
 			return func() { n.handleStorageError(err) }
 		}
 		return func() { load(store.GetStateDirectory(manifest.Name)) }

@@ -24,6 +24,8 @@ const (
 	// near a sixth of that of Apply (journal/restart-time.md).
 	minApplyDuration            = 4 * time.Second
 	snapshotBytesPerApplySecond = 6 << 20
+	// A snapshot links a segment, and reads only its footer and the hashes of its rows.
+	segmentCostDivisor = 256
 )
 
 // snapshotState holds the snapshots of a node.
@@ -37,6 +39,8 @@ type snapshotState struct {
 	// latest is nil if there is no snapshot.
 	latest      *snapshot.Manifest
 	latestBytes int64
+	// latestCostBytes is the part of latestBytes that each snapshot writes or verifies again.
+	latestCostBytes int64
 	// jitterPercent lengthens the present interval, so that the replicas do not write their snapshots at the same time.
 	jitterPercent int64
 	// requestedIndex is the index that the application, a peer or the replay time requires of latest.
@@ -62,10 +66,10 @@ type snapshotState struct {
 	outgoing []*outgoingSnapshot
 }
 
-// getSnapshotIntervalBytes weighs writing against catching up: replaying a byte of log takes several times as
+// getRetainedLogBytes weighs the log against a snapshot for catching up: replaying a byte of log takes several times as
 // long as loading a byte of snapshot.
-func (n *Node) getSnapshotIntervalBytes() int64 {
-	return max(n.config.SnapshotLogBytes, n.snapshots.latestBytes/3)
+func (n *Node) getRetainedLogBytes() int64 {
+	return max(n.config.SnapshotLogBytes, n.snapshots.latestBytes/3) / 2
 }
 
 func (n *Node) setLatestSnapshot(manifest *snapshot.Manifest) {
@@ -74,6 +78,8 @@ func (n *Node) setLatestSnapshot(manifest *snapshot.Manifest) {
 		s.retired = append(s.retired, s.latest)
 	}
 	s.latest, s.latestBytes, s.isSuspect, s.fault = manifest, snapshot.GetTotalBytes(manifest), false, ""
+	s.latestCostBytes = snapshot.GetTotalBytes(snapshot.RemoveSegments(manifest))
+	s.latestCostBytes += (s.latestBytes - s.latestCostBytes) / segmentCostDivisor
 	s.unloadable = unloadableSnapshots{}
 	s.jitterPercent = n.stage.Random().Int64N(51)
 }
@@ -114,11 +120,11 @@ func (n *Node) tickSnapshots() {
 		s.fault = "" // The operation would have failed again by now.
 	}
 	appliedBytes := n.log.GetBytesAfter(s.latest.GetIndex()) - n.log.GetBytesAfter(n.applied.index)
-	maxApplyDuration := max(minApplyDuration, time.Duration(s.latestBytes/snapshotBytesPerApplySecond)*time.Second)
+	maxApplyDuration := max(minApplyDuration, time.Duration(s.latestCostBytes/snapshotBytesPerApplySecond)*time.Second)
 	if !s.isWriting && int64(n.readiness.applyDuration) >= s.addJitter(int64(maxApplyDuration)) {
 		n.requestSnapshot(n.readiness.appliedIndex)
 	}
-	isDue := appliedBytes >= s.addJitter(n.getSnapshotIntervalBytes()) || s.isSuspect || s.latest.GetIndex() < s.requestedIndex
+	isDue := appliedBytes >= s.addJitter(max(n.config.SnapshotLogBytes, s.latestCostBytes/3)) || s.isSuspect || s.latest.GetIndex() < s.requestedIndex
 	if isDue && !s.isWriting && n.damageReason == "" {
 		n.startSnapshot()
 	}
@@ -212,12 +218,12 @@ func (n *Node) compactLog() {
 	})
 }
 
-// getCompactionIndex returns the last entry that can be discarded. Every node keeps half a snapshot
-// interval before its snapshot, so that a slow or restarted follower catches up from the log under any
+// getCompactionIndex returns the last entry that can be discarded. Every node keeps getRetainedLogBytes
+// before its snapshot, so that a slow or restarted follower catches up from the log under any
 // leader. A leader also keeps what its active followers need, up to a limit.
 func (n *Node) getCompactionIndex() uint64 {
 	s := &n.snapshots
-	index := n.findIndexByTailBytes(n.log.GetBytesAfter(s.latest.Index) + n.getSnapshotIntervalBytes()/2)
+	index := n.findIndexByTailBytes(n.log.GetBytesAfter(s.latest.Index) + n.getRetainedLogBytes())
 	lowestIndex := n.findIndexByTailBytes(max(retainedIntervals*n.config.SnapshotLogBytes, retainedSnapshotSizes*s.latestBytes))
 	if s.retainedIndex != nil {
 		index = min(index, max(lowestIndex, *s.retainedIndex))

@@ -48,6 +48,7 @@ const (
 	QueueArchiveLog                   // Uploads of the log.
 	QueueArchiveSnapshot              // Uploads of snapshots and history, and the archive's retention.
 	QueueArchiveRead                  // Other accesses to the archive.
+	QueueRows                         // Writes and compactions of the segments of open transactions and messages.
 	QueueLoad                         // The first of the queues that read the committed data for which Apply waits.
 
 	// QueueQuery is the first of the queues for reads of history other than those of QueueLookup.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -187,10 +188,10 @@ func (c *checkpointer) writeFiles(target *storedCheckpoint) {
 func (c *checkpointer) listFiles(target *storedCheckpoint, err error) {
 	c.loop.Submit(platform.QueueSnapshot, func() func() {
 		if err == nil {
-			err = c.loader.verifySnapshot(target.directory)
+			err = c.loader.verifyCheckpoint(target.directory)
 		}
-		var files [3][]CheckpointFile
-		for i, subdirectory := range [...]string{"", checkpointDirectoryName, executables.Subdirectory} {
+		var files [4][]CheckpointFile
+		for i, subdirectory := range [...]string{"", checkpointDirectoryName, rowDirectoryName, executables.Subdirectory} {
 			if err == nil {
 				files[i], err = listRegularFiles(c.fileSystem, target.directory, subdirectory)
 			}
@@ -200,7 +201,7 @@ func (c *checkpointer) listFiles(target *storedCheckpoint, err error) {
 				c.requestSnapshot()
 			}
 			target.isWritten = true
-			target.description.StateFiles, target.description.Executables = append(files[0], files[1]...), files[2]
+			target.description.StateFiles, target.description.Executables = slices.Concat(files[:3]...), files[3]
 			if c.current != target {
 				c.removeFiles(target)
 			} else if err != nil {

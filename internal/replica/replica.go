@@ -77,6 +77,7 @@ type Replica struct {
 	handover      *handoverPolicy
 	lostState     *lostStateDetector
 	checkpoints   *checkpointer
+	rows          *rowWriter
 	archive       *archiveHost
 
 	isHeartbeatScheduled bool
@@ -211,6 +212,10 @@ func (r *Replica) createComponents(env environment) {
 	r.lostState = newLostStateDetector(env, config.GroupCount, r.machine, r.peers, r.alarms, r.leadership)
 	r.checkpoints = newCheckpointer(
 		env, config.FileSystem, config.Directory, r.machine, r.loader, r.divergence, r.consensus.RequestSnapshot)
+	r.rows = &rowWriter{
+		environment: env, machine: r.machine, directories: r.loader.rows, restart: r.stopForReplacement,
+		isStateUsable: func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() },
+	}
 	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, shardMap.GetOwner)
 	r.readCoordinator.IsCutOff = func() bool { return !r.IsLeading() && r.statuses.isCutOff() }
 	r.createReplayer()
@@ -287,6 +292,7 @@ func (r *Replica) Flush() {
 	}
 	r.replayTasks.Flush()
 	r.scheduleReplayHeartbeat()
+	r.rows.startDueSpill()
 	if r.IsLeading() {
 		r.leadership.leader.SetAcceptsWrites(r.IsServing())
 		r.leadership.leader.Flush()

@@ -63,7 +63,7 @@ func (r *Replica) LoadSnapshot(directory string, done func(install, discard func
 		if err != nil {
 			return func() { done(nil, nil, err) }
 		}
-		return func() { done(func() { r.installState(loaded) }, func() { r.loader.closeStore(loaded.data) }, nil) }
+		return func() { done(func() { r.installState(loaded) }, func() { r.loader.closeStores(&loaded) }, nil) }
 	})
 }
 
@@ -74,7 +74,7 @@ func (r *Replica) installState(loaded stateMachine) {
 		// The queued replays hold copies of the previous state, and would prolong any damage in it.
 		r.replayTasks.DropTasks()
 		r.replayTasks.HoldUntilCommit(0)
-		r.loader.closeStore(r.machine.data)
+		r.loader.closeStores(r.machine)
 	}
 	*r.machine = loaded
 	r.divergence.forgetOwnHashes()

@@ -1,18 +1,33 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// verifySnapshot proves that the snapshot or checkpoint in directory loads and has its state hash, by loading it as a
-// restart would. A peer's confirmation does not: the hashes are incremental, and do not see what was written.
+// maxVerifiedIndexRows is the number of rows on disk up to which a verification also builds the derived indexes.
+const maxVerifiedIndexRows = 1 << 16
+
+// verifySnapshot proves that the snapshot in directory loads and has its state hash, by loading it as a restart would. A
+// peer's confirmation does not: the hashes are incremental, and do not see what was written. Of a segment, it reads the hashes
+// of the rows. The rows were read back when they were written, and are scrubbed.
 //
-// It must run on platform.QueueSnapshot, like every other load. It needs the memory of a second state, without the cache.
-func (l *stateLoader) verifySnapshot(directory string) (err error) {
+// It must run on platform.QueueSnapshot, like every other load.
+func (l *stateLoader) verifySnapshot(directory string) error {
+	return l.verifyDirectory(directory, false)
+}
+
+// verifyCheckpoint is verifySnapshot that also reads each row.
+func (l *stateLoader) verifyCheckpoint(directory string) error {
+	return l.verifyDirectory(directory, true)
+}
+
+func (l *stateLoader) verifyDirectory(directory string, readsRows bool) (err error) {
 	verifier := &stateLoader{
 		group: l.group, groupCount: l.groupCount, addressHashBits: l.addressHashBits, storeConfig: l.storeConfig,
+		rows: l.rows, isVerifier: true,
 	}
 	verifier.storeConfig.CacheBytes = 1
 	defer func() {
@@ -20,8 +35,13 @@ func (l *stateLoader) verifySnapshot(directory string) (err error) {
 			err = fmt.Errorf("%w: loading %s has failed: %v", platform.ErrCorrupt, directory, failure)
 		}
 	}()
-	if _, err := verifier.loadState(directory); err != nil {
+	machine, err := verifier.loadState(directory)
+	if err != nil {
 		return err
 	}
-	return verifier.shutDownStores()
+	if readsRows {
+		err = verifySegments(machine.cells)
+		l.rows.markIfCorrupt(err)
+	}
+	return errors.Join(err, machine.data.Shutdown(), l.rows.closeStore(machine.cells))
 }

@@ -25,7 +25,10 @@ func ImportState(config Config, readBatches func(add func(*exportpb.Batch) error
 			if configuration := batch.Header.GetConfiguration(); configuration != nil && configuration.ClusterId == "" {
 				configuration.ClusterId = clusterid.GetOrigin(config.ClusterID)
 			}
-			return add(batch)
+			if err := add(batch); err != nil {
+				return err
+			}
+			return machine.cells.RunJobs()
 		})
 	})
 	if err != nil {

@@ -17,14 +17,18 @@ import (
 const (
 	memoryFileName          = "memory"
 	checkpointDirectoryName = "data"
+	rowDirectoryName        = "rows"
 )
 
 // stateLoader loads a stateMachine from a snapshot directory, and writes the memory file of such a directory. Except
-// for closeStore, its methods block and run off the loop.
+// for closeStores, its methods block and run off the loop.
 type stateLoader struct {
 	group, groupCount, addressHashBits int
 	storeConfig                        datastore.Config
-	paceSnapshot                       func(io.Writer) io.Writer
+	rows                               *rowDirectories
+	// isVerifier selects engine.State.Verify, and reads the segments in place.
+	isVerifier   bool
+	paceSnapshot func(io.Writer) io.Writer
 
 	// openStores tracks each data store from its loading job on, since the loop may stop before the job's completion.
 	mutex      sync.Mutex
@@ -39,7 +43,7 @@ func newStateLoader(config Config) *stateLoader {
 			Directory:  filepath.Join(config.Directory, "data"),
 			CacheBytes: config.DataCacheBytes, IsResident: engine.HasReservations,
 		},
-		paceSnapshot: config.PaceSnapshot,
+		rows: newRowDirectories(config), paceSnapshot: config.PaceSnapshot,
 	}
 }
 
@@ -57,11 +61,16 @@ func (l *stateLoader) loadState(directory string) (stateMachine, error) {
 	state.SetAddressHashBits(l.addressHashBits)
 	state.AttachData(data)
 	machine := stateMachine{state: state, data: data, group: l.group, groupCount: l.groupCount}
-	if directory != "" {
+	machine.cells, err = l.rows.createStore(directory, l.isVerifier)
+	state.AttachCellStore(machine.cells)
+	if err == nil && directory != "" {
 		err = l.loadMemory(&machine, directory)
 	}
+	if err == nil && !l.isVerifier {
+		err = l.rows.verifyIfSuspect(machine.cells)
+	}
 	if err != nil {
-		return stateMachine{}, errors.Join(err, data.Shutdown())
+		return stateMachine{}, errors.Join(err, data.Shutdown(), l.rows.closeStore(machine.cells))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -75,13 +84,19 @@ func (l *stateLoader) loadMemory(machine *stateMachine, directory string) error 
 		return err
 	}
 	size, err := file.Size()
-	if err == nil {
+	if err == nil && l.isVerifier {
+		err = machine.state.Verify(io.NewSectionReader(file, 0, size), maxVerifiedIndexRows)
+	} else if err == nil {
 		err = machine.state.Load(io.NewSectionReader(file, 0, size))
 	}
 	return errors.Join(err, file.Close())
 }
 
+// dumpMemory writes the memory file, and links the segments to which it refers.
 func (l *stateLoader) dumpMemory(frozen *engine.Snapshot, directory string) error {
+	if err := frozen.LinkSegments(filepath.Join(directory, rowDirectoryName)); err != nil {
+		return err
+	}
 	file, err := l.storeConfig.FileSystem.Create(filepath.Join(directory, memoryFileName))
 	if err != nil {
 		return err
@@ -98,8 +113,10 @@ func (l *stateLoader) dumpMemory(frozen *engine.Snapshot, directory string) erro
 	return errors.Join(err, file.Close())
 }
 
-// closeStore closes the data store of a loaded state in the background.
-func (l *stateLoader) closeStore(store *datastore.Store) {
+// closeStores closes those of a loaded state in the background.
+func (l *stateLoader) closeStores(machine *stateMachine) {
+	store := machine.data
+	l.rows.closeAfterJobs(l.storeConfig.Loop, machine.cells)
 	store.Close(func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -112,7 +129,7 @@ func (l *stateLoader) shutDownStores() (err error) {
 	for _, store := range l.openStores {
 		err = errors.Join(err, store.Shutdown())
 	}
-	return err
+	return errors.Join(err, l.rows.closeStores())
 }
 
 // LoadedCheckpoint is the state of a backup's checkpoint outside a running replica. Its methods block.
@@ -131,6 +148,9 @@ func LoadCheckpoint(config Config, directory string) (*LoadedCheckpoint, error) 
 	machine, err := loader.loadState(directory)
 	if err != nil {
 		return nil, err
+	}
+	if err := verifySegments(machine.cells); err != nil {
+		return nil, errors.Join(err, loader.shutDownStores())
 	}
 	return &LoadedCheckpoint{loader: loader, machine: machine, directory: directory}, nil
 }

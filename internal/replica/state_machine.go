@@ -6,6 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // stateMachine is the replicated state. The components share a pointer to it, because a snapshot replaces its fields.
@@ -15,9 +16,10 @@ type stateMachine struct {
 	uncommitted fifo.Queue[appliedEntry]
 	// committedHash is the attested hash before those entries. It is zero until an entry follows the loaded state.
 	committedHash uint64
-	// state and data are nil until the first snapshot is loaded.
+	// state, data and cells are nil until the first snapshot is loaded.
 	state *engine.State
 	data  *datastore.Store
+	cells *memory.CellStore
 
 	group, groupCount int
 }

@@ -25,6 +25,7 @@ func (r *Replica) handleTick() {
 	if err := r.divergence.handleTick(); err != nil {
 		r.stopForReplacement(err)
 	}
+	r.rows.handleTick()
 	// The checks above come first, so that a replica that fails one confirms nothing and does not begin to lead.
 	if r.isStopped {
 		return

@@ -46,6 +46,8 @@ type Settings struct {
 	MaxOutboxBytes int `toml:"max_outbox_bytes,omitempty"`
 	// DataCacheBytes is the memory in which a node caches counters and map entries. The default depends on the machine.
 	DataCacheBytes int `toml:"data_cache_bytes,omitempty"`
+	// StateCacheBytes is the size of the suspended transactions and buffered messages above which a node moves them to disk.
+	StateCacheBytes int `toml:"state_cache_bytes,omitempty"`
 	// Retention is how long results and records are kept after a transaction has finished.
 	Retention Duration `toml:"retention,omitempty"`
 }
@@ -58,6 +60,7 @@ func (s Settings) ApplyDefaults() Settings {
 		AttestationTimeout:  cmp.Or(s.AttestationTimeout, Duration(DefaultAttestationTimeout)),
 		BatchInterval:       cmp.Or(s.BatchInterval, Duration(DefaultBatchInterval)),
 		DataCacheBytes:      s.DataCacheBytes,
+		StateCacheBytes:     s.StateCacheBytes,
 		SnapshotLogBytes:    cmp.Or(s.SnapshotLogBytes, DefaultSnapshotLogBytes),
 		MaxOpenTransactions: cmp.Or(s.MaxOpenTransactions, DefaultMaxOpenTransactions),
 		MaxBacklog:          cmp.Or(s.MaxBacklog, DefaultMaxBacklog),
@@ -84,6 +87,9 @@ func (s Settings) validateFields() error {
 	}
 	if s.MaxBacklog < 0 {
 		return newFieldError("settings.max_backlog", "is %d, expected 0 or more", s.MaxBacklog)
+	}
+	if s.StateCacheBytes < 0 {
+		return newFieldError("settings.state_cache_bytes", "is %d, expected 0 or more", s.StateCacheBytes)
 	}
 	if s.DataCacheBytes < 0 {
 		return newFieldError("settings.data_cache_bytes", "is %d, expected 0 or more", s.DataCacheBytes)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -22,10 +23,20 @@ const (
 
 // IsImmutablePath reports whether a file at relativePath in a snapshot is a hard link to a file that
 // its writer synced, and has the same contents as the file at that path in the previous snapshot, if
-// there is one. That holds for Pebble's tables and for executables, which are named by their hash.
+// there is one. That holds for Pebble's tables, and for executables and segments, which are named by their hash.
 func IsImmutablePath(relativePath string) bool {
 	extension := path.Ext(relativePath)
-	return extension == ".sst" || extension == ".blob" || strings.HasPrefix(relativePath, "executables/")
+	return extension == ".sst" || extension == ".blob" || isSegmentPath(relativePath) || strings.HasPrefix(relativePath, "executables/")
+}
+
+// isSegmentPath reports whether a file is a segment of rows. Those can be far larger than the rest of a snapshot. The application
+// writes them between snapshots, and verifies what it reads from them.
+func isSegmentPath(relativePath string) bool { return path.Ext(relativePath) == ".rows" }
+
+// RemoveSegments returns a manifest with the name of manifest, and those of its files that are not segments.
+func RemoveSegments(manifest *Manifest) *Manifest {
+	files := slices.DeleteFunc(slices.Clone(manifest.GetFiles()), func(file *consensuspb.SnapshotFile) bool { return isSegmentPath(file.Path) })
+	return &Manifest{Name: manifest.GetName(), Files: files}
 }
 
 // Seal lists, checksums and syncs the files in GetStagingDirectory(manifest.Name), adds them to

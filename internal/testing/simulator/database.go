@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/kv"
 	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // checkLoopReads is violated by a read of a database on a loop, where it would stall a real replica.
@@ -17,6 +18,13 @@ const checkLoopReads checker.Check = "loop-read"
 func (n *Node) getDataCacheBytes() int {
 	options, sizes := &n.cluster.options, [...]int{1, 512, 0}
 	return cmp.Or(options.Settings.DataCacheBytes, sizes[(options.Seed+uint64(n.ID.Slot))%uint64(len(sizes))])
+}
+
+// getSettings gives each replica of a group another state_cache_bytes, from no row to all rows, unless the settings have a size.
+func (n *Node) getSettings() topology.Settings {
+	settings, sizes := n.cluster.options.Settings, [platform.GroupSize]int{1, 300, 2 << 10, 64 << 10, 0}
+	settings.StateCacheBytes = cmp.Or(settings.StateCacheBytes, sizes[(n.cluster.options.Seed+uint64(n.ID.Slot))%platform.GroupSize])
+	return settings
 }
 
 // checkedEngine opens databases that fail the run if a loop reads them.

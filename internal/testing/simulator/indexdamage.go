@@ -10,11 +10,12 @@ type IndexPath string
 
 // The indexes that DamageIndex can change.
 const (
-	IndexOfIDs          IndexPath = "home.transactionNumbers.entries"
-	IndexOfTransactions IndexPath = "home.transactions.Cells.index.entries"
-	IndexOfWaiters      IndexPath = "channel.waiters.byAddress.heads"
-	IndexOfMessages     IndexPath = "channel.listed.originals.heads"
-	IndexOfCachedValues IndexPath = "shared.Data.cache.items.table"
+	IndexOfIDs                IndexPath = "home.transactionNumbers.entries"
+	IndexOfTransactions       IndexPath = "home.transactions.Cells.index.entries"
+	IndexOfTransactionsOnDisk IndexPath = "home.transactions.Cells.disk.index"
+	IndexOfWaiters            IndexPath = "channel.waiters.byAddress.heads"
+	IndexOfMessages           IndexPath = "channel.listed.originals.heads"
+	IndexOfCachedValues       IndexPath = "shared.Data.cache.items.table"
 )
 
 // DamageIndex flips the given bit of the first word of each used entry of an index, in the next event of a

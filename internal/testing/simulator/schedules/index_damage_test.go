@@ -12,10 +12,11 @@ import (
 
 // The hashes of the indexes are incremental, so a peer confirms an answer that rests on a damaged entry.
 func TestDamagedIndexOfTheLeaderHidesNoRecord(t *testing.T) {
-	for _, path := range []simulator.IndexPath{
-		simulator.IndexOfIDs, simulator.IndexOfTransactions, simulator.IndexOfWaiters, simulator.IndexOfMessages,
+	for path, cacheBytes := range map[simulator.IndexPath]int{
+		simulator.IndexOfIDs: 0, simulator.IndexOfWaiters: 0, simulator.IndexOfMessages: 0,
+		simulator.IndexOfTransactions: 1 << 20, simulator.IndexOfTransactionsOnDisk: 1,
 	} {
-		runSchedule(t, string(path), simulator.Options{}, func(s *scenario) {
+		runSchedule(t, string(path), simulator.Options{Settings: topology.Settings{StateCacheBytes: cacheBytes}}, func(s *scenario) {
 			leader, id := s.WaitForLeader(0), s.startSuspended(0, newReceive("first"), newReceive("second"))
 			s.WaitForResult(s.Send(newMessage(script.JobsChannel, "second", "buffered")))
 			leader.DamageIndex(path, 40)

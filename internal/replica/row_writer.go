@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+const (
+	rowRetryDelay = 2 * time.Second
+	// The scrub reads 100 GB in a day.
+	scrubBytesPerSecond = 1200 << 10
+	minScrubInterval    = 5 * time.Second
+)
+
+// rowWriter runs the background jobs of the state's cell store, one at a time.
+type rowWriter struct {
+	environment
+	machine     *stateMachine
+	directories *rowDirectories
+	// isStateUsable is false once the tables may be inconsistent. restart replaces the replica by a new one from its disk.
+	isStateUsable func() bool
+	restart       func(cause error)
+
+	isRunning            bool
+	retryTime, scrubTime time.Duration
+}
+
+func (w *rowWriter) mayStartJob() bool {
+	return !w.isRunning && w.machine.cells != nil && w.isStateUsable() && w.loop.Now() >= w.retryTime
+}
+
+// startDueSpill is cheap enough for each batch of events.
+func (w *rowWriter) startDueSpill() {
+	if !w.isRunning && w.machine.cells != nil && w.machine.cells.IsSpillDue() {
+		w.startNextJob()
+	}
+}
+
+func (w *rowWriter) handleTick() {
+	// The cause is not wrapped, because the next start decides whether the snapshot is corrupt.
+	if cause := w.directories.getCorruption(); cause != nil && w.machine.cells != nil {
+		w.restart(fmt.Errorf("a segment is damaged: %v", cause))
+	}
+	w.startNextJob()
+}
+
+func (w *rowWriter) startNextJob() {
+	if !w.mayStartJob() {
+		return
+	}
+	store, job := w.machine.cells, memory.Job(nil)
+	if now := w.loop.Now(); now >= w.scrubTime {
+		var byteCount int
+		job, byteCount = store.StartScrub()
+		w.scrubTime = now + max(minScrubInterval, time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
+	}
+	if job == nil {
+		job = store.StartJob()
+	}
+	if job == nil {
+		return
+	}
+	w.isRunning = true
+	w.loop.Submit(platform.QueueRows, func() func() {
+		err := job.Run()
+		w.directories.markIfCorrupt(err)
+		return func() {
+			w.handleResult(err)
+			w.completeJob(store, job)
+		}
+	})
+}
+
+func (w *rowWriter) handleResult(err error) {
+	if errors.Is(err, platform.ErrDamagedMemory) {
+		w.restart(err)
+	} else if err != nil {
+		w.logger.Error("cannot write or verify a segment; its rows stay where they are", "error", err)
+		w.retryTime = w.loop.Now() + rowRetryDelay
+	}
+}
+
+// completeJob lets other events run between the steps. It abandons the job of a store that a snapshot has replaced.
+func (w *rowWriter) completeJob(store *memory.CellStore, job memory.Job) {
+	if store == w.machine.cells && w.isStateUsable() && !job.Complete() {
+		w.loop.Submit(platform.QueueRows, func() func() { return func() { w.completeJob(store, job) } })
+		return
+	}
+	w.isRunning = false
+	w.startNextJob()
+}
