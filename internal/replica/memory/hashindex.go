@@ -100,9 +100,9 @@ func (x *hashIndex[E]) insertEntry(entry E) {
 	s := &x.segments[keyHash%segmentCount]
 	s.count++
 	x.count++
-	if s.count*4 > len(s.entries)*3 {
+	if s.count*5 > len(s.entries)*4 {
 		// The segments start with different sizes, so that they do not all grow at the same time.
-		s.resizeEntries(max(8+int(keyHash%8), len(s.entries)*3/2))
+		s.resizeEntries(max(8+int(keyHash%8), len(s.entries)*5/4))
 	}
 	sealEntry(&entry)
 	s.storeEntry(keyHash, &entry)
@@ -111,7 +111,7 @@ func (x *hashIndex[E]) insertEntry(entry E) {
 // reserveEntries sizes the segments for count entries, in different sizes as insertEntry does.
 func (x *hashIndex[E]) reserveEntries(count int) {
 	for i := range x.segments {
-		if size := count / segmentCount * (12 + i%8) / 8; size > max(16, len(x.segments[i].entries)) {
+		if size := count / segmentCount * (21 + i%5) / 16; size > max(16, len(x.segments[i].entries)) {
 			x.segments[i].resizeEntries(size)
 		}
 	}

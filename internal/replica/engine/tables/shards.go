@@ -20,6 +20,7 @@ type ShardIndex struct {
 	lists *[keyspace.ShardCount]numberList
 	// pending has the calls of Toggle that lists lacks. The cache misses of a batch overlap.
 	pending []shardNumber
+	buffer  []byte
 }
 
 type shardNumber struct {
@@ -31,13 +32,16 @@ const maxPendingToggles = 64
 
 // numberList has the numbers that occur an odd number of times. A write only appends.
 type numberList struct {
-	numbers []uint64
-	// The first sortedCount numbers are ascending and distinct.
-	sortedCount int
+	// sorted has the uvarint differences of ascending, distinct numbers.
+	sorted  []byte
+	changes []uint64
 }
 
-// minUnsortedCount changes, plus half the sorted numbers, cause a merge.
-const minUnsortedCount = 16
+// minUnsortedCount changes, plus one for each sortedBytesPerChange of the sorted numbers, cause a merge.
+const (
+	minUnsortedCount     = 16
+	sortedBytesPerChange = 16
+)
 
 // Toggle adds number to shard if it is absent, and otherwise removes it.
 func (x *ShardIndex) Toggle(shard int, number uint64) {
@@ -55,48 +59,64 @@ func (x *ShardIndex) flushToggles() {
 		memory.Prefetch(&x.lists[toggle.shard])
 	}
 	for _, toggle := range x.pending {
-		if numbers := x.lists[toggle.shard].numbers; len(numbers) < cap(numbers) {
+		if numbers := x.lists[toggle.shard].changes; len(numbers) < cap(numbers) {
 			memory.PrefetchSlice(numbers[len(numbers) : len(numbers)+1])
 		}
 	}
 	for _, toggle := range x.pending {
 		list := &x.lists[toggle.shard]
-		list.numbers = append(list.numbers, toggle.number)
-		if len(list.numbers) >= list.sortedCount*3/2+minUnsortedCount {
-			list.mergeChanges()
+		list.changes = append(list.changes, toggle.number)
+		if len(list.changes) >= len(list.sorted)/sortedBytesPerChange+minUnsortedCount {
+			x.mergeChanges(list)
 		}
 	}
 	x.pending = x.pending[:0]
 }
 
 // ListNumbers returns those of shard in ascending order.
-func (x *ShardIndex) ListNumbers(shard int) []uint64 {
+func (x *ShardIndex) ListNumbers(shard int) (numbers []uint64) {
 	x.flushToggles()
 	if x.lists == nil {
 		return nil
 	}
-	x.lists[shard].mergeChanges()
-	return slices.Clone(x.lists[shard].numbers)
+	x.lists[shard].visitNumbers(func(number uint64) { numbers = append(numbers, number) })
+	return numbers
 }
 
-// mergeChanges works from the end, so that it overwrites no sorted number before it has read it.
-func (l *numberList) mergeChanges() {
-	var storage [512]uint64
-	changes, sortedCount, start := append(storage[:0], l.numbers[l.sortedCount:]...), l.sortedCount, len(l.numbers)
-	slices.Sort(changes)
-	for _, change := range slices.Backward(changes) {
-		for ; sortedCount > 0 && l.numbers[sortedCount-1] >= change; sortedCount, start = sortedCount-1, start-1 {
-			l.numbers[start-1] = l.numbers[sortedCount-1]
+func (x *ShardIndex) mergeChanges(list *numberList) {
+	merged, previous := x.buffer[:0], uint64(0)
+	list.visitNumbers(func(number uint64) { merged, previous = binary.AppendUvarint(merged, number-previous), number })
+	if cap(list.sorted) < len(merged) || cap(list.sorted) > 2*len(merged) {
+		list.sorted = nil
+	}
+	x.buffer, list.sorted, list.changes = merged, append(list.sorted[:0], merged...), list.changes[:0]
+}
+
+// visitNumbers calls visit for each number in ascending order.
+func (l *numberList) visitNumbers(visit func(uint64)) {
+	slices.Sort(l.changes)
+	reader, sortedNumber := CellReader{Content: l.sorted}, uint64(0)
+	readSorted := func() (exists bool) {
+		exists = reader.Offset < len(reader.Content)
+		if exists {
+			sortedNumber += reader.ReadNumber()
 		}
-		if start < len(l.numbers) && l.numbers[start] == change {
-			start++
+		return exists
+	}
+	for changes, hasSorted := l.changes, readSorted(); hasSorted || len(changes) > 0; {
+		number, isPresent := sortedNumber, hasSorted && (len(changes) == 0 || sortedNumber <= changes[0])
+		if isPresent {
+			hasSorted = readSorted()
 		} else {
-			start--
-			l.numbers[start] = change
+			number = changes[0]
+		}
+		for ; len(changes) > 0 && changes[0] == number; changes = changes[1:] {
+			isPresent = !isPresent
+		}
+		if isPresent {
+			visit(number)
 		}
 	}
-	l.numbers = append(l.numbers[:sortedCount], l.numbers[start:]...)
-	l.sortedCount = len(l.numbers)
 }
 
 // AddressIndex is a ShardIndex for a small table that is keyed by address.
