@@ -96,6 +96,9 @@ func (s *TransactionService) readStatuses(
 	var closedIDs []string
 	var closedIndexes, reservedIndexes []int
 	for i, id := range ids {
+		if i%engine.PrefetchBatchSize == 0 {
+			state.PrefetchIDs(ids[i:min(len(ids), i+engine.PrefetchBatchSize)])
+		}
 		if number, isOpen := state.FindTransactionNumber(id); isOpen {
 			statuses[i] = describeOpenTransaction(state, number, includeAudit)
 			continue

@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -50,12 +51,26 @@ func (s *State) prefetchGroupMessages(source int, messages []*exchange.Message) 
 	s.shared.PrefetchRecords()
 }
 
+// addTimerPrefetch covers the kinds of timer whose subjects may have been on disk for long.
+func (s *State) addTimerPrefetch(timer timers.Timer) {
+	switch timer.GetKind() {
+	case timers.Deadline, timers.Operation, timers.Sleep:
+		s.home.AddPrefetch(timer.Subject)
+	case timers.Wait, timers.WaitDeadline, timers.HeldMessage:
+		s.holds.AddPrefetch(timer.Subject)
+	case timers.Message:
+		s.channel.AddPrefetch(timer.Subject)
+	default:
+	}
+}
+
 // PrefetchRecords loads everything that has been announced. Each flush covers one link of all chains.
 func (s *State) prefetchRecords() {
 	queue := &s.shared.Prefetches
 	queue.Flush()
 	storedCount := s.home.PrefetchHeaders()
 	s.holds.PrefetchHeaders()
+	s.channel.PrefetchMessages()
 	queue.Flush()
 	s.home.PrefetchBodies()
 	s.holds.PrefetchBodies()

@@ -72,7 +72,9 @@ func New(group, groupCount int) *State {
 	shared.FinishCommand, shared.ReleaseRecords, shared.PrefetchRecords = s.finishCommand, s.releaseRecords, s.prefetchRecords
 	s.shared = shared
 	registry.AddStored("accounts", s.accounts)
-	s.timers = timers.NewState(timers.Config{Shared: shared, HandleTimer: s.handleTimer, RemoveMargin: s.removeTimerMargin}, registry)
+	s.timers = timers.NewState(timers.Config{
+		Shared: shared, HandleTimer: s.handleTimer, RemoveMargin: s.removeTimerMargin, AddPrefetch: s.addTimerPrefetch,
+	}, registry)
 	s.tasks = tasks.NewQueue(shared, registry)
 	s.exchange = exchange.NewState(exchange.Config{Shared: shared, Timers: s.timers, Tasks: s.tasks}, registry)
 	s.catalog = catalog.NewState(catalog.Config{Shared: shared})

@@ -15,6 +15,15 @@ func (s *State) AddDirectoryPrefetch() {
 	s.Prefetches.Add(s.listed.originals.GetDirectoryRegion())
 }
 
+// AddPrefetch announces a use of the message with the given sequence.
+func (s *State) AddPrefetch(sequence uint64) { s.messages.AddPrefetch(&s.Prefetches, sequence) }
+
+// PrefetchMessages loads the cells of the announced messages.
+func (s *State) PrefetchMessages() {
+	s.messages.FindPrefetched(&s.Prefetches, 0)
+	s.messages.PrefetchCells()
+}
+
 // PrefetchMatches prepares for matching each message with its first waiter.
 func (s *State) PrefetchMatches(messages []*enginepb.Message) {
 	var storage [tables.PrefetchBatchSize]uint64

@@ -34,6 +34,22 @@ func (s *State) PrefetchIDs(ids []string) {
 		s.Prefetches.Add(s.transactionNumbers.GetRegion(hashID(id)))
 	}
 	s.Prefetches.Flush()
+	numbers := make([]uint64, 0, tables.PrefetchBatchSize)
+	for _, id := range ids {
+		if number, exists := s.transactionNumbers.Find(hashID(id), nil); exists {
+			numbers = append(numbers, number)
+		}
+	}
+	s.transactions.Cells.PrefetchCells(numbers)
+}
+
+// prefetchScan prepares for the next tables.PrefetchBatchSize positions of cursor.
+func (s *State) prefetchScan(cursor ScanCursor) {
+	numbers := make([]uint64, 0, tables.PrefetchBatchSize)
+	for timer, exists := s.seekScanPosition(&cursor); exists && len(numbers) < cap(numbers); timer, exists = s.seekScanPosition(&cursor) {
+		numbers, cursor.Next = append(numbers, timer.Value), getSuccessor(timer)
+	}
+	s.transactions.Cells.PrefetchCells(numbers)
 }
 
 // PrefetchFetchReplies prepares for RecordFetchReply.

@@ -29,7 +29,10 @@ func (s *State) BeginScan() ScanCursor {
 // ContinueScan advances cursor over at most timerLimit deadlines, and calls visit for each transaction until it
 // returns false. It reports whether the scan is complete.
 func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
-	for range timerLimit {
+	for i := range timerLimit {
+		if i%tables.PrefetchBatchSize == 0 {
+			s.prefetchScan(*cursor)
+		}
 		timer, exists := s.seekScanPosition(cursor)
 		if !exists {
 			return true

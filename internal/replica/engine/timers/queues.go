@@ -106,6 +106,9 @@ func (s *State) fireQueue(queue timerQueue, allowance int) (firedCount int) {
 		if logTime > s.Root.Time {
 			break
 		}
+		if firedCount == 0 {
+			s.prefetchDueTimers(queue, timer, allowance)
+		}
 		s.Fire(timer)
 	}
 	return firedCount
@@ -122,6 +125,9 @@ func (s *State) fireRecentDeadlines(allowance int) (firedCount int) {
 		timer, exists := s.seekDeadlineTimer(minTime)
 		if !exists || timer.GetTime() > s.GetTimerTime() {
 			break
+		}
+		if firedCount%timerQuantum == 0 {
+			s.prefetchDueTimers(queueDeadlines, timer, timerQuantum)
 		}
 		s.Fire(timer)
 	}

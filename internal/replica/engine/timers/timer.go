@@ -15,8 +15,8 @@ import (
 // State is this role's part of the state of a group.
 type State struct {
 	*core.Shared
-	handleTimer  func(Timer)
-	removeMargin func(Timer) (ordinaryTime int64)
+	handleTimer, addPrefetch func(Timer)
+	removeMargin             func(Timer) (ordinaryTime int64)
 
 	// items has each timer but the deadlines, and the monotonic timers.
 	items tables.Set[Timer]
@@ -29,11 +29,13 @@ type Config struct {
 	Shared       *core.Shared
 	HandleTimer  func(Timer)
 	RemoveMargin func(Timer) (ordinaryTime int64)
+	// AddPrefetch announces a call of HandleTimer.
+	AddPrefetch func(Timer)
 }
 
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
-	s := &State{Shared: config.Shared, handleTimer: config.HandleTimer, removeMargin: config.RemoveMargin}
+	s := &State{Shared: config.Shared, handleTimer: config.HandleTimer, removeMargin: config.RemoveMargin, addPrefetch: config.AddPrefetch}
 	registry.AddStored("timers.items", &s.items)
 	registry.AddDerived("timers.deadlines", &s.deadlines)
 	return s
