@@ -595,7 +595,7 @@ type ReplicaState struct {
 	HeldTransactionCount uint64 `protobuf:"varint,15,opt,name=held_transaction_count,json=heldTransactionCount,proto3" json:"held_transaction_count,omitempty"`
 	// The age of the oldest open transaction, rounded down to minutes.
 	OldestOpenTransactionMinutes uint64 `protobuf:"varint,36,opt,name=oldest_open_transaction_minutes,json=oldestOpenTransactionMinutes,proto3" json:"oldest_open_transaction_minutes,omitempty"`
-	// The sizes of the replicated state in memory. state_bytes includes the other two.
+	// The sizes of the replicated state. state_bytes includes the other two.
 	StateBytes           uint64 `protobuf:"varint,16,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	BufferedMessageBytes uint64 `protobuf:"varint,17,opt,name=buffered_message_bytes,json=bufferedMessageBytes,proto3" json:"buffered_message_bytes,omitempty"`
 	OutboxBytes          uint64 `protobuf:"varint,18,opt,name=outbox_bytes,json=outboxBytes,proto3" json:"outbox_bytes,omitempty"`
@@ -614,6 +614,11 @@ type ReplicaState struct {
 	ConfigurationHash string `protobuf:"bytes,50,opt,name=configuration_hash,json=configurationHash,proto3" json:"configuration_hash,omitempty"`
 	// On the leader: one for each class of its scheduler.
 	SchedulerQueues []*SchedulerQueue `protobuf:"bytes,60,rep,name=scheduler_queues,json=schedulerQueues,proto3" json:"scheduler_queues,omitempty"`
+	// The size of the files that hold suspended transactions and buffered messages.
+	SegmentBytes uint64 `protobuf:"varint,71,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
+	// The reads from those files that a batch has found in the page cache, and the others.
+	CachedRowReadCount   uint64 `protobuf:"varint,72,opt,name=cached_row_read_count,json=cachedRowReadCount,proto3" json:"cached_row_read_count,omitempty"`
+	BlockingRowReadCount uint64 `protobuf:"varint,73,opt,name=blocking_row_read_count,json=blockingRowReadCount,proto3" json:"blocking_row_read_count,omitempty"`
 	// On the leader of a group with an archive.
 	Archive       *ArchiveStatus `protobuf:"bytes,70,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -837,6 +842,27 @@ func (x *ReplicaState) GetSchedulerQueues() []*SchedulerQueue {
 		return x.SchedulerQueues
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetSegmentBytes() uint64 {
+	if x != nil {
+		return x.SegmentBytes
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetCachedRowReadCount() uint64 {
+	if x != nil {
+		return x.CachedRowReadCount
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetBlockingRowReadCount() uint64 {
+	if x != nil {
+		return x.BlockingRowReadCount
+	}
+	return 0
 }
 
 func (x *ReplicaState) GetArchive() *ArchiveStatus {
@@ -1433,7 +1459,8 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x0eSkippedReplica\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12.\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x16.reprise.v1.SkipReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xb8\t\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xc7\n" +
+	"\n" +
 	"\fReplicaState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
 	"\x11start_time_micros\x18\x02 \x01(\x03R\x0fstartTimeMicros\x12\x12\n" +
@@ -1464,7 +1491,10 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\bsettings\x18\x17 \x01(\tR\bsettings\x12E\n" +
 	"\x10skipped_replicas\x18\x1e \x03(\v2\x1a.reprise.v1.SkippedReplicaR\x0fskippedReplicas\x12-\n" +
 	"\x12configuration_hash\x182 \x01(\tR\x11configurationHash\x12E\n" +
-	"\x10scheduler_queues\x18< \x03(\v2\x1a.reprise.v1.SchedulerQueueR\x0fschedulerQueues\x123\n" +
+	"\x10scheduler_queues\x18< \x03(\v2\x1a.reprise.v1.SchedulerQueueR\x0fschedulerQueues\x12#\n" +
+	"\rsegment_bytes\x18G \x01(\x04R\fsegmentBytes\x121\n" +
+	"\x15cached_row_read_count\x18H \x01(\x04R\x12cachedRowReadCount\x125\n" +
+	"\x17blocking_row_read_count\x18I \x01(\x04R\x14blockingRowReadCount\x123\n" +
 	"\aarchive\x18F \x01(\v2\x19.reprise.v1.ArchiveStatusR\aarchiveB\x0e\n" +
 	"\f_leader_slot\"V\n" +
 	"\rArchiveStatus\x12&\n" +

@@ -103,6 +103,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		Fetcher:    n.metrics.MeasureFetcher(fetcher),
 		FileSystem: n.metrics.MeasureFileSystem(delaySyncs(config.InjectedSyncDelay, disk.OS{})), Directory: config.DataDirectory,
 		Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
+		DiskBytes:         getDiskBytes(config.DataDirectory),
 		MemoryBytes:       int(getAvailableMemoryBytes()),
 		DataCacheBytes:    getDataCacheBytes(configured.settings.DataCacheBytes),
 		IsPreferredLeader: config.Topology.LeaderZone != "" && config.Topology.LeaderZone == n.getClusterAddresses().GetNode(config.Self).Zone,

@@ -53,7 +53,7 @@ func (r *LogReplay) ApplyEntry(index uint64, data []byte) (*enginepb.Entry, *eng
 	if machine.data.GetBacklogBytes() > 0 {
 		err = machine.data.WriteBackWithoutLoop()
 	}
-	return &r.entry, result, err
+	return &r.entry, result, cmp.Or(err, machine.cells.RunJobs())
 }
 
 // WriteRestored fills the empty stateDirectory with the first snapshot of a restored group.

@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/kv"
+	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -56,13 +57,17 @@ type Config struct {
 	PaceSnapshot func(io.Writer) io.Writer
 	// DataCacheBytes is datastore.Config.CacheBytes.
 	DataCacheBytes int
-	// MemoryBytes is the memory that the node may use, or zero if that is unknown.
-	MemoryBytes int
+	// MemoryBytes is the memory that the node may use, and DiskBytes the size of the file system of Directory. Zero means unknown.
+	MemoryBytes, DiskBytes int
 	// SegmentBytes is the size of a log segment. Zero selects the default.
 	SegmentBytes int64
 	// The marker is a file that survives a crash of the process, and is ignored once BootID has changed.
 	MarkerFileSystem   platform.FileSystem
 	MarkerPath, BootID string
+}
+
+func (c *Config) getMemoryLimits() admission.MemoryLimits {
+	return admission.NewMemoryLimits(c.MemoryBytes).AddDisk(c.DiskBytes).SetTransactionCount(c.Settings.MaxOpenTransactions)
 }
 
 // environment is the part of Config that most components need.

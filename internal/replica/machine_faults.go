@@ -25,5 +25,5 @@ func (r *Replica) findStoreFault() error {
 	if r.machine.data == nil {
 		return nil
 	}
-	return cmp.Or(r.history.GetFault(), r.machine.data.GetWriteError())
+	return cmp.Or(r.history.GetFault(), r.machine.data.GetWriteError(), r.rows.fault)
 }

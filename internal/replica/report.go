@@ -11,8 +11,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
-	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 const (
@@ -34,13 +34,14 @@ type Report struct {
 	// ConfigurationDigest identifies the replicated configuration. It is zero if the group has none.
 	ConfigurationDigest uint64
 
-	// StateHash, Usage and HeldTransactionCount are zero unless IsStateLoaded is set.
+	// StateHash, Usage, HeldTransactionCount and Segments are zero unless IsStateLoaded is set.
 	IsStateLoaded        bool
 	StateHash            uint64
 	Usage                engine.Usage
 	HeldTransactionCount uint64
 	// OldestTransactionMinutes is the age of the oldest open transaction.
 	OldestTransactionMinutes uint64
+	Segments                 memory.CellStatistics
 	// AuditHashes are the latest ones that the replicas compare. The caller must not modify them.
 	AuditHashes []*peerpb.StateHash
 
@@ -55,7 +56,7 @@ type Report struct {
 // Alarm is an active alarm. The kinds of a replica's alarms are in AlarmKinds.
 type Alarm struct{ Kind, Text string }
 
-// GetReport returns the status of the replica. Its cost does not depend on the size of the state.
+// GetReport returns the status of the replica. It visits no row of the state.
 func (r *Replica) GetReport() *Report {
 	report := &Report{
 		Self: r.config.Self, Consensus: r.consensus.GetStatus(), IsServing: r.IsServing(), Alarms: r.listAlarms(),
@@ -69,6 +70,7 @@ func (r *Replica) GetReport() *Report {
 		report.IsStateLoaded, report.IsHistoryComplete = true, r.history.IsComplete()
 		report.StateHash, report.Usage = state.GetAttestedHash(), state.GetUsage()
 		report.OldestTransactionMinutes = state.GetOldestTransactionAge()
+		report.Segments = r.machine.cells.GetStatistics()
 		if r.machine.uncommitted.Len() > 0 {
 			report.StateHash = r.machine.committedHash // It must belong to Consensus.AppliedIndex.
 		}
@@ -160,7 +162,7 @@ func (r *Replica) listAlarms() (list alarmList) {
 	if r.IsLeading() {
 		list.addGroupAlarms(state, r.leadership.leader)
 		list.addCause(alarmArchive, r.archive.findFault())
-		list.addCause(alarmMemory, admission.NewMemoryLimits(r.config.MemoryBytes).CheckUsage(state.GetUsage(), state.GetLargestBufferShare()))
+		list.addCause(alarmMemory, r.config.getMemoryLimits().CheckUsage(state.GetUsage(), state.GetLargestBufferShare()))
 	}
 	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
 	if status.IsHalted || isVoter(status.Role) && !status.IsReceivingSnapshot && status.Reason != "" {

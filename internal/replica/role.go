@@ -68,7 +68,7 @@ func (r *Replica) startLeading(term uint64) {
 			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount, Term: term,
 			Settings: config.Settings,
 			Logger:   config.Logger, Log: newObservedLog(proposer, config.Observer),
-			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryBytes: config.MemoryBytes,
+			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryLimits: config.getMemoryLimits(),
 			InheritsRevocation: r.revocations.HasUncoveredRevocation(),
 			ArchiveEpoch:       r.archive.getLatestPoint().GetEpoch(), ArchiveLease: r.archive.lease,
 		},

@@ -25,7 +25,9 @@ type rowWriter struct {
 	isStateUsable func() bool
 	restart       func(cause error)
 
-	isRunning            bool
+	isRunning bool
+	// fault is the error of the last job, until its repetition is overdue.
+	fault                error
 	retryTime, scrubTime time.Duration
 }
 
@@ -44,6 +46,9 @@ func (w *rowWriter) handleTick() {
 	// The cause is not wrapped, because the next start decides whether the snapshot is corrupt.
 	if cause := w.directories.getCorruption(); cause != nil && w.machine.cells != nil {
 		w.restart(fmt.Errorf("a segment is damaged: %v", cause))
+	}
+	if w.loop.Now() > w.retryTime+rowRetryDelay {
+		w.fault = nil
 	}
 	w.startNextJob()
 }
@@ -80,7 +85,7 @@ func (w *rowWriter) handleResult(err error) {
 		w.restart(err)
 	} else if err != nil {
 		w.logger.Error("cannot write or verify a segment; its rows stay where they are", "error", err)
-		w.retryTime = w.loop.Now() + rowRetryDelay
+		w.fault, w.retryTime = fmt.Errorf("a segment cannot be written or verified: %w", err), w.loop.Now()+rowRetryDelay
 	}
 }
 

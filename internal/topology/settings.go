@@ -10,13 +10,12 @@ import (
 
 // The defaults of Settings.
 const (
-	DefaultAttestationTimeout  = 50 * time.Millisecond
-	DefaultBatchInterval       = 2 * time.Millisecond
-	DefaultSnapshotLogBytes    = 384 << 20
-	DefaultMaxOpenTransactions = 10_000_000
-	DefaultMaxBacklog          = 16_384
-	DefaultMaxOutboxBytes      = 32 << 20
-	DefaultRetention           = 7 * 24 * time.Hour
+	DefaultAttestationTimeout = 50 * time.Millisecond
+	DefaultBatchInterval      = 2 * time.Millisecond
+	DefaultSnapshotLogBytes   = 384 << 20
+	DefaultMaxBacklog         = 16_384
+	DefaultMaxOutboxBytes     = 32 << 20
+	DefaultRetention          = 7 * 24 * time.Hour
 )
 
 // The defaults of Endpoint.
@@ -36,7 +35,7 @@ type Settings struct {
 	BatchInterval Duration `toml:"batch_interval,omitempty"`
 	// SnapshotLogBytes is the least amount of log between two snapshots.
 	SnapshotLogBytes int64 `toml:"snapshot_log_bytes,omitempty"`
-	// MaxOpenTransactions is the number of open transactions at which a group refuses starts.
+	// MaxOpenTransactions is the number of open transactions at which a group refuses starts. The default depends on the machine.
 	MaxOpenTransactions int `toml:"max_open_transactions,omitempty"`
 	// MaxBacklog is the number of unanswered writes, or of transactions that wait for a step or a decision, at
 	// which a group refuses starts.
@@ -62,7 +61,7 @@ func (s Settings) ApplyDefaults() Settings {
 		DataCacheBytes:      s.DataCacheBytes,
 		StateCacheBytes:     s.StateCacheBytes,
 		SnapshotLogBytes:    cmp.Or(s.SnapshotLogBytes, DefaultSnapshotLogBytes),
-		MaxOpenTransactions: cmp.Or(s.MaxOpenTransactions, DefaultMaxOpenTransactions),
+		MaxOpenTransactions: s.MaxOpenTransactions,
 		MaxBacklog:          cmp.Or(s.MaxBacklog, DefaultMaxBacklog),
 		MaxOutboxBytes:      cmp.Or(s.MaxOutboxBytes, DefaultMaxOutboxBytes),
 		Retention:           cmp.Or(s.Retention, Duration(DefaultRetention)),

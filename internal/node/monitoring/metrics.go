@@ -71,9 +71,13 @@ func (w metricWriter) writeSizes(state *reprisev1.ReplicaState) {
 	w.writeGauge("reprise_open_transactions", "Open transactions of the group. Every replica reports them.", float64(state.OpenTransactionCount))
 	w.writeGauge("reprise_oldest_open_transaction_seconds", "Age of the oldest open transaction of the group, in steps of a minute.", float64(60*state.OldestOpenTransactionMinutes))
 	w.writeGauge("reprise_held_transactions", "Transactions that are held after a failure. Every replica reports them.", float64(state.HeldTransactionCount))
-	w.writeGauge("reprise_state_bytes", "Size of the replicated state in memory. Every replica reports it.", float64(state.StateBytes))
+	w.writeGauge("reprise_state_bytes", "Size of the replicated state. Every replica reports it.", float64(state.StateBytes))
 	w.writeGauge("reprise_buffered_message_bytes", "Size of the buffered messages. Every replica reports it.", float64(state.BufferedMessageBytes))
 	w.writeGauge("reprise_outbox_bytes", "Size of the unacknowledged messages to other groups. Every replica reports it.", float64(state.OutboxBytes))
+	w.writeGauge("reprise_segment_bytes", "Size of the node's files of suspended transactions and buffered messages.", float64(state.SegmentBytes))
+	const rowReadsHelp = "Reads from those files. A blocking one may wait for the disk."
+	w.writeCounter("reprise_row_reads_total", rowReadsHelp, state.CachedRowReadCount, "kind", "cached")
+	w.writeCounter("reprise_row_reads_total", rowReadsHelp, state.BlockingRowReadCount, "kind", "blocking")
 	w.writeGauge("reprise_backlog_writes", "Writes that the leader has not answered.", float64(state.WriteBacklog))
 	w.writeGauge("reprise_backlog_transactions", "Transactions that wait for a step or a verdict on the leader.", float64(state.TransactionBacklog))
 	for _, queue := range state.SchedulerQueues {

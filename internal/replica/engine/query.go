@@ -34,10 +34,14 @@ type Usage struct {
 	ParticipationCount, LeaderWorkCount int
 	// RecordBytes is the size of the records of all tables, including MessageBytes and OutboxBytes.
 	RecordBytes, MessageBytes, OutboxBytes int
+	MessageCount                           int
+	// DiskBytes and MessageDiskBytes are the parts of RecordBytes and MessageBytes that this replica does not have in memory.
+	DiskBytes, MessageDiskBytes int
 }
 
 // GetUsage returns the size of the state.
 func (s *State) GetUsage() Usage {
+	_, diskBytes := s.cells.GetDiskUsage()
 	return Usage{
 		OpenTransactionCount: s.home.GetOpenTransactionCount(),
 		ParticipationCount:   s.holds.GetParticipationCount() + s.home.GetParticipationCount(),
@@ -45,6 +49,9 @@ func (s *State) GetUsage() Usage {
 		MessageBytes:         s.channel.GetMessageBytes(),
 		RecordBytes:          s.registry.GetLiveByteCount(),
 		OutboxBytes:          s.exchange.GetOutboxBytes(),
+		MessageCount:         s.channel.GetMessageCount(),
+		DiskBytes:            diskBytes,
+		MessageDiskBytes:     s.channel.GetMessageDiskBytes(),
 	}
 }
 

@@ -178,9 +178,9 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 func (d *dispatcher) createEntryComponents(c DispatcherConfig, initial *initialState) {
 	load := admission.NewLoadMeter(admission.LoadConfig{
 		Group: c.Self.Group, State: d.state, Proposals: d.proposals, Congestion: d.congestion,
-		MaxBacklog: c.Settings.MaxBacklog, MaxOpenTransactions: c.Settings.MaxOpenTransactions,
+		MaxBacklog:        c.Settings.MaxBacklog,
 		GetUndecidedCount: d.collector.GetUndecidedCount, GetStoreBacklog: func() int { return d.storeBacklog },
-		GetFetchCount: d.fetches.GetJobCount, Memory: admission.NewMemoryLimits(c.MemoryBytes),
+		GetFetchCount: d.fetches.GetJobCount, Memory: c.MemoryLimits,
 	})
 	d.admission = admission.New(admission.Config{
 		Self: c.Self, Term: d.term, Loop: d.stage, State: d.state, Link: d.link, History: initial.history, Tasks: d.tasks,

@@ -68,13 +68,12 @@ type DispatcherConfig struct {
 	GroupCount int
 	Term       uint64
 	// Settings has its defaults applied.
-	Settings topology.Settings
-	// MemoryBytes is the argument of admission.NewMemoryLimits.
-	MemoryBytes int
-	Logger      *slog.Logger
-	Log         Log
-	Executor    platform.Executor
-	Fetcher     platform.Fetcher
+	Settings     topology.Settings
+	MemoryLimits admission.MemoryLimits
+	Logger       *slog.Logger
+	Log          Log
+	Executor     platform.Executor
+	Fetcher      platform.Fetcher
 	// InheritsRevocation means that an earlier leader may not have applied an entry that revokes one of its requests.
 	InheritsRevocation bool
 	// ArchiveEpoch is that of the last entry, or zero. ArchiveLease is that of archive.Config.

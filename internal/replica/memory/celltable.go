@@ -268,5 +268,8 @@ func (t *CellTable) GetCount() int { return t.count }
 // GetLiveByteCount returns the size of the current cells.
 func (t *CellTable) GetLiveByteCount() int { return t.liveBytes }
 
+// GetDiskByteCount returns the part of GetLiveByteCount that is on disk.
+func (t *CellTable) GetDiskByteCount() int { return t.disk.liveBytes }
+
 // GetHash returns a hash of the content that does not depend on the order of writes.
 func (t *CellTable) GetHash() uint64 { return t.hash }

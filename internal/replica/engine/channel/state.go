@@ -128,6 +128,12 @@ func (s *State) EndEntry() { s.messages.EndEntry(s.Root.Time) }
 // GetMessageBytes returns the size of the stored messages.
 func (s *State) GetMessageBytes() int { return s.messages.GetLiveByteCount() }
 
+// GetMessageDiskBytes returns the part of GetMessageBytes that is not in memory. It must not affect replicated state.
+func (s *State) GetMessageDiskBytes() int { return s.messages.Cells.GetDiskByteCount() }
+
+// GetMessageCount returns the number of stored messages.
+func (s *State) GetMessageCount() int { return s.messages.GetCount() }
+
 // IndexHold adds a hold of any kind to the derived indexes.
 func (s *State) IndexHold(p *holds.Participation, h *holds.Hold) {
 	if h.Kind == progress.OperationSelect && h.Position != 0 {

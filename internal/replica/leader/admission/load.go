@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
 	"github.com/gendry-freight/reprise/internal/replica/leader/streams"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -74,7 +76,7 @@ type gauge struct {
 
 // LoadConfig holds the limits and the sources of a LoadMeter.
 type LoadConfig struct {
-	Group, MaxBacklog, MaxOpenTransactions int
+	Group, MaxBacklog int
 
 	Memory     MemoryLimits
 	State      *stateview.Summary
@@ -102,31 +104,31 @@ func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 		{"bytes of unwritten history and data", m.GetStoreBacklog(), maxStoreBacklog},
 		{"milliseconds since the oldest uncommitted entry", commitDelayMs, int(maxCommitDelay.Milliseconds())},
 	}
+	messageLimit := m.Memory.getMessageLimit(usage)
 	status := OverloadStatus{
 		start:          m.checkGauges(1, queues...),
 		resumption:     m.checkGauges(resumptionFactor, queues...),
-		maxSenderBytes: m.Memory.messageBytes / senderDivisor,
+		maxSenderBytes: messageLimit / senderDivisor,
 	}
 	if m.Congestion.CheckLargestOutbox(outboxFactor) != nil {
 		for group := range m.State.Streams {
 			status.publications = append(status.publications, m.Congestion.CheckOutbox(group, outboxFactor))
 		}
 	}
-	status.messageWithoutWaiter, status.message = m.checkMessageBuffer(usage.MessageBytes)
+	status.messageWithoutWaiter, status.message = m.checkMessageBuffer(usage)
 	// This limit lies between the other two, so that one publisher leaves capacity for the other senders.
 	status.subscribedPublication = m.checkGauges(1,
-		gauge{messageBufferGauge, usage.MessageBytes, m.Memory.messageBytes * 3 / 2})
+		gauge{messageBufferGauge, usage.MessageBytes, messageLimit * 3 / 2})
 	if status.start == nil {
-		status.start = m.checkGauges(1,
-			gauge{"open transactions", usage.OpenTransactionCount + backlog.startCount, m.MaxOpenTransactions},
-			gauge{"bytes of state in memory", usage.RecordBytes + m.GetFetchCount()*fetchJobBytes, m.Memory.stateBytes},
-			gauge{"transactions waiting for a verdict", m.GetUndecidedCount(), m.MaxBacklog})
+		sizes := m.Memory.listStartGauges(usage, backlog.startCount, m.GetFetchCount())
+		status.start = cmp.Or(m.checkGauges(1, sizes[:]...),
+			m.checkGauges(1, gauge{"transactions waiting for a verdict", m.GetUndecidedCount(), m.MaxBacklog}))
 	}
 	return status
 }
 
-func (m *LoadMeter) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter *request.Error) {
-	buffer := gauge{messageBufferGauge, byteCount, m.Memory.messageBytes}
+func (m *LoadMeter) checkMessageBuffer(usage engine.Usage) (withoutWaiter, withWaiter *request.Error) {
+	buffer := gauge{messageBufferGauge, usage.MessageBytes, m.Memory.getMessageLimit(usage)}
 	return m.checkGauges(1, buffer), m.checkGauges(resumptionFactor, buffer)
 }
 

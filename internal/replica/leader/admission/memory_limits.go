@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -21,34 +22,82 @@ const (
 	memoryAlarmPercent = 80
 )
 
+// The limits for rows on disk.
+const (
+	// A transaction on disk keeps up to 128 bytes of indexes in memory, and a message about 200. At their limits, the
+	// transactions thus take 40% of the memory, and the messages 20%.
+	memoryBytesPerTransaction = 320
+	memoryBytesPerMessage     = 1 << 10
+	// defaultTransactionCount applies if the size of the memory is unknown.
+	defaultTransactionCount = 10_000_000
+	// The files have up to twice the size of their live rows. The remainder of the disk is for the log and the history.
+	stateDiskDivisor   = 6
+	messageDiskDivisor = 32
+	// maxStateDiskBytes is far below the capacity of a memory.CellTable.
+	maxStateDiskBytes = 64 << 30
+)
+
 // MemoryLimits holds the sizes at which a group refuses starts, and messages without a waiter.
-type MemoryLimits struct{ stateBytes, messageBytes int }
+type MemoryLimits struct {
+	// stateBytes and messageBytes limit the rows in memory.
+	stateBytes, messageBytes         int
+	transactionCount, messageCount   int
+	stateDiskBytes, messageDiskBytes int
+}
 
 // NewMemoryLimits returns the limits for a node with memoryBytes of memory. Zero means that the size is unknown.
 func NewMemoryLimits(memoryBytes int) MemoryLimits {
 	if memoryBytes == 0 {
-		return MemoryLimits{maxStateBytes, maxBufferedMessageBytes}
+		return MemoryLimits{stateBytes: maxStateBytes, messageBytes: maxBufferedMessageBytes, transactionCount: defaultTransactionCount}
 	}
 	return MemoryLimits{
-		min(maxStateBytes, memoryBytes/stateDivisor), min(maxBufferedMessageBytes, memoryBytes/messageDivisor),
+		stateBytes: min(maxStateBytes, memoryBytes/stateDivisor), messageBytes: min(maxBufferedMessageBytes, memoryBytes/messageDivisor),
+		transactionCount: memoryBytes / memoryBytesPerTransaction, messageCount: memoryBytes / memoryBytesPerMessage,
+	}
+}
+
+// AddDisk returns the limits for a node whose file system has diskBytes. Zero means that the size is unknown. Rows on disk then
+// have the limits of those in memory.
+func (l MemoryLimits) AddDisk(diskBytes int) MemoryLimits {
+	diskBytes = min(diskBytes, maxStateDiskBytes*stateDiskDivisor)
+	l.stateDiskBytes, l.messageDiskBytes = diskBytes/stateDiskDivisor, diskBytes/messageDiskDivisor
+	return l
+}
+
+// SetTransactionCount returns the limits with the setting max_open_transactions, unless that is zero.
+func (l MemoryLimits) SetTransactionCount(count int) MemoryLimits {
+	l.transactionCount = cmp.Or(count, l.transactionCount)
+	return l
+}
+
+// getMessageLimit returns the value of usage.MessageBytes at which the messages reach the limit of their size in memory, of
+// their size on disk, or of their number.
+func (l MemoryLimits) getMessageLimit(usage engine.Usage) int {
+	meanBytes := usage.MessageBytes / max(1, usage.MessageCount)
+	memoryShare := float64(1+usage.MessageBytes-usage.MessageDiskBytes) / float64(1+usage.MessageBytes)
+	return max(l.messageBytes, int(min(float64(l.messageBytes)/memoryShare, float64(min(l.messageDiskBytes, l.messageCount*meanBytes)))))
+}
+
+// listStartGauges returns the sizes of the state at whose limits starts are refused.
+func (l MemoryLimits) listStartGauges(usage engine.Usage, startCount, fetchCount int) [3]gauge {
+	return [...]gauge{
+		{"open transactions", usage.OpenTransactionCount + startCount, l.transactionCount},
+		{"bytes of state in memory", usage.RecordBytes - usage.DiskBytes + fetchCount*fetchJobBytes, l.stateBytes},
+		{"bytes of state on disk", usage.DiskBytes, cmp.Or(l.stateDiskBytes, l.stateBytes)},
 	}
 }
 
 // CheckUsage returns the cause of an alarm if usage has reached memoryAlarmPercent of a limit.
 func (l MemoryLimits) CheckUsage(usage engine.Usage, largestShare engine.BufferShare) error {
-	stateBytes := estimateStateBytes(usage)
-	switch {
-	case usage.MessageBytes >= l.messageBytes*memoryAlarmPercent/100:
+	if limit := l.getMessageLimit(usage); usage.MessageBytes >= limit*memoryAlarmPercent/100 {
 		return fmt.Errorf("buffered messages have %d bytes; from %d bytes, those without a waiter can be refused; "+
 			"%d bytes of %s are retained by %s; see `reprise message list`",
-			usage.MessageBytes, l.messageBytes, largestShare.ByteCount, largestShare.Source, largestShare.Retention)
-	case stateBytes >= l.stateBytes*memoryAlarmPercent/100:
-		return fmt.Errorf("the state and its pending work have %d bytes; from %d bytes, starts are refused",
-			stateBytes, l.stateBytes)
+			usage.MessageBytes, limit, largestShare.ByteCount, largestShare.Source, largestShare.Retention)
+	}
+	for _, g := range l.listStartGauges(usage, 0, usage.LeaderWorkCount) {
+		if g.value*100/memoryAlarmPercent >= g.limit {
+			return fmt.Errorf("the group has %d %s; from %d, starts are refused", g.value, g.name, g.limit)
+		}
 	}
 	return nil
-}
-
-func estimateStateBytes(usage engine.Usage) int {
-	return usage.RecordBytes + usage.LeaderWorkCount*fetchJobBytes
 }

@@ -24,7 +24,7 @@ func measureMemoryLoad(limits MemoryLimits, usage engine.Usage, fetchCount int) 
 	state, loop := &stateview.Summary{Usage: usage, Streams: make([]stateview.StreamPosition, 1)}, &leadertest.ManualLoop{}
 	getZero := func() int { return 0 }
 	return NewLoadMeter(LoadConfig{
-		MaxBacklog: 100, MaxOpenTransactions: 100, Memory: limits, State: state,
+		MaxBacklog: 100, Memory: limits, State: state,
 		Proposals: proposals.NewQueue(loop, time.Millisecond), Congestion: streams.NewCongestionControl(state, nil, 0, 1),
 		GetUndecidedCount: getZero, GetStoreBacklog: getZero,
 		GetFetchCount: func() int { return fetchCount },
@@ -40,6 +40,34 @@ func TestMemoryShortageRaisesAlarmAndThenRefusesOnlyStarts(t *testing.T) {
 		usage := engine.Usage{RecordBytes: test.stateMiB << 20, LeaderWorkCount: test.fetchCount}
 		status, alarm := measureMemoryLoad(limits, usage, test.fetchCount), limits.CheckUsage(usage, engine.BufferShare{})
 		if (status.start != nil) != test.isRefused || (alarm != nil) != test.hasAlarm || status.resumption != nil {
+			t.Errorf("with %+v the load is %+v and the alarm is %v", test, status, alarm)
+		}
+	}
+}
+
+func TestLimitsFollowMemoryAndDisk(t *testing.T) {
+	limits := NewMemoryLimits(3 << 30).AddDisk(120 << 30)
+	for _, test := range []struct {
+		transactionCount, messageCount, rowBytes int
+		isInMemory, isRefused                    bool
+	}{
+		{transactionCount: 8e6, rowBytes: 300}, {transactionCount: 11e6, rowBytes: 300, isRefused: true},
+		{transactionCount: 15e5, rowBytes: 4400}, {transactionCount: 5e6, rowBytes: 4400, isRefused: true},
+		{transactionCount: 15e5, rowBytes: 4400, isInMemory: true, isRefused: true},
+		{messageCount: 24e5, rowBytes: 150}, {messageCount: 32e5, rowBytes: 150, isRefused: true},
+		{messageCount: 5e5, rowBytes: 4400}, {messageCount: 1e6, rowBytes: 4400, isRefused: true},
+		{messageCount: 1e5, rowBytes: 4400, isInMemory: true, isRefused: true},
+	} {
+		usage := engine.Usage{
+			OpenTransactionCount: test.transactionCount, MessageCount: test.messageCount,
+			RecordBytes: (test.transactionCount + test.messageCount) * test.rowBytes, MessageBytes: test.messageCount * test.rowBytes,
+		}
+		if !test.isInMemory {
+			usage.DiskBytes, usage.MessageDiskBytes = usage.RecordBytes, usage.MessageBytes
+		}
+		status, alarm := measureMemoryLoad(limits, usage, 0), limits.CheckUsage(usage, engine.BufferShare{})
+		if (status.start != nil) != (test.isRefused && test.transactionCount > 0) ||
+			(status.messageWithoutWaiter != nil) != (test.isRefused && test.messageCount > 0) || (alarm != nil) != test.isRefused {
 			t.Errorf("with %+v the load is %+v and the alarm is %v", test, status, alarm)
 		}
 	}
@@ -126,7 +154,7 @@ func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
 	}
 
 	for bufferedMiB, isRefused := range map[int]bool{2047: false, 2048: true} {
-		full.messageWithoutWaiter, full.message = NewLoadMeter(LoadConfig{Memory: NewMemoryLimits(0)}).checkMessageBuffer(bufferedMiB << 20)
+		full.messageWithoutWaiter, full.message = NewLoadMeter(LoadConfig{Memory: NewMemoryLimits(0)}).checkMessageBuffer(engine.Usage{MessageBytes: bufferedMiB << 20})
 		refusal := getRefusal(0, full)
 		if (refusal != nil) != isRefused {
 			t.Errorf("at %d MiB the subscribed key has the refusal %v, expected one: %t", bufferedMiB, refusal, isRefused)
