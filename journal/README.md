@@ -83,6 +83,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [The serial rounds of a contract](commit-path.md)
 - [Failover without the election timeout](fast-failover.md)
 - [The time to restart a whole group](restart-time.md)
+- [Suspended transactions on disk](rows-on-disk.md)
 
 ### Storage
 
