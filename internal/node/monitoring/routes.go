@@ -34,7 +34,12 @@ func (m *Monitor) AddRoutes(routes *server.Routes) {
 	routes.HandlePublic("GET /livez", healthCheck(m.findLivenessFailure))
 	routes.HandlePublic("GET /readyz", healthCheck(m.findUnreadyCause))
 	routes.HandlePublic("GET /safe-to-stop", healthCheck(func() string {
-		return findReasonNotToStop(cluster.groups[m.config.Self.Group].getReport(), m.config.Self.Slot)
+		for _, group := range cluster.listGroups() {
+			if group.group == m.config.Self.Group {
+				return findReasonNotToStop(group.getReport(), m.config.Self.Slot)
+			}
+		}
+		return "" // The group is retired.
 	}))
 }
 

@@ -206,7 +206,8 @@ func TestRowsCoverEveryField(t *testing.T) {
 		exceptions  string
 	}{
 		{&enginepb.Root{}, &exportpb.Header{}, "backup_cut restoration upgrade output_hash first_awaited_mark next_timer_queue " +
-			"monotonic_timer_count overdue_transaction_count cancellation_count"},
+			"monotonic_timer_count overdue_transaction_count cancellation_count " +
+			"placement"}, // Apply never sets placement.
 		{&enginepb.Deployment{}, &exportpb.Deployment{}, "paused open_transaction_count held_transaction_count"},
 		{&enginepb.Restoration{}, &exportpb.Restoration{}, "predecessors"},
 		{&enginepb.HeldEndpoint{}, &exportpb.HeldEndpoint{}, ""},
