@@ -20,6 +20,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [The owner of a key decides each wait](owner-decides-waits.md)
 - [Python and TypeScript clients](python-and-typescript-clients.md)
 - [A restore holds every request with effects, and stops one clock](restore-holds-and-timer-clock.md)
+- [A request with effects waits for the archive's cut](continuous-archive.md)
 - [Review of the remaining limits and of the checks](review-of-limits-and-checks.md)
 - [Upgrading through a sealed state](sealed-state-upgrade.md)
 - [Fingerprints of secrets in the replicated configuration](secret-fingerprints.md)
