@@ -60,7 +60,7 @@ func TestNodesThatMissedTheFirstElectionDoNotCountAsReinitialized(t *testing.T) 
 	})
 }
 
-// Five initialized disks on new machines are indistinguishable from a new group.
+// Five initialized disks on new machines are indistinguishable from a new group. Only another group or an archive can tell.
 func TestKnownIssueReinitializedGroupServesWithoutItsCommits(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
 	c.replaceAndInitialize(allSlots...)
