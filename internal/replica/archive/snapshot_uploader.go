@@ -35,7 +35,7 @@ type snapshotUploader struct {
 	lastSequence uint64
 	// failure is that of the last upload.
 	failure                                                   error
-	retryDelay, retryTime, nextRequestTime, nextRetentionTime time.Duration
+	retryDelay, retryTime, nextRequestTime, lastRetentionTime time.Duration
 }
 
 // handleTick takes the last segment or zero, the group's point in the cut or nil, and the log time.
@@ -44,8 +44,8 @@ func (u *snapshotUploader) handleTick(sequence uint64, cut *Point, logTime int64
 	retention, resultRetention := u.Host.GetRetentions()
 	switch {
 	case u.isBusy:
-	case cut != nil && now >= u.nextRetentionTime: // It comes first, because it frees a full store.
-		u.isBusy, u.nextRetentionTime = true, now+retention/retentionRunCount
+	case cut != nil && (u.lastRetentionTime == 0 || now-u.lastRetentionTime >= retention/retentionRunCount): // It comes first, because it frees a full store.
+		u.isBusy, u.lastRetentionTime = true, now
 		u.applyRetention(cut.Index, logTime-(retention+min(retention, retentionMargin)).Microseconds(), resultRetention, func(err error) {
 			u.isBusy = false
 			if err != nil && !errors.Is(err, errStopped) {
