@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,7 +67,9 @@ func TestListPagesInOrderAcrossGroupsAndLeaders(t *testing.T) {
 	if len(listed) != openCount+len(finished) || len(ids) != len(listed) {
 		t.Fatalf("the list has %d transactions and %d IDs, expected %d", len(listed), len(ids), openCount+len(finished))
 	}
-	if !slices.IsSortedFunc(listed[:openCount], func(a, b *reprisev1.TransactionSummary) int { return cmp.Compare(a.DeadlineMicros, b.DeadlineMicros) }) ||
+	if !slices.IsSortedFunc(listed[:openCount], func(a, b *reprisev1.TransactionSummary) int {
+		return cmp.Compare(cmp.Or(a.DeadlineMicros, math.MaxInt64), cmp.Or(b.DeadlineMicros, math.MaxInt64))
+	}) ||
 		!slices.IsSortedFunc(listed[openCount:], func(a, b *reprisev1.TransactionSummary) int { return cmp.Compare(b.EndTimeMicros, a.EndTimeMicros) }) {
 		t.Fatal("the list is not in ascending order of deadline and then in descending order of end time")
 	}

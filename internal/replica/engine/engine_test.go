@@ -58,7 +58,7 @@ func TestPublicationWakesEveryEarlierWaiterEvenAfterItsTTL(t *testing.T) {
 		c.publishArrival("voyage", second)
 		c.runRound()
 		c.time += 2 * second
-		c.startContract("too-late", "shipper", "voyage", 0)
+		c.startContract("too-late", "shipper", "voyage", 7*24*3600*second)
 		c.runUntilIdle()
 		c.requireBalance("carrier", 60*contractCount)
 		c.requireOutcome("too-late", "")

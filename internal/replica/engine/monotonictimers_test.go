@@ -96,7 +96,7 @@ func TestDueMonotonicTimersPrecedeCommands(t *testing.T) {
 	t.Run("TTL", func(t *testing.T) {
 		c := newClusterWithMargin(t)
 		c.sendMessage(keyspace.NewAddress(keyspace.Channel, settlement.ProofsChannel, "contract"), "carrier", duration)
-		c.startContract("contract", "shipper", "", 0)
+		c.startContract("contract", "shipper", "", 7*24*3600*second)
 		c.runRound()
 		c.next[0].ElapsedTime = duration
 		c.runUntilIdle()
