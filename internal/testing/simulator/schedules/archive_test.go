@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/archive"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -94,7 +95,13 @@ func TestSealedSourceStops(t *testing.T) {
 func TestReleasedRequestNeedsTheArchiveLease(t *testing.T) {
 	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
 		s.FetchFaults.ConnectDelay = 2 * archive.LeaseDuration
-		requestCount, id := s.countRequests(), s.startArchivedPayment()
+		// countRequests would include the attempt that only waits for its connection.
+		requestCount, id := new(0), s.startArchivedPayment()
+		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+			if stage == simulator.FetchServed {
+				*requestCount++
+			}
+		}
 		s.World.RunFor(2 * time.Second)
 		s.Archive.IsUnreachable = func(*simulator.Node) bool { return true }
 		s.World.RunFor(3 * archive.LeaseDuration)
