@@ -46,7 +46,7 @@ func TestConsoleShowsTransactions(t *testing.T) {
 	// A link must lead to exactly the ID that it shows, also after a reload.
 	const markup = `<img src=x onerror="console.error(1)"></td><script>'&amp;`
 	for id, expectedText := range map[string]string{markup: markup, "a/../b #c?d=%41+&e": "a/../b #c?d=%41+&e", "x\x00\n\x1b\u202eשלום": `x\u0000\u000a\u001b\u202eשלום`} {
-		h.startTransaction(id, "sleep", struct{}{})
+		h.startTransactionWithDeadline(id, "sleep", struct{}{})
 		b.openLink("#/transactions?id_prefix=" + url.QueryEscape(id[:1]))
 		b.waitForTexts("td .name", expectedText)
 		b.clickElement("td a")
@@ -68,7 +68,7 @@ func TestConsoleShowsTransactions(t *testing.T) {
 	b.waitForTexts("li", "9007199254740993", "the transaction commits")
 	b.waitForTexts("td", "Slot 4", "attested")
 
-	h.startTransaction("waiter", "await", "key")
+	h.startTransactionWithDeadline("waiter", "await", "key")
 	signal := client.Message{ID: "signal-1", Name: "signals", Key: []string{"key"}, Sender: markup, Payload: int64(math.MinInt64), Attributes: map[string]string{"color": "green"}}
 	_, err = h.client.Send(h.ctx, signal)
 	h.requireNoError(err)
@@ -85,7 +85,7 @@ func TestConsoleShowsTransactions(t *testing.T) {
 	b.waitForCount("[data-kind=choice] time", 1)
 	b.checkLayout("committed")
 
-	h.startTransaction("c-1", settlement.SettleProgram, settlement.Contract{Shipper: "acme", Carrier: "fast", Lane: "a-b", Base: 100, FuelLitres: 1, Escrow: 300})
+	h.startTransactionWithDeadline("c-1", settlement.SettleProgram, settlement.Contract{Shipper: "acme", Carrier: "fast", Lane: "a-b", Base: 100, FuelLitres: 1, Escrow: 300})
 	_, err = h.client.Send(h.ctx, client.Message{ID: "proof", Name: "proofs", Key: []string{"c-1"}, Sender: "fast", Payload: struct{}{}})
 	h.requireNoError(err)
 	b.openLink(buildTransactionLink("c-1"))
@@ -93,12 +93,12 @@ func TestConsoleShowsTransactions(t *testing.T) {
 	b.waitForTexts("td", "a reservation of 300")
 	b.checkLayout("fetch")
 
-	h.startTransaction("holder", "lock", "slot")
+	h.startTransactionWithDeadline("holder", "lock", "slot")
 	h.waitForDescription("holder", "signals")
-	h.startTransaction("blocked", "lock", "slot")
+	h.startTransactionWithDeadline("blocked", "lock", "slot")
 	b.openLink(buildTransactionLink("blocked"))
 	b.waitForTexts("dd a", "holder")
-	h.startTransaction("held", "hold", markup)
+	h.startTransactionWithDeadline("held", "hold", markup)
 	b.openLink(buildTransactionLink("held"))
 	b.waitForTexts("pre", markup)
 	b.openLink(buildTransactionLink("absent"))
@@ -108,7 +108,7 @@ func TestConsoleShowsTransactions(t *testing.T) {
 	b.checkLayout("search")
 
 	for number := range 60 {
-		h.startTransaction(fmt.Sprint("page-", number), "sleep", struct{}{})
+		h.startTransactionWithDeadline(fmt.Sprint("page-", number), "sleep", struct{}{})
 	}
 	b.typeText("[name=newer_than]", "7d")
 	b.typeText("[name=id_prefix]", "page-\r")

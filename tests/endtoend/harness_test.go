@@ -165,3 +165,9 @@ func (h *harness) waitUntil(description string, condition func() bool) {
 		time.Sleep(20 * time.Millisecond)
 	}
 }
+
+func (h *harness) startTransactionWithDeadline(id, program string, input any) {
+	h.Helper()
+	_, err := h.client.Start(h.ctx, client.StartRequest{ID: id, Program: program, Input: input, Deadline: 7 * 24 * time.Hour})
+	h.requireNoError(err)
+}

@@ -136,7 +136,7 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 	// A contract whose reservation is in another group gets a proof and an arrival from the wrong sender.
 	contract, shipper := h.findName("contract", 0), h.findName("shipper", 1)
 	h.depositFunds(shipper, 1000)
-	h.startTransaction(contract, settlement.SettleProgram, settlement.Contract{Shipper: shipper, Carrier: "carrier", Base: 100, FuelLitres: 10, Escrow: 300, Voyage: "v1"})
+	h.startTransactionWithDeadline(contract, settlement.SettleProgram, settlement.Contract{Shipper: shipper, Carrier: "carrier", Base: 100, FuelLitres: 10, Escrow: 300, Voyage: "v1"})
 	h.requireOutput(0, []string{"tx", "send", "proofs", contract, "--id=forged", "--sender=other"})
 	h.requireOutput(0, []string{"tx", "publish", "arrivals", "carrier", "v1", "--id=rumor"})
 	h.waitUntil("the home group has both messages", func() bool { return len(h.waitForDescription(contract, "proofs").Waits[0].UnmatchedMessages) == 2 })
@@ -164,7 +164,7 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 
 	// Attribute filters and a timeout, asked with JSON of a node in another group.
 	waiter := h.findName("waiter", 0)
-	h.startTransaction(waiter, "await", h.findName("key", 1))
+	h.startTransactionWithDeadline(waiter, "await", h.findName("key", 1))
 	h.requireOutput(0, []string{"tx", "send", "signals", h.findName("key", 1), "--sender=trusted", "--attribute=color=red", "--payload=7"})
 	h.waitForDescription(waiter, `from "trusted" with color="green"; until 2`)
 	h.requireTexts(h.postInspection(platform.NodeID{Group: 1, Slot: 3}, "DescribeTransaction", fmt.Sprintf(`{"id":%q}`, waiter)),
@@ -173,17 +173,17 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 
 	// The lock, its holder and its last waiter are not all in one group.
 	slot, holder, last := h.findName("slot", 0), h.findName("holder", 1), h.findName("last", 0)
-	h.startTransaction(holder, "lock", slot)
+	h.startTransactionWithDeadline(holder, "lock", slot)
 	h.waitForDescription(holder, "signals")
-	h.startTransaction("next", "lock", slot)
+	h.startTransactionWithDeadline("next", "lock", slot)
 	h.waitForDescription("next", "held by")
-	h.startTransaction(last, "lock", slot)
+	h.startTransactionWithDeadline(last, "lock", slot)
 	h.waitForDescription(last, fmt.Sprintf(`an exclusive lock on map slots[%q]; held by transaction %q (exclusive); earlier waiters: 1`, slot, holder))
 	h.requireDescription(holder, fmt.Sprintf(`group 0: an exclusive lock on map slots[%q]`, slot))
 
-	h.startTransaction("sleeper", "sleep", nil)
+	h.startTransactionWithDeadline("sleeper", "sleep", nil)
 	h.waitForDescription("sleeper", "the end of a sleep; until")
-	h.startTransaction("faulty", "hold", "\x1b[2Jbug")
+	h.startTransactionWithDeadline("faulty", "hold", "\x1b[2Jbug")
 	deployment := h.waitForDescription("faulty", "a migration").Summary.Deployment
 	h.requireDescription("faulty", "held", `\u001b[2Jbug`, "main.go")
 
