@@ -56,7 +56,6 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// Deployment changes precede starts and steps, so that a pause applies to those of its own entry.
 	revision := s.catalog.GetDeploymentRevision()
 	applyEach(s, entry.DeploymentChanges, s.catalog.ChangeDeployment)
-	s.result.DeploymentsChanged = s.catalog.GetDeploymentRevision() != revision
 	if entry.Exclusion != nil {
 		s.catalog.SetExclusion(entry.Exclusion)
 	}
@@ -76,18 +75,20 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.Chunks, s.receiveChunk)
 	s.runBacklog(int(entry.BacklogAllowance))
 	applyEach(s, entry.FetchResolutions, s.home.ApplyResolution)
-	applyPrefetched(s, entry.FetchReplies, s.home.PrefetchFetchReplies, s.home.RecordFetchReply)
+	// The chunks may have ended a move, and no transaction is frozen before the end of the entry.
+	results := s.deferFrozenCommands(entry)
+	applyPrefetched(s, results.FetchReplies, s.home.PrefetchFetchReplies, s.home.RecordFetchReply)
 	s.home.ApplySteps(entry.Steps)
 	// A victim before the steps would void the step of another branch.
 	applyEach(s, entry.DeadlockVictims, s.home.FailDeadlockVictim)
 	// A migration before the steps would void a step that ran on the source deployment.
 	applyEach(s, entry.Migrations, s.home.ApplyMigration)
 	// An update can release a claim, and a claim is void while the previous one exists.
-	applyEach(s, entry.FetchUpdates, s.home.ApplyFetchUpdate)
+	applyEach(s, results.FetchUpdates, s.home.ApplyFetchUpdate)
 	applyEach(s, entry.FetchClaims, s.home.ClaimFetch)
 	// Decisions follow terminations, so a termination wins against a decision in the same entry. Replay requests
 	// follow decisions, so a decided transaction is not replayed again.
-	applyPrefetched(s, entry.Decisions, s.home.PrefetchDecisions, s.home.ApplyDecision)
+	applyPrefetched(s, results.Decisions, s.home.PrefetchDecisions, s.home.ApplyDecision)
 	applyEach(s, entry.ReplayRequests, s.home.RequestReplay)
 	applyEach(s, entry.BarrierGroups, s.exchange.RequestBarrier)
 	applyEach(s, entry.MessageDeletions, s.channel.DeleteBufferedMessage)
@@ -100,7 +101,9 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
 	// and each grant compares its time with the timeout.
 	s.runControl(int(entry.ControlAllowance))
+	s.advanceMoves(entry)
 	s.advanceUpgrade(entry)
+	s.result.DeploymentsChanged = s.catalog.GetDeploymentRevision() != revision
 
 	// The output hash is last, because a full audit hashes the sealed chunks and the new history position.
 	s.endEntry()

@@ -93,6 +93,8 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 		}
 	case exchange.KindExpired:
 		s.handleExpired(source, message)
+	case exchange.KindHandover:
+		s.handover.HandleMessage(source, message.Handover)
 	case exchange.KindResume:
 		s.handleResume(message)
 	default:
@@ -102,6 +104,9 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 
 // handleTimer passes a timer that has fired to the role of its subject.
 func (s *State) handleTimer(timer timers.Timer) {
+	if s.postponeFrozenTimer(timer) {
+		return
+	}
 	switch subject, operationID := timer.Subject, timer.GetOperationID(); timer.GetKind() {
 	case timers.Deadline:
 		s.home.ExpireDeadline(subject)

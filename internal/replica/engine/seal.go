@@ -75,6 +75,8 @@ func (s *State) DescribeUnsettledWork() string {
 	switch {
 	case s.HasDueTimer(s.shared.Root.Time) || s.timers.GetMonotonicTimerDelay() <= 0 || len(s.listSweepTimers()) > 0:
 		return "due timers"
+	case s.shared.GetMove() != nil:
+		return "a move of shards"
 	case s.HasBacklog() || s.holds.GetDeferredAnswerCount() > 0:
 		return "undelivered messages"
 	case len(s.children.ListStartChecks()) > 0:
@@ -129,6 +131,9 @@ func (s *State) modifyOutsideLog(numbers []uint64, modify func(number uint64)) *
 func (s *State) newSettlingEntry(states []*State, change *enginepb.PhaseChange) *enginepb.Entry {
 	entry := &enginepb.Entry{PhaseChange: change, ControlAllowance: settlingAllowance, BacklogAllowance: settlingAllowance}
 	for source, sender := range states {
+		if source >= s.shared.GroupCount {
+			continue // This group has yet to learn of the sender.
+		}
 		stream := sender.exchange.GetStream(s.shared.Group)
 		entry.Acknowledgments = append(entry.Acknowledgments, &enginepb.Acknowledgment{Group: uint32(source), Sequence: stream.LastReceived})
 		for sequence := s.exchange.GetStream(source).LastReceived + 1; sequence <= stream.LastSent; sequence++ {

@@ -154,6 +154,9 @@ func (s *State) loadDump(source io.Reader, maxDiskCount int) error {
 		return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
 			platform.ErrCorrupt, stateHash, header.StateHash)
 	}
+	if err := s.adoptChangedShardMap(); err != nil {
+		return fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
+	}
 	if len(s.shared.Root.Streams) != s.shared.GroupCount {
 		return fmt.Errorf("%w: the snapshot is from a cluster of %d groups, but the topology has %d",
 			platform.ErrUnsupportedFormat, len(s.shared.Root.Streams), s.shared.GroupCount)

@@ -6,7 +6,7 @@
 //
 //	home      participant
 //	          counter  lock  channel  children
-//	holds
+//	holds     handover
 //	exchange  restoration
 //	timers    tasks  catalog  accounts
 //	core
@@ -30,6 +30,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/counter"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/handover"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 	"github.com/gendry-freight/reprise/internal/replica/engine/lock"
@@ -63,6 +64,10 @@ type State struct {
 	children    *children.State
 	participant *participant.State
 	home        *home.State
+	handover    *handover.State
+
+	// deferredCommands has encoded entries that wait for the decision of a move, under the keys from 0 on.
+	deferredCommands tables.NumberMap
 }
 
 // New returns the initial state of a group. The order in which it creates the roles is part of the snapshot format.
@@ -72,7 +77,9 @@ func New(group, groupCount int) *State {
 	shared.FinishCommand, shared.ReleaseRecords, shared.PrefetchRecords = s.finishCommand, s.releaseRecords, s.prefetchRecords
 	s.shared = shared
 	registry.AddStored("accounts", s.accounts)
-	s.timers = timers.NewState(timers.Config{Shared: shared, HandleTimer: s.handleTimer, RemoveMargin: s.removeTimerMargin}, registry)
+	s.timers = timers.NewState(timers.Config{
+		Shared: shared, HandleTimer: s.handleTimer, RemoveMargin: s.removeTimerMargin, IsFrozen: movedRows{s}.IsFrozen,
+	}, registry)
 	s.tasks = tasks.NewQueue(shared, registry)
 	s.exchange = exchange.NewState(exchange.Config{Shared: shared, Timers: s.timers, Tasks: s.tasks}, registry)
 	s.catalog = catalog.NewState(catalog.Config{Shared: shared})
@@ -95,6 +102,10 @@ func New(group, groupCount int) *State {
 		Participant: s.participant, Report: &s.result.TransactionReport,
 	}, registry)
 	s.holds.SetHome(s.home)
+	s.handover = handover.NewState(handover.Config{
+		Shared: shared, Timers: s.timers, Exchange: s.exchange, Catalog: s.catalog, Restoration: s.restoration, Rows: movedRows{s},
+	}, registry)
+	registry.AddStored("engine.deferredCommands", &s.deferredCommands)
 	return s
 }
 

@@ -627,7 +627,8 @@ type ShardMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The group of each shard, as a little-endian uint16.
-	Groups        []byte `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	Groups        []byte   `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	RemovedGroups []uint32 `protobuf:"varint,100,rep,packed,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +673,13 @@ func (x *ShardMap) GetEpoch() uint64 {
 func (x *ShardMap) GetGroups() []byte {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *ShardMap) GetRemovedGroups() []uint32 {
+	if x != nil {
+		return x.RemovedGroups
 	}
 	return nil
 }
@@ -3222,10 +3230,11 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\tExclusion\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12 \n" +
 	"\vdeployments\x18\x02 \x03(\rR\vdeployments\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"8\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"_\n" +
 	"\bShardMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06groups\x18\x02 \x01(\fR\x06groups\"\xb8\x01\n" +
+	"\x06groups\x18\x02 \x01(\fR\x06groups\x12%\n" +
+	"\x0eremoved_groups\x18d \x03(\rR\rremovedGroups\"\xb8\x01\n" +
 	"\rConfiguration\x129\n" +
 	"\tendpoints\x18\x01 \x03(\v2\x1b.reprise.export.v1.EndpointR\tendpoints\x12\x1c\n" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +

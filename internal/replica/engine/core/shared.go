@@ -21,6 +21,9 @@ import (
 type Shared struct {
 	Group, GroupCount int
 	ShardMap          *keyspace.ShardMap
+	// HasEmptyGroups is set if ShardMap has a group without shards. MovingShards has those of GetMove.
+	HasEmptyGroups bool
+	MovingShards   keyspace.ShardSet
 	progress.AddressHasher
 	// Root has the scalars and short lists of all roles. The pointer never changes.
 	Root *enginepb.Root
@@ -49,12 +52,9 @@ type Shared struct {
 // NewShared returns the initial state of a group, whose entries write their history to block.
 func NewShared(group, groupCount int, block *historypb.Block) *Shared {
 	s := &Shared{
-		Group: group, GroupCount: groupCount, ShardMap: keyspace.NewInitialShardMap(groupCount), Root: &enginepb.Root{},
-		WorkLimit: DefaultWorkLimit, History: blockBuilder{block: block},
+		Group: group, Root: &enginepb.Root{}, WorkLimit: DefaultWorkLimit, History: blockBuilder{block: block},
 	}
-	for range groupCount {
-		s.Root.Streams = append(s.Root.Streams, &enginepb.Stream{})
-	}
+	s.SetShardMap(keyspace.NewInitialShardMap(groupCount))
 	return s
 }
 
@@ -65,6 +65,8 @@ type Data interface {
 	// Put deletes the address if value is empty.
 	Put(address, value []byte)
 	GetHash() uint64
+	// ListAddresses returns those with a value in shards, in ascending order. It may read the disk.
+	ListAddresses(shards *keyspace.ShardSet) [][]byte
 }
 
 // BeginEntry renews the budgets and the history block.

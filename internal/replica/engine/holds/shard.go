@@ -2,10 +2,12 @@ package holds
 
 import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 // AppendShards appends those of the holds and effects. A hold belongs to the shard of its key, and a waiting SELECT to
@@ -47,11 +49,6 @@ type ShardFilter struct {
 	IncludesTransaction bool
 }
 
-// NewShardFilter selects one shard, or tables.AllShards.
-func NewShardFilter(selectedShard int, includesTransaction bool) ShardFilter {
-	return ShardFilter{func(shard int) bool { return selectedShard == tables.AllShards || shard == selectedShard }, includesTransaction}
-}
-
 // SelectPart returns a copy of h with the selected cases, and whether anything of h is selected.
 func (f ShardFilter) SelectPart(h *Hold) (part Hold, exists bool) {
 	part = *h
@@ -76,7 +73,39 @@ func (f ShardFilter) SelectPart(h *Hold) (part Hold, exists bool) {
 	return part, len(part.Cases) > 0
 }
 
-// ListShardReferences returns the transactions of other groups that have a hold or an effect in shard.
-func (s *State) ListShardReferences(shard int) []core.Reference {
-	return s.participations.ListNumbers(shard)
+// ListShardReferences returns the transactions of other groups that have a hold or an effect in shards.
+func (s *State) ListShardReferences(shards []int) []core.Reference {
+	return s.participations.ListShardNumbers(shards)
+}
+
+// IsMovingWith reports whether the transaction of p belongs to this group and to shards.
+func (p *Participation) IsMovingWith(shards *keyspace.ShardSet) bool {
+	return p.Transaction != nil && shards.Contains(keyspace.GetTransactionShard(p.Transaction.Id))
+}
+
+// DescribeMovedHolds tells which holds of p a move of shards takes along.
+func (p *Participation) DescribeMovedHolds(shards *keyspace.ShardSet) *enginepb.MovedHolds {
+	moved, filter := &enginepb.MovedHolds{Transaction: p.Number}, ShardFilter{shards.Contains, p.IsMovingWith(shards)}
+	for _, h := range p.Holds {
+		part, isMoved := filter.SelectPart(h)
+		if isMoved {
+			moved.Operations = append(moved.Operations, h.ID)
+		}
+		isSplit := isMoved && len(part.Cases) < len(h.Cases)
+		if isSplit {
+			moved.SplitOperations = append(moved.SplitOperations, h.ID)
+		}
+		moved.HasRemainingHolds = moved.HasRemainingHolds || isSplit || !isMoved
+	}
+	return moved
+}
+
+// PostponeIfListed reports whether a move has listed the transaction of p, and then sets a timer that follows its decision.
+// The wait may be split or merged by then, so it must not end before.
+func (s *State) PostponeIfListed(p *Participation, kind timers.Kind, operationID uint32) bool {
+	isListed := s.exchange.IsListed(p.GetReference())
+	if isListed {
+		s.timers.Postpone(timers.New(0, kind, operationID, p.GetReference()))
+	}
+	return isListed
 }

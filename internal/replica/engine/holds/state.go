@@ -38,7 +38,7 @@ type Home interface {
 	AddPrefetch(number uint64)
 	FindParticipation(number uint64) *Participation
 	PeekParticipation(number uint64) *Participation
-	ScanParticipations(shard int, visit func(*Participation))
+	ScanParticipations(shards []int, visit func(*Participation))
 }
 
 // SetHome must precede any other use of s.
@@ -129,11 +129,11 @@ func (s *State) EvictParticipation(p *Participation) {
 	s.participations.EvictRecord(s.participations.FindRecord(p.GetReference()))
 }
 
-// ScanParticipations visits those of the stored transactions with a row in shard, which may be tables.AllShards. Each is
+// ScanParticipations visits those of the stored transactions with a row in shards, which may be only tables.AllShards. Each is
 // valid only during the call.
-func (s *State) ScanParticipations(shard int, visit func(*Participation)) {
-	s.home.ScanParticipations(shard, visit)
-	s.participations.ScanShard(shard, func(p *RemoteParticipation) { visit(&p.Participation) })
+func (s *State) ScanParticipations(shards []int, visit func(*Participation)) {
+	s.home.ScanParticipations(shards, visit)
+	s.participations.ScanShards(shards, func(p *RemoteParticipation) { visit(&p.Participation) })
 }
 
 // BuildIndexes passes the participations of other groups' transactions in a snapshot to prefetch, and later to add.

@@ -103,7 +103,7 @@ func (s *State) HasDueReview() bool { return len(s.reviews) > 0 && !s.defersRevi
 
 // reviewTransaction aborts t if a deadline, a cancellation or a failure is no longer delayed. t may be nil.
 func (s *State) reviewTransaction(t *Transaction) {
-	if t == nil || t.Phase == phaseAborting {
+	if t == nil || t.Phase == phaseAborting || s.stallIfFrozen(t) {
 		return
 	}
 	s.enforceMissedDeadline(t)

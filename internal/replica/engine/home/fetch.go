@@ -135,6 +135,9 @@ func (s *State) ClaimFetch(claim *enginepb.FetchClaim) {
 	if pending == nil || pending.Claimed || pending.Fetch.Hold != nil || !t.permitsClaim(pending) {
 		return
 	}
+	if s.GetMove() != nil && s.IsMoving(keyspace.GetTransactionShard(t.Id)) {
+		return // The move would have to wait for the attempt.
+	}
 	state, isReadOnly := pending.Fetch, s.catalog.IsReadOnly(pending.Endpoint)
 	state.MayBeProcessed = state.MayBeProcessed || state.IsReadOnly && !isReadOnly
 	state.IsReadOnly = isReadOnly && !state.MayBeProcessed

@@ -29,6 +29,8 @@ const (
 	ResolutionInFlight
 	// ResolutionNotHeld refuses RESOLUTION_ACTION_SEND for a request whose attempts continue anyway.
 	ResolutionNotHeld
+	// ResolutionFrozen means that the transaction is part of a move, or has moved.
+	ResolutionFrozen
 )
 
 // DescribeRefusal returns the rest of a sentence that begins with the transaction, or "" for ResolutionAccepted.
@@ -38,13 +40,16 @@ func (s ResolutionStatus) DescribeRefusal() string {
 		ResolutionNotPending: "does not wait for that request; an answer is never replaced",
 		ResolutionInFlight:   "has an attempt of that request in flight; repeat the call once it has ended",
 		ResolutionNotHeld:    "does not hold that request, so its attempts continue anyway",
+		ResolutionFrozen:     "is part of a move of shards; repeat the call",
 	}[s]
 }
 
 // ApplyResolution applies an operator's answer to a request, and reports its status.
 func (s *State) ApplyResolution(resolution *enginepb.FetchResolution) {
 	status := ResolutionNotOpen
-	if t := s.expireOrModifyByID(resolution.TransactionId); t != nil {
+	if s.IsIDFrozen(resolution.TransactionId) {
+		status = ResolutionFrozen
+	} else if t := s.expireOrModifyByID(resolution.TransactionId); t != nil {
 		status = s.resolveFetch(t, s.findFetchByKey(t, resolution.IdempotencyKey), resolution)
 	}
 	s.report.Resolutions = append(s.report.Resolutions, status)

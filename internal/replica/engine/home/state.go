@@ -48,6 +48,8 @@ type State struct {
 	// transactions is keyed by number. leaderWork and quarantined have such numbers.
 	transactions            tables.RecordTable[Transaction, *Transaction]
 	leaderWork, quarantined tables.Set[uint64]
+	// stalled has the numbers of the transactions that a move has kept from the leader.
+	stalled tables.Set[uint64]
 
 	// These are derived, and not in the state hash. transactionNumbers maps hashID to the number, and has a parity instead.
 	transactionNumbers memory.Index
@@ -71,6 +73,7 @@ type State struct {
 	recordBytes    allocator.Bytes
 	fetchStates    allocator.Values[enginepb.FetchState]
 	lastEndpoint   string
+	peeked         Transaction
 }
 
 // Participant is the owner of this group's keys. A transaction calls it instead of sending a message, and its commit has one
@@ -114,6 +117,7 @@ func NewState(config Config, registry *tables.Registry) *State {
 	registry.AddCached("home.transactions", &s.transactions)
 	registry.AddCached("home.leaderWork", &s.leaderWork)
 	registry.AddStored("home.quarantined", &s.quarantined)
+	registry.AddStored("home.stalled", &s.stalled)
 	return s
 }
 
@@ -167,9 +171,9 @@ func (s *State) PeekParticipation(number uint64) *holds.Participation {
 	return nil
 }
 
-// ScanParticipations visits that of each stored transaction with a row in shard. It is valid only during the call.
-func (s *State) ScanParticipations(shard int, visit func(*holds.Participation)) {
-	s.transactions.ScanShard(shard, func(t *Transaction) { visit(&t.local) })
+// ScanParticipations visits that of each stored transaction with a row in shards. It is valid only during the call.
+func (s *State) ScanParticipations(shards []int, visit func(*holds.Participation)) {
+	s.transactions.ScanShards(shards, func(t *Transaction) { visit(&t.local) })
 }
 
 // indexTransaction adds t to the derived indexes of this role.

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -39,7 +40,7 @@ func (s *State) ApplyStarts(starts []*enginepb.Start) {
 
 // startTransaction returns the number of the new transaction, or zero if start is void.
 func (s *State) startTransaction(start *enginepb.Start, step *progress.Step) uint64 {
-	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen {
+	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen || s.Root.Handover != nil && !s.ServesShard(keyspace.GetTransactionShard(start.Id)) {
 		return 0
 	}
 	t := s.openTransaction(start)
@@ -104,7 +105,7 @@ func (s *State) applyStep(step *enginepb.Step, decoded *progress.Step) {
 
 // advanceTransaction applies a step that ran on the transaction's present record.
 func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *progress.Step) {
-	if t.Cancellation != nil && !s.admitStep(t, step) {
+	if s.GetMovePhase() >= core.MoveDraining && s.deferStep(t, step) || t.Cancellation != nil && !s.admitStep(t, step) {
 		return
 	}
 	t.Runnable = false

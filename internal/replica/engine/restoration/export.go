@@ -68,3 +68,13 @@ func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
 func (s *State) ImportRestoreItem(row *exportpb.RestoreItem) {
 	s.listRestoreSets()[row.Kind].Insert(hashedText{highHash: row.HighHash, lowHash: row.LowHash, bodyHash: row.BodyHash})
 }
+
+// AdoptRestorations gives a group that was added after a restore the rows of ExportRestorations from another group.
+func (s *State) AdoptRestorations(rows []*exportpb.Restoration) {
+	if s.Root.Restoration == nil {
+		for _, row := range rows {
+			row.HistorySequence = 0
+		}
+		s.ImportRestorations(rows)
+	}
+}

@@ -115,16 +115,44 @@ func (x *AddressIndex) Update(action Action, address []byte) {
 	}
 }
 
-// ListAddresses returns those of shard, which may be AllShards, in ascending order.
-func (x *AddressIndex) ListAddresses(shard int) (addresses [][]byte) {
-	prefix := encodeShardKey(max(0, shard), nil)
-	x.keys.Ascend(prefix, func(key string) bool {
-		isSelected := shard == AllShards || strings.HasPrefix(key, prefix)
-		if isSelected {
-			addresses = append(addresses, []byte(key[len(prefix):]))
-		}
-		return isSelected
-	})
+// ListAddresses returns those of shards, which may be only AllShards, in ascending order.
+func (x *AddressIndex) ListAddresses(shards []int) (addresses [][]byte) {
+	for _, shard := range shards {
+		prefix := encodeShardKey(max(0, shard), nil)
+		x.keys.Ascend(prefix, func(key string) bool {
+			isSelected := shard == AllShards || strings.HasPrefix(key, prefix)
+			if isSelected {
+				addresses = append(addresses, []byte(key[len(prefix):]))
+			}
+			return isSelected
+		})
+	}
 	slices.SortFunc(addresses, bytes.Compare)
 	return addresses
+}
+
+// ListShardNumbers is ListNumbers for the union of shards.
+func (t *RecordTable[T, P]) ListShardNumbers(shards []int) (numbers []uint64) {
+	for _, shard := range shards {
+		numbers = append(numbers, t.ListNumbers(shard)...)
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// ScanShards calls ScanShard for each of shards, but visits each record once.
+func (t *RecordTable[T, P]) ScanShards(shards []int, visit func(P)) {
+	if len(shards) == 1 {
+		t.ScanShard(shards[0], visit)
+		return
+	}
+	isVisited := map[uint64]bool{}
+	for _, shard := range shards {
+		t.ScanShard(shard, func(record P) {
+			if number := castToHeader(record).Number; !isVisited[number] {
+				isVisited[number] = true
+				visit(record)
+			}
+		})
+	}
 }
