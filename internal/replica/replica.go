@@ -145,17 +145,21 @@ func (r *Replica) checkStoredLog() error {
 	// Damage is left to the replay of the log, which rebuilds the replica.
 	payloads, _ := r.consensus.ReadLogPrefix(checkedLogBytes)
 	state := engine.New(r.config.Self.Group, r.config.GroupCount)
+	var mismatch error
 	for _, payload := range payloads {
 		_, commands := attestation.SplitEntry(payload)
 		entry := &enginepb.Entry{}
 		if err := entry.UnmarshalVTUnsafe(commands); err != nil {
 			break
 		}
-		if err := state.CheckOwnership(entry); err != nil {
-			return fmt.Errorf("%w: in the log of %s, %w", keyspace.ErrShardMapMismatch, r.config.Directory, err)
+		if entry.FollowsMove {
+			return nil // The topology has only the initial map.
+		}
+		if err := state.CheckOwnership(entry); err != nil && mismatch == nil {
+			mismatch = fmt.Errorf("%w: in the log of %s, %w", keyspace.ErrShardMapMismatch, r.config.Directory, err)
 		}
 	}
-	return nil
+	return mismatch
 }
 
 func (r *Replica) openHistory() (err error) {
@@ -204,10 +208,10 @@ func (r *Replica) createComponents(env environment) {
 	r.configuration = newConfigurationManager(env, clusterid.GetOrigin(r.config.ClusterID), r.machine, r.history, r.statuses, r.leadership)
 	r.configuration.setFile(config.Endpoints, config.Fingerprints, config.Settings)
 	r.handover = newHandoverPolicy(env, r.consensus, r.statuses, r.leadership)
-	r.lostState = newLostStateDetector(env, config.GroupCount, r.machine, r.peers, r.alarms, r.leadership)
+	r.lostState = newLostStateDetector(env, r.machine, r.peers, r.alarms, r.leadership)
 	r.checkpoints = newCheckpointer(
 		env, config.FileSystem, config.Directory, r.machine, r.loader, r.divergence, r.consensus.RequestSnapshot)
-	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, shardMap.GetOwner)
+	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, func(address []byte) int { return r.shardMap.getPresentMap().GetOwner(address) })
 	r.createReplayer()
 }
 
@@ -231,7 +235,7 @@ func (r *Replica) createReplayer() {
 
 func (r *Replica) createServices(env environment) {
 	r.Transactions = newTransactionService(env, r.leadership, r.machine, r.history, r.shardMap)
-	r.Writes = newWriteService(r.config.Stages, r.scheduling, r.leadership, r.shardMap, r.config.Statistics)
+	r.Writes = newWriteService(r.config.Stages, r.scheduling, r.leadership, r.config.Statistics)
 	r.Outcomes = newOutcomeService(env, r.leadership, r.machine, r.history, r.watchers)
 	r.Reads = newReadService(r.leadership, r.machine, r.shardMap, r.readCoordinator)
 	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Stages, r.config.Fetcher)
@@ -266,6 +270,14 @@ func (r *Replica) stopForReplacement(cause error) {
 	r.consensus.RebuildReplica(cause)
 	// The caller may be the Leader.
 	r.config.Loop.After(0, func() { r.leadership.stopLeading() })
+}
+
+// GetShardMap returns the map as of the last committed entry that this replica has applied.
+func (r *Replica) GetShardMap() *keyspace.ShardMap {
+	if r.machine.uncommitted.Len() > 0 {
+		return r.machine.uncommitted.Peek().previousShardMap
+	}
+	return r.shardMap.getPresentMap()
 }
 
 // GetNodeID returns the group and the slot of this replica.

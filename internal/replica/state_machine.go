@@ -44,7 +44,7 @@ func (m *stateMachine) describeCheckpoint() *Checkpoint {
 		OpenTransactionCount: uint64(m.state.GetUsage().OpenTransactionCount),
 	}
 	description.HistorySequence, description.HistoryHash = m.state.GetHistoryPosition()
-	for group := range m.groupCount {
+	for group := range m.state.GetStreamCount() {
 		stream := m.state.GetStream(group)
 		description.Streams = append(description.Streams,
 			StreamPosition{stream.LastSent, stream.LastAcknowledged, stream.LastReceived})

@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/zeebo/xxh3"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
@@ -23,6 +24,8 @@ type Result struct {
 	EncodedBlock []byte
 	// DeploymentsChanged is set if a deployment was registered, changed or removed.
 	DeploymentsChanged bool
+	// PreviousShardMap is the map before the entry.
+	PreviousShardMap *keyspace.ShardMap
 	// OwnershipError describes the first command that contradicts the shard map, or is nil.
 	// Such commands are void.
 	OwnershipError error
@@ -142,7 +145,7 @@ func (s *State) beginEntry() {
 	s.channel.BeginEntry()
 	r := &s.result
 	r.ScheduledStarts, r.StartChecks, r.Changes = r.ScheduledStarts[:0], r.StartChecks[:0], tables.TruncateSlice(r.Changes)
-	r.EncodedBlock, r.DeploymentsChanged = nil, false
+	r.EncodedBlock, r.DeploymentsChanged, r.PreviousShardMap = nil, false, s.shared.ShardMap
 }
 
 func (s *State) endEntry() {

@@ -41,3 +41,9 @@ func (s *State) advanceMoves(entry *enginepb.Entry) {
 	}
 	s.handover.Advance()
 }
+
+// GetGroup returns the number of the state's group.
+func (s *State) GetGroup() int { return s.shared.Group }
+
+// GetStreamCount returns the number of groups, including the removed ones and this one.
+func (s *State) GetStreamCount() int { return s.shared.GroupCount }

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -38,7 +37,6 @@ type initialState struct {
 	history        admission.HistoryReader
 	confirmOutputs func(index, stateHash uint64)
 
-	shardMap *keyspace.ShardMap
 	// unloggedShardMap is nil if the log has the shard map.
 	unloggedShardMap *enginepb.ShardMap
 	summary          stateview.Summary
@@ -119,8 +117,8 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	d.blocks.lastSequence = initial.historySequence
 	d.configuration = proposals.NewConfigurationWriter(d.state, d.proposals, initial.unloggedShardMap)
 	d.backups = proposals.NewBackupManager(d.proposals, d.state.BackupEpoch, func() int { return d.status.BackupSlot })
-	d.congestion = streams.NewCongestionControl(d.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
-	d.inspector = engine.NewStepInspector(initial.shardMap, c.Self.Group)
+	d.congestion = streams.NewCongestionControl(d.state, c.Self.Group, c.Settings.MaxOutboxBytes)
+	d.inspector = engine.NewStepInspector(d.state.ShardMap, c.Self.Group)
 	d.lookahead = steps.NewLookahead(d.link, d.inspector)
 	d.createExecutionComponents(c, initial.archive)
 	d.createEntryComponents(c, &initial)
@@ -165,9 +163,9 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 		d.recentFetchCount += startedCount
 		return startedCount
 	})
-	d.chunks = streams.NewInbox(d.proposals, c.GroupCount, d.steps.PredictAnswers)
+	d.chunks = streams.NewInbox(d.proposals, d.steps.PredictAnswers)
 	d.streams = streams.New(streams.Config{
-		GroupCount: c.GroupCount, Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
+		Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
 		Chunks: d.chunks,
 	})
 }
@@ -261,6 +259,7 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 		d.resumer.restartScan()
 	}
 	*d.state = applied.Summary
+	d.inspector.SetShardMap(d.state.ShardMap)
 	d.clock.ObserveEntry(d.state.Time)
 	// The fetches are revoked before any answer can tell that they have ended.
 	d.fetches.EndOperations(applied)

@@ -59,10 +59,10 @@ type Copier struct {
 }
 
 // NewCopier returns a Copier, whose CopyEntry must be called for each later entry.
-func NewCopier(state *engine.State, groupCount int) *Copier {
+func NewCopier(state *engine.State) *Copier {
 	c := &Copier{state: state, reader: NewReader(state)}
 	c.summary.copyDeployments(state)
-	c.updateSummary(groupCount)
+	c.updateSummary()
 	return c
 }
 
@@ -75,7 +75,7 @@ func (c *Copier) GetReader() Reader { return c.reader }
 // GetSummary returns the summary of the present state.
 func (c *Copier) GetSummary() Summary { return c.summary }
 
-func (c *Copier) updateSummary(groupCount int) {
+func (c *Copier) updateSummary() {
 	s, state := &c.summary, c.state
 	s.Time, s.Usage, s.HasBacklog = state.GetTime(), state.GetUsage(), state.HasBacklog()
 	s.IsQuiesced = state.IsQuiesced()
@@ -83,7 +83,8 @@ func (c *Copier) updateSummary(groupCount int) {
 	// Apply replaces the configuration instead of modifying it.
 	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()
 	s.Exclusion = proto.CloneOf(state.GetExclusion())
-	s.Streams = make([]StreamPosition, groupCount)
+	s.copyShardMap(state)
+	s.Streams = make([]StreamPosition, state.GetStreamCount())
 	for group := range s.Streams {
 		stream := state.GetStream(group)
 		s.Streams[group] = StreamPosition{
@@ -95,7 +96,8 @@ func (c *Copier) updateSummary(groupCount int) {
 // CopyEntry describes the entry at index, which has just been applied.
 func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, result *engine.Result) *AppliedEntry {
 	previousStreams := c.summary.Streams
-	c.updateSummary(len(previousStreams))
+	c.updateSummary()
+	previousStreams = append(slices.Clip(previousStreams), make([]StreamPosition, len(c.summary.Streams)-len(previousStreams))...)
 	if result.DeploymentsChanged {
 		c.summary.copyDeployments(c.state)
 	}
@@ -132,7 +134,7 @@ func (c *Copier) copyNewWork(entry *enginepb.Entry, result *engine.Result) (work
 		c.detachFetch(&fetch, &budget)
 		work.NewFetches = append(work.NewFetches, fetch)
 	})
-	for _, key := range ListFetchKeys(result.Claimed) {
+	for _, key := range append(ListFetchKeys(result.Claimed), ListFetchKeys(result.ResumedFetches)...) {
 		work.PendingFetches = c.appendFetch(work.PendingFetches, key, new(0))
 	}
 	for _, reply := range entry.FetchReplies {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -94,6 +93,7 @@ type Controller struct {
 	startChecks, scheduledStarts childQueue
 	loadingChildCount            int
 	aborts                       abortWaiters
+	shards                       shardTracker
 	// transactionLookups and messageLookups wait for the next call of FlushLookups.
 	transactionLookups, messageLookups []*write
 	// batches has one element for each unapplied entry with writes, in the order of the log. lastBatch is the newest.
@@ -111,6 +111,7 @@ type proposedWrites struct {
 // New returns a Controller without writes.
 func New(config Config) *Controller {
 	a := &Controller{Config: config, requests: map[uint64]*Request{}, queues: map[queueKey]*writeQueue{}}
+	a.shards.previous = *a.State
 	for _, queue := range []*childQueue{&a.startChecks, &a.scheduledStarts} {
 		queue.flow = a.Scheduler.NewFlow(scheduler.ClassBacklog, func(limit int) int { return a.grantChildStarts(queue, limit) })
 	}
@@ -123,19 +124,6 @@ func (a *Controller) GetBacklog() Backlog {
 }
 
 // Stage 1: ownership and load check.
-
-// CheckOwnership returns an error unless shardMap assigns the ID or the key of every write to group. The caller of
-// Submit checks this first.
-func (r *Request) CheckOwnership(shardMap *keyspace.ShardMap, group int) (err error) {
-	for i := 0; i < len(r.writes) && err == nil; i++ {
-		if w := &r.writes[i]; w.message != nil {
-			err = shardMap.CheckOwner(w.message.Content.Address, group)
-		} else {
-			err = shardMap.CheckHome(w.getTransactionID(), group)
-		}
-	}
-	return err
-}
 
 // AdmitRequest calls done once each write of r has a result. The caller awaits its confirmation.
 func (a *Controller) AdmitRequest(r *Request, done func([]request.WriteResult)) {
@@ -160,6 +148,7 @@ func (a *Controller) addWrite(w *write) {
 	}
 	a.writeCount++
 	a.addBytes(w, w.byteCount)
+	a.refuseIfMoved(w)
 	if w.refusal != nil {
 		a.finishWrite(w)
 	} else {
@@ -255,6 +244,9 @@ func (a *Controller) predictReceiver(w *write, newest validator.Validator, recei
 // completeCheck is called for each finished look-up or task of w, and continues after the last.
 func (a *Controller) completeCheck(w *write) {
 	w.checkCount--
+	if w.checkCount == 0 {
+		a.refuseIfMoved(w)
+	}
 	switch {
 	case w.checkCount < 0 || w.isFinished:
 		panic(fmt.Sprintf("leader: %v completes a check that it did not wait for", w))
@@ -309,10 +301,10 @@ func (a *Controller) HandleApplied(proposed *enginepb.Entry, applied *stateview.
 			len(cancellations), len(applied.Cancellations)))
 	}
 	for _, w := range batch.starts {
-		a.finishWrite(w)
+		a.finishAppliedWrite(w)
 	}
 	for _, w := range batch.messages {
-		a.finishWrite(w)
+		a.finishAppliedWrite(w)
 	}
 	for i, w := range cancellations {
 		a.handleAppliedCancellation(w, applied.Cancellations[i])

@@ -62,7 +62,9 @@ func (a *Controller) loadChildStarts() {
 	term.QueryState(a.Link, func(copier *stateview.Copier) (writes []*write) {
 		state := copier.GetState()
 		for _, sequence := range scheduledSequences {
-			writes = append(writes, &write{start: state.GetScheduledStart(sequence), scheduledSequence: sequence})
+			if start := state.GetScheduledStart(sequence); start != nil { // It may have moved.
+				writes = append(writes, &write{start: start, scheduledSequence: sequence})
+			}
 		}
 		for _, sequence := range checkSequences {
 			if start := state.GetUncheckedStart(sequence); start != nil {

@@ -52,6 +52,8 @@ type write struct {
 
 	// idHash is the hash of the transaction ID or of digest, for the maps of admission.
 	idHash uint64
+	// firstEpoch is that of the shard map at admission.
+	firstEpoch uint64
 
 	// predictedSteps follow the first step of a start.
 	predictedSteps []*enginepb.Step

@@ -124,7 +124,7 @@ func (p *Proposer) appendToLog(entry *enginepb.Entry) error {
 // tryProposeEntry fails while leadership is being handed over.
 func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now time.Duration) bool {
 	entry.FormatVersion, entry.SchemaFingerprint = formatversion.Latest, formatversion.GetFingerprint()
-	entry.Time = p.Clock.GetTime()
+	entry.Time, entry.FollowsMove = p.Clock.GetTime(), p.State.HasSeenMove
 	entry.LatestTime, entry.ElapsedTime = p.Clock.GetLatestTime(entry.Time), p.getElapsedTime(now)
 	p.Allowances.fillEntry(entry, commandCount)
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval

@@ -3,7 +3,6 @@ package streams
 import (
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -16,7 +15,6 @@ import (
 // its transaction, and executes it again once the congestion has ended, unless its deadline comes first.
 type CongestionControl struct {
 	state                 *stateview.Summary
-	shardMap              *keyspace.ShardMap
 	group, maxOutboxBytes int
 	// largestGroup has the largest outbox.
 	largestGroup int
@@ -25,10 +23,8 @@ type CongestionControl struct {
 }
 
 // NewCongestionControl measures the outboxes of group.
-func NewCongestionControl(
-	state *stateview.Summary, shardMap *keyspace.ShardMap, group, maxOutboxBytes int,
-) *CongestionControl {
-	c := &CongestionControl{state: state, group: group, shardMap: shardMap, maxOutboxBytes: maxOutboxBytes}
+func NewCongestionControl(state *stateview.Summary, group, maxOutboxBytes int) *CongestionControl {
+	c := &CongestionControl{state: state, group: group, maxOutboxBytes: maxOutboxBytes}
 	c.HandleApplied()
 	return c
 }
@@ -71,7 +67,7 @@ func (c *CongestionControl) FindCongestedGroup(step *enginepb.Step) (group int, 
 	if !c.IsCongested(c.largestGroup) {
 		return 0, false
 	}
-	for _, group := range engine.ListInvolvedGroups(c.shardMap, step.Progress) {
+	for _, group := range engine.ListInvolvedGroups(c.state.ShardMap, step.Progress) {
 		if c.IsCongested(group) {
 			return group, true
 		}
@@ -106,7 +102,7 @@ func (c *CongestionControl) CheckStart(step *enginepb.Step) *request.Error {
 		return c.CheckOutbox(group, 1)
 	}
 	if c.startRefusals != nil {
-		for _, group := range engine.ListInvolvedGroups(c.shardMap, step.Progress) {
+		for _, group := range engine.ListInvolvedGroups(c.state.ShardMap, step.Progress) {
 			if refusal := c.startRefusals[group]; refusal != nil {
 				return refusal
 			}

@@ -40,8 +40,8 @@ type queuedChunk struct {
 }
 
 // NewInbox returns an empty Inbox.
-func NewInbox(queue *proposals.Queue, groupCount int, predictAnswers func(*enginepb.Chunk)) *Inbox {
-	return &Inbox{proposals: queue, predictAnswers: predictAnswers, queues: make([]fifo.Queue[queuedChunk], groupCount)}
+func NewInbox(queue *proposals.Queue, predictAnswers func(*enginepb.Chunk)) *Inbox {
+	return &Inbox{proposals: queue, predictAnswers: predictAnswers}
 }
 
 // countMessages returns at least 1.
@@ -55,6 +55,9 @@ func countMessages(chunk *enginepb.Chunk) (messageCount int) {
 }
 
 func (b *Inbox) addChunk(chunk *enginepb.Chunk, now time.Duration) {
+	for len(b.queues) <= int(chunk.Group) {
+		b.queues = append(b.queues, fifo.Queue[queuedChunk]{})
+	}
 	b.queues[chunk.Group].Push(queuedChunk{chunk, now})
 	b.queuedCount++
 }
@@ -104,8 +107,8 @@ func (b *Inbox) HandleApplied(entry *enginepb.Entry) {
 
 // getQueueDelay returns for how long the oldest chunk of group has waited.
 func (b *Inbox) getQueueDelay(group int, now time.Duration) time.Duration {
-	if queue := &b.queues[group]; queue.Len() > 0 {
-		return now - queue.Peek().arrivalTime
+	if group < len(b.queues) && b.queues[group].Len() > 0 {
+		return now - b.queues[group].Peek().arrivalTime
 	}
 	return 0
 }

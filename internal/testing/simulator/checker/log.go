@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -104,6 +105,11 @@ func (d *MemoryData) Get(address []byte) []byte { return d.values[string(address
 
 // GetHash implements engine.Data.
 func (d *MemoryData) GetHash() uint64 { return d.hash }
+
+// ListAddresses implements engine.Data.
+func (d *MemoryData) ListAddresses(shards *keyspace.ShardSet) [][]byte {
+	return shards.SelectAddresses(d.values)
+}
 
 // Put implements engine.Data.
 func (d *MemoryData) Put(address, value []byte) {
