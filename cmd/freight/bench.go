@@ -28,6 +28,7 @@ const (
 func newBenchCommand() *cobra.Command {
 	config := bench.Config{Workload: generator.NewOptions()}
 	config.Workload.Duration = benchDuration
+	var fixedRates []int
 	var fixedRate, startRate int
 	var precisionPercent float64
 	command := &cobra.Command{
@@ -37,7 +38,7 @@ func newBenchCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.IntVar(&fixedRate, "rate", 0, "run one trial at this many contracts per second, instead of a search")
+	flags.IntSliceVar(&fixedRates, "rate", nil, "run one trial at each of these comma-separated `rates` in contracts per second, instead of a search")
 	flags.StringVar(&config.Case, "case", "", "measure a fault, an overload or a burst at --rate (default 30000): "+strings.Join(bench.ListCases(), ", "))
 	flags.Float64Var(&config.Scale, "scale", 1, "with --case, a factor of its length or size, and of the default accounts and suspended contracts")
 	flags.IntVar(&config.Capacity, "capacity", 0, "with --case, the cluster's highest throughput in contracts per second (default: measure it)")
@@ -51,6 +52,9 @@ func newBenchCommand() *cobra.Command {
 	addWorkloadFlags(flags, &config.Workload)
 	addScenarioFlags(flags, &config.Workload)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if len(fixedRates) > 0 {
+			fixedRate, config.LaterRates = fixedRates[0], fixedRates[1:]
+		}
 		config.Workload.Rate, config.IsSearch = cmp.Or(fixedRate, startRate), fixedRate == 0
 		if config.Case != "" {
 			config.Case, config.Workload.Rate, config.IsSearch = strings.ToLower(config.Case), cmp.Or(fixedRate, benchCaseRate), false

@@ -34,9 +34,10 @@ const (
 // Config describes a benchmark.
 type Config struct {
 	Environment runner.Options
-	// Workload's Rate is the only rate, or with IsSearch the first.
-	Workload generator.Options
-	IsSearch bool
+	// Workload's Rate is that of the first trial. IsSearch or LaterRates determines the others.
+	Workload   generator.Options
+	IsSearch   bool
+	LaterRates []int
 	// Case, unless empty, is one of ListCases. It selects the length of the load if Workload.Duration is 0.
 	Case string
 	// Scale multiplies the length of the case's outage or overload, or the size of its burst.
@@ -67,6 +68,9 @@ func (c *Config) Validate() error {
 	}
 	if !(c.Precision > 0) || c.MaxP99 <= 0 || c.Workload.Duration <= 0 && c.Case == "" {
 		return fmt.Errorf("--precision-percent, --max-p99 and --duration are %v, %v and %v; each must be positive", 100*c.Precision, c.MaxP99, c.Workload.Duration)
+	}
+	if len(c.LaterRates) > 0 && (c.Case != "" || c.IsSearch || slices.Min(c.LaterRates) <= 0) {
+		return fmt.Errorf("--rate has the further values %v; a list needs positive rates and does not apply with --case", c.LaterRates)
 	}
 	if c.HistoryCount < 0 {
 		return fmt.Errorf("--history is %d; the minimum is 0", c.HistoryCount)
@@ -129,10 +133,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return b.runCase(ctx)
 	}
 	var best Result
-	rates := search{precision: config.Precision}
+	getNextRate := (&search{precision: config.Precision}).getNextRate
+	if !config.IsSearch {
+		getNextRate = (&rateList{config.LaterRates}).getNextRate
+	}
 	for rate := config.Workload.Rate; rate != 0; {
 		workload, trial := config.Workload, b.newRunConfig("")
-		if config.IsSearch {
+		if config.IsSearch || len(config.LaterRates) > 0 {
 			trial = b.newRunConfig(fmt.Sprintf("rate-%d", rate))
 		}
 		workload.Rate = rate
@@ -143,16 +150,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		if result.Passed || !best.Passed {
 			best = result
 		}
-		rate = rates.getNextRate(rate, result.Passed)
-		if !config.IsSearch {
-			rate = 0
-		}
+		rate = getNextRate(rate, result.Passed)
 		// Contracts that are still due would load the next trial, and a fault may not have been undone.
 		hasFaults := slices.ContainsFunc(config.Workload.Events, func(event trace.Event) bool { return event.Fault != nil })
 		if !result.CheckPassed || hasFaults {
 			b.stopCluster()
 			if rate != 0 && len(config.Environment.ClusterAddresses) > 0 {
-				config.Environment.Logf("the search ends early: the cluster of --cluster has unfinished contracts")
+				config.Environment.Logf("the trials end early: the cluster of --cluster has unfinished contracts")
 				break
 			}
 		}
