@@ -190,10 +190,18 @@ func (c *Cluster) getNodeFlags(id platform.NodeID, topologyPath string) []string
 }
 
 // getEnvironment limits GOMAXPROCS, because every Go process otherwise sizes its spinning threads and
-// garbage collector for the whole machine. A leader needs far more CPU than a follower, so the limit
-// is half of a group's share of the CPUs, but at least one P for each stage and one for the log's sync.
-// Later entries win, so the caller can override it.
+// garbage collector for the whole machine. Later entries win, so the caller can override it.
 func (c *Cluster) getEnvironment() []string {
-	processorCount := max(int(platform.StageCount)+1, runtime.GOMAXPROCS(0)/c.GetTopology().GetInitialGroupCount()/2)
+	processorCount := getProcessorCount(runtime.GOMAXPROCS(0) / c.GetTopology().GetInitialGroupCount())
 	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ(), c.config.Environment)
+}
+
+// busyLeaderProcessorCount is the GOMAXPROCS below which the stages of a busy leader wait for each other
+// (journal/limits-of-the-rate.md).
+const busyLeaderProcessorCount = 8
+
+// getProcessorCount returns the GOMAXPROCS of a node whose group has groupCPUCount CPUs. A leader needs far more than a
+// follower, so it gets half of them, or up to all if that is too few. Each stage and the log's sync need one P.
+func getProcessorCount(groupCPUCount int) int {
+	return max(int(platform.StageCount)+1, groupCPUCount/2, min(groupCPUCount, busyLeaderProcessorCount))
 }
