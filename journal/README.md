@@ -143,6 +143,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Reaching a p99 of 100 ms on 48 groups](scale-out.md)
 - [Scale-out of the first release](scale-out-first-release.md)
 - [The marginal cost of a contract](marginal-cost.md)
+- [What limits the rate and the latency](limits-of-the-rate.md)
 
 ### Developer tools
 
