@@ -85,6 +85,7 @@ func TestStagesConserveReservationsInRandomSchedules(t *testing.T) {
 				}
 				c.applyRandomEntry(random)
 			}
+			c.runRound() // It delivers the delayed chunks.
 			c.SkipTime(time.Hour)
 			var paidAmount int64
 			for _, x := range c.startOrder[setupCount:] {
@@ -113,9 +114,9 @@ func TestScanVisitsAContinuingTransactionOnce(t *testing.T) {
 	}
 	g, visitCounts := c.groups[0], map[string]int{}
 	cursor := g.state.BeginScan()
-	for step := int64(1); !g.state.ContinueScan(&cursor, 1, func(visited *engine.Transaction) bool {
+	for step := int64(1); !g.state.ContinueScan(&cursor, 10, func(visited *engine.Transaction) bool {
 		visitCounts[c.transactions[visited.Id].id]++
-		return true
+		return false
 	}); step++ {
 		g.nextEntry.DeadlineChanges = []*enginepb.DeadlineChange{{TransactionId: fmt.Sprint(step), Deadline: c.time + 90*time.Minute.Microseconds()}}
 		c.SkipTime(time.Second)

@@ -13,6 +13,15 @@ const testKit = "../reprisetest"
 
 // scriptedTests holds, by the name of a bug, the scenario for one that random schedules almost never reach.
 var scriptedTests = map[string]scriptedTest{
+	"stage-loses-reservation":     {testKit, "TestStagesConserveReservationsInRandomSchedules"},
+	"follow-up-loses-reservation": {testKit, "TestStagesConserveReservationsInRandomSchedules"},
+	"stage-drops-cancellation":    {testKit, "TestCancellationFollowsTheStagesOfEarlierMessages"},
+	"stages-share-keys":           {testKit, "TestStagesHaveTheirOwnKeysLocksAndPublications"},
+	"scan-skips-stage":            {testKit, "TestScanVisitsAContinuingTransactionOnce"},
+	"retention-never-ends":        {testKit, "TestTransactionWithoutDeadlineRetainsSurplusMessagesLikeADefaultDeadline"},
+	"message-to-other-recipient":  {testKit, "TestMessageWithRecipient"},
+	"patch-without-marker":        {testKit, "TestPatchAppliesOnlyToTransactionsThatHaveNotPassedIt"},
+
 	"deadlock-with-cancelled-wait":  {schedules, "TestEndedRequestClosesNoCycle"},
 	"deadlock-with-cancelled-grant": {schedules, "TestEndedRequestClosesNoCycle"},
 	"deadlock-with-deposed-leader":  {schedules, "TestEndedRequestClosesNoCycle"},
@@ -133,6 +142,14 @@ var scriptedTests = map[string]scriptedTest{
 
 // bugs lists what the simulator must catch. The last ones undo fixes that the simulator has led to.
 var bugs = []bug{
+	{"stage-loses-reservation", "replica/engine/home/stage.go", "s.participant.KeepReservations(&t.local, &next.local, t.local.Effects)", ""},
+	{"follow-up-loses-reservation", "replica/engine/participant/stage.go", "return outcome.Effects", "return nil"},
+	{"stage-drops-cancellation", "replica/engine/home/commit.go", "if !step.HasContinuation {", "if true {"},
+	{"stages-share-keys", "program/execution/fetch.go", "e.stage.committedCount > 0", "false"},
+	{"scan-skips-stage", "replica/engine/home/stage.go", "= t.getScanNumber(),", "= 0,"},
+	{"retention-never-ends", "replica/engine/catalog/start_days.go", "if HasDeadline(t) {", "if true {"},
+	{"message-to-other-recipient", "replica/engine/channel/receive.go", " && isPermittedReceiver(p, m.Content)", ""},
+	{"patch-without-marker", "replica/engine/home/migration.go", "SkippedPatches: step.SkippedPatches,", ""},
 	{"cancel-overtakes-step", "replica/engine/home/cancellation.go",
 		"StartTime: s.Root.Time, HasWork: t.Runnable,",
 		"StartTime: s.Root.Time,"},
