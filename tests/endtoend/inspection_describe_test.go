@@ -140,7 +140,7 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 	h.requireOutput(0, []string{"tx", "send", "proofs", contract, "--id=forged", "--sender=other"})
 	h.requireOutput(0, []string{"tx", "publish", "arrivals", "carrier", "v1", "--id=rumor"})
 	h.waitUntil("the home group has both messages", func() bool { return len(h.waitForDescription(contract, "proofs").Waits[0].UnmatchedMessages) == 2 })
-	h.requireDescription(contract, `"escrow":300`, "(in 16",
+	h.requireDescription(contract, `"escrow":300`, "Deadline:    none",
 		fmt.Sprintf(`operation 1: a message on channel proofs[%q] from "carrier" or a message on topic arrivals["carrier", "v1"] from "carrier"`, contract),
 		fmt.Sprintf(`message "forged" on channel proofs[%q]: its sender is "other", expected "carrier"`, contract),
 		`message "rumor" on topic arrivals["carrier", "v1"]: its sender is "", expected "carrier"`,

@@ -66,7 +66,10 @@ func TestListPagesInOrderAcrossGroupsAndLeaders(t *testing.T) {
 	if len(listed) != openCount+len(finished) || len(ids) != len(listed) {
 		t.Fatalf("the list has %d transactions and %d IDs, expected %d", len(listed), len(ids), openCount+len(finished))
 	}
-	if !slices.IsSortedFunc(listed[:openCount], func(a, b *reprisev1.TransactionSummary) int { return cmp.Compare(a.DeadlineMicros, b.DeadlineMicros) }) ||
+	getPosition := func(s *reprisev1.TransactionSummary) int64 { // Those without a deadline are last, from the oldest.
+		return cmp.Or(s.DeadlineMicros, 1<<62+s.StartTimeMicros)
+	}
+	if !slices.IsSortedFunc(listed[:openCount], func(a, b *reprisev1.TransactionSummary) int { return cmp.Compare(getPosition(a), getPosition(b)) }) ||
 		!slices.IsSortedFunc(listed[openCount:], func(a, b *reprisev1.TransactionSummary) int { return cmp.Compare(b.EndTimeMicros, a.EndTimeMicros) }) {
 		t.Fatal("the list is not in ascending order of deadline and then in descending order of end time")
 	}

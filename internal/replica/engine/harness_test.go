@@ -71,7 +71,7 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 		c.states = append(c.states, New(group, groupCount))
 		c.states[group].AttachData(mapData{})
 		c.next = append(c.next, &enginepb.Entry{DeploymentChanges: []*enginepb.DeploymentChange{
-			{Digest: []byte("digest"), Manifest: c.runtime.GetManifest()}, {Digest: []byte("digest")},
+			{Digest: []byte("digest"), Manifest: c.getDefaultDeadlineManifest()}, {Digest: []byte("digest")},
 		}})
 	}
 	return c
@@ -285,4 +285,11 @@ func (c *cluster) randomizeAllowances(seed uint64) {
 	c.drawAllowances = func() (control, backlog uint32) {
 		return allowances[random.IntN(len(allowances))], allowances[random.IntN(len(allowances))]
 	}
+}
+
+// getDefaultDeadlineManifest returns the manifest as an earlier SDK reports it, so that each transaction has a deadline.
+func (c *cluster) getDefaultDeadlineManifest() *programpb.Manifest {
+	manifest := c.runtime.GetManifest()
+	manifest.Deadlines = nil
+	return manifest
 }
