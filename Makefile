@@ -5,7 +5,7 @@ SOAK_FLAGS :=
 PACKAGE_DIRECTORY := bin/packages
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build bridge clients demo dist nginx postgres test test-race promise-check soak lint lint-go lint-python lint-shell lint-typescript generate clean
+.PHONY: build bridge clients demo dist nginx postgres seaweedfs test test-race promise-check soak lint lint-go lint-python lint-shell lint-typescript generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -35,6 +35,12 @@ postgres:
 	elif command -v micromamba >/dev/null; then micromamba create --quiet --yes --prefix '$(CURDIR)/bin/postgres' --channel conda-forge postgresql; \
 	else sudo apt-get update && sudo apt-get install --yes --no-install-recommends postgresql; fi
 
+# Installs the S3 server that tests start, unless there is one.
+seaweedfs:
+	@if command -v weed >/dev/null || test -x bin/seaweedfs/bin/weed; then :; \
+	elif command -v micromamba >/dev/null; then micromamba create --quiet --yes --prefix '$(CURDIR)/bin/seaweedfs' --channel conda-forge seaweedfs=4.18; \
+	else echo 'The test with SeaweedFS is skipped, because neither weed nor micromamba is installed.'; fi
+
 # Installs the proxy that tests start, unless there is one.
 nginx:
 	@command -v nginx >/dev/null || test -x /usr/sbin/nginx || \
@@ -42,13 +48,14 @@ nginx:
 	echo 'The tests with nginx are skipped, because it is not installed.'
 
 # The number of packages that run clusters at the same time.
-CLUSTER_TEST_JOBS := $(shell test "$$(nproc)" -ge 16 && echo 2 || echo 1)
+CLUSTER_TEST_JOBS := $(shell test "$$(nproc)" -ge 16 && echo 3 || echo 1)
 
 # Tests that start clusters run after the others. Those with an open-loop load have the machine to themselves.
-test: nginx postgres
+# The two longest packages start first. No result is cached, because Go does not know the sources of the nodes that tests build.
+test: nginx postgres seaweedfs
 	$(GO) test $$($(GO) list ./... | grep -v -e /tests/ -e /cmd/freight)
-	$(GO) test -p $(CLUSTER_TEST_JOBS) -timeout 30m $$($(GO) list ./tests/... | grep -v '/promisecheck$$')
-	$(GO) test -p 1 -timeout 30m ./cmd/freight ./tests/promisecheck
+	$(GO) test -count 1 -p $(CLUSTER_TEST_JOBS) -timeout 30m ./tests/endtoend ./tests/manual $$($(GO) list ./tests/... | grep -v '/promisecheck$$')
+	$(GO) test -count 1 -p 1 -timeout 30m ./cmd/freight ./tests/promisecheck
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
 # The packages whose code or tests run several goroutines.

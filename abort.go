@@ -25,25 +25,34 @@ type FollowUp struct {
 	// Timeout is the time from the abort until the follow-up's deadline. Zero selects that of the [Program], by default none.
 	Timeout time.Duration
 	// Reservations stay reserved for the follow-up, which takes them with [Counter.Reserve]. The abort has undone their
-	// transfers, so each has its whole amount.
+	// transfers, so each has its whole amount. In a later stage, it has at most what [Tx.Continue] has kept of its key.
 	Reservations []*Reservation
 }
 
 // StartOnAbort starts followUp exactly once if this transaction aborts for any cause, and implies [Tx.AllowAbort].
-// A later call replaces the earlier one. Each call is recorded, and other branches may run meanwhile.
+// Each call is recorded, and other branches may run meanwhile.
 //
-// The follow-up runs on this transaction's deployment and with its labels, under an ID that the outcome names. It learns the
+// The follow-up lasts, also across [Tx.Continue], until a later call or [Tx.ContinueWithFollowUp] replaces it. It
+// permits aborts only in the stage that calls StartOnAbort.
+//
+// The follow-up runs on this transaction's deployment and with its labels, under an ID that the outcome names. That ID begins
+// with this transaction's and contains ".reprise-abort.", which no other ID may contain. The follow-up learns the
 // cause from [Tx.GetParentAbort]. The abort releases all locks, and the reservations that followUp does not list.
 // If the program is unknown or rejects the input, this transaction aborts with the code invalid_argument.
 func (tx *Tx) StartOnAbort(followUp FollowUp) {
-	e := tx.execution
+	request := tx.encodeFollowUp(&followUp)
+	tx.execution.SetFollowUp(request)
+	tx.execution.AwaitChoice(request)
+}
+
+func (tx *Tx) encodeFollowUp(followUp *FollowUp) *programpb.Operation {
 	request := &programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_START_ON_ABORT, Endpoint: followUp.Program}
 	request.Body, request.Reservations = tx.encodeInput(followUp.Input), tx.listKeptReservations(followUp.Reservations)
 	if followUp.Timeout != 0 {
 		request.Amount = tx.convertDuration("timeout", followUp.Timeout)
 	}
-	e.RequireValidInput(followUp.Program, request.Body)
-	e.AwaitChoice(request)
+	tx.execution.RequireValidInput(followUp.Program, request.Body)
+	return request
 }
 
 func (tx *Tx) listKeptReservations(reservations []*Reservation) []*programpb.Effect {
@@ -64,7 +73,9 @@ type Abort struct {
 	TransactionID string
 	ErrorCode     string
 	ErrorMessage  string
-	// SentRequests lists each request with effects that a service may have processed, in the order of the calls.
+	// Stage is the result of [Tx.GetStage] in the aborted stage. All earlier ones have committed.
+	Stage int
+	// SentRequests lists each request with effects of that stage that a service may have processed, in the order of the calls.
 	SentRequests []SentRequest
 }
 
@@ -84,8 +95,12 @@ func (tx *Tx) GetParentAbort() (abort Abort, isFollowUp bool) {
 	var recorded programpb.Abort
 	tx.execution.RequireNoError(recorded.UnmarshalVT(choice.Value))
 	abort = Abort{TransactionID: recorded.TransactionId, ErrorCode: recorded.ErrorCode, ErrorMessage: recorded.ErrorMessage}
+	isFollowUp = len(choice.Value) > 0
+	if isFollowUp {
+		abort.Stage = int(recorded.CommittedStageCount) + 1
+	}
 	for _, request := range recorded.SentRequests {
 		abort.SentRequests = append(abort.SentRequests, SentRequest{request.Endpoint, request.IdempotencyKey, request.HasReply})
 	}
-	return abort, len(choice.Value) > 0
+	return abort, isFollowUp
 }

@@ -11,6 +11,9 @@ import (
 
 // Counter holds a non-negative int64 per key, initially zero. Transactions never wait for each other
 // on a counter, because every decrement is covered by a [Reservation].
+//
+// A reservation that would fail first waits for the outcomes of programs that have already ended: for about 1 s at most,
+// unless the home group of one is unreachable.
 type Counter struct {
 	name string
 }

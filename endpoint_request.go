@@ -57,6 +57,8 @@ func (p Endpoint[Request, Reply]) WithQuery(name, value string) Endpoint[Request
 // WithHeader returns a handle that sets a header, in place of an earlier or a public one. Its value is logged, so
 // credentials belong into the topology. For such a header, a reserved one or a control character, Fetch aborts with
 // invalid_argument.
+//
+// A request waits unsent while it would replace a secret header, or a parameter of the configured URL.
 func (p Endpoint[Request, Reply]) WithHeader(name, value string) Endpoint[Request, Reply] {
 	options := p.copyOptions()
 	options.Headers = options.Headers.With(name, value)

@@ -33,7 +33,7 @@ var (
 	// also contains a [*StatusError].
 	ErrFetchFailed = Errorf("fetch_failed", "the request failed")
 	// ErrUndecodableReply means that a successful reply does not decode as the endpoint's reply type,
-	// or fails its Validate method.
+	// or fails its Validate method. That includes an empty body, and null for a number or a type that cannot be nil.
 	ErrUndecodableReply = Errorf("undecodable_reply", "the reply does not decode")
 )
 
@@ -49,7 +49,7 @@ func Errorf(code, format string, arguments ...any) error {
 func GetErrorCode(err error) string { return execution.GetErrorCode(err) }
 
 // StatusError is a final reply of an endpoint with a 4xx status. It describes the last attempt: only together with
-// [ErrFetchFailed] does it mean that the request had no effect.
+// [ErrFetchFailed] does it mean that the request had no effect. The secrets of the endpoint are masked in its body.
 type StatusError struct {
 	StatusCode int
 	Body       []byte

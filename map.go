@@ -39,6 +39,9 @@ type declaration = execution.Declaration
 // Map stores values by key under shared and exclusive locks, which are held until the transaction ends.
 // Waiters are served in order, and get [ErrLockTimeout] at the lock timeout, or earlier to end a deadlock.
 // Reads by clients never wait for a lock.
+//
+// In a deadlock, each transaction of a cycle waits, in any branch, for a lock that the next one holds. The wait with the
+// earliest timeout fails. A cycle that involves an unreachable group ends by its timeouts.
 type Map[Key MapKey, Value any] struct {
 	*declaration
 	name        string

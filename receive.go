@@ -135,7 +135,7 @@ func (d *receiverDetails) cloneWithError(err error) *receiverDetails {
 	return &receiverDetails{cmp.Or(d.err, err), d.attributes, d.hasNoKey}
 }
 
-// From restricts the receiver to messages that name sender, which must not be empty. Without it, every
+// From restricts the receiver to messages that name sender, or aborts tx if that is empty. Without it, every
 // client that may send to the key can wake the transaction. See [Message] for how senders are authenticated.
 func (r Receiver[T]) From(sender string) Receiver[T] {
 	r.sender = sender

@@ -41,9 +41,10 @@ type MessageOption struct {
 	apply func(*programpb.Effect) error
 }
 
-// WithTTL sets how long the message is kept for receivers. The default is 7 days, and beyond that
-// for as long as a part of the key is the ID of an open transaction, or a transaction that had
-// started by then may still receive it.
+// WithTTL sets exactly how long the message is kept for receivers. The default is 7 days, and beyond that for as long as a
+// part of the key is the ID of an open transaction. The default is also extended for any open transaction that started
+// before those 7 days ended and whose deployment declares the name. For one without a deadline, that lasts only until 7 days
+// after the start of its stage, or after a timeout that outlasts them.
 func WithTTL(ttl time.Duration) MessageOption {
 	return MessageOption{func(effect *programpb.Effect) (err error) {
 		effect.Duration, err = execution.ConvertDuration("TTL", ttl)

@@ -84,6 +84,11 @@ type StartRequest struct {
 // Start starts another transaction when this one commits. This one aborts instead, with the code invalid_argument,
 // if the program is unknown or rejects the input, and with start_conflict if the ID belongs to another program or
 // input, or to a transaction that ended before format version 4 and is past the retention period.
+//
+// The new transaction begins on the newest deployment with its program, and can still abort by itself. If there is none, or
+// it rejects the input, it begins on the deployment that had the program when this transaction started or was migrated, the
+// latest first. An existing transaction with the same program and input satisfies the start whatever its outcome. One with
+// others conflicts, also while its own start is being committed.
 func (tx *Tx) Start(request StartRequest) {
 	e := tx.execution
 	e.RequireNoError(execution.CheckRequiredText("transaction ID", request.ID))

@@ -5,6 +5,11 @@
 // to decode or validate a value. Each package is summarized as a graph of references (summarize.go), which
 // is exported as a fact. The findings are the violations that program code reaches in the union of those
 // graphs (solve.go). The standard library and the SDK are described by tables instead (rules.go).
+//
+// Program code reaches functions in any package, closures, generic code, implementations of the interfaces that it calls,
+// function-typed fields, and the initializers of the variables that it reads. Test files are not program code. The analysis
+// assumes that the function passed to slices.SortedFunc orders all distinct keys. With a warm build cache it takes 0.3 s on
+// the tutorial's program (time reprise vet, shared 32-core AMD EPYC).
 package analyzer
 
 import (

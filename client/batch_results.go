@@ -31,6 +31,10 @@ func (b *batcher) recordResults(current *batch, results []request.WriteResult) [
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now, queue, acceptedCount := time.Now(), current.queue, 0
+	if current.classRound == b.classWindow.round {
+		// Redirected writes go to other groups.
+		b.classWindow.updateProbing(queue.key == redirectedKey || slices.ContainsFunc(results, isServed))
+	}
 	finished := make([]*pendingWrite, 0, len(current.writes))
 	for index, write := range current.writes {
 		switch result := results[index]; {
@@ -63,6 +67,12 @@ func (b *batcher) recordResults(current *batch, results []request.WriteResult) [
 		b.wakeScheduler()
 	}
 	return finished
+}
+
+// isServed is false for a failure of the node or the group.
+func isServed(result request.WriteResult) bool {
+	err := result.Error
+	return err == nil || !err.Code.IsRetryable() || err.Code == request.Overloaded || err.ShardMapEpoch != 0
 }
 
 // requeueLocked moves a write that failed with the retryable err to the queue of its scope, and slows that scope down.

@@ -327,6 +327,7 @@ func (b *batcher) startBatchLocked(expired []*pendingWrite, queue *scopeQueue, n
 		queue.batchesInFlight, queue.lastSendTime = append(queue.batchesInFlight, next), now
 		queue.window.inFlightCount += len(next.writes)
 		b.classWindow.inFlightCount += len(next.writes)
+		b.classWindow.recordSend(now)
 		b.linkWindow.addBatch(next.size)
 		select {
 		case b.idleSenders <- next:

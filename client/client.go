@@ -44,8 +44,6 @@ func WithRefusalWhenFull() Option { return func(c *config) { c.refuseWhenFull = 
 
 // Client is safe for concurrent use. A process needs one per cluster; sharing it makes batches larger.
 type Client struct {
-	// gatewayAddress is the seed address that forwards all calls, or empty. After New, only followTopology uses it.
-	gatewayAddress string
 
 	// topology is the first one. Its addresses may be outdated; the router has the present ones.
 	topology  *reprisev1.Topology
@@ -88,11 +86,11 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 		return nil, convertError(ctx, err)
 	}
 	client.router = routing.New(routing.Config{Topology: client.topology, Transport: client.transport, IsClient: true})
-	if !client.reachesTopology(ctx, seedAddress) {
-		client.gatewayAddress = seedAddress
-		client.router.SetGateway(seedAddress)
-	}
 	client.lifetime, client.endLifetime = context.WithCancelCause(context.Background())
+	if !client.reachesTopology(ctx, seedAddress) {
+		client.router.SetGateway(seedAddress)
+		client.goroutines.Go(client.leaveGateway)
+	}
 	client.batchers.settings = settings
 	client.batchers.byGroup.Store(new([]groupBatchers))
 	seedAddresses := slices.Clone(addresses)

@@ -28,6 +28,11 @@ type terms struct {
 
 func startCluster(t *testing.T, config servertest.Config, options ...client.Option) (*servertest.Cluster, *client.Client) {
 	t.Parallel()
+	return startSerialCluster(t, config, options...)
+}
+
+// startSerialCluster is startCluster for a test that does not run in parallel with others.
+func startSerialCluster(t *testing.T, config servertest.Config, options ...client.Option) (*servertest.Cluster, *client.Client) {
 	cluster := servertest.NewCluster(t, config)
 	connection, err := client.New(t.Context(), []string{cluster.Groups[0].Nodes[4].Address}, options...)
 	testkit.RequireNoError(t, err)

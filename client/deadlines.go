@@ -1,14 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
@@ -21,24 +21,34 @@ type DeadlineExtension struct {
 // ExtendDeadlines moves deadlines to later times, and returns the IDs that are not open. It shortens no deadline, so it
 // is safe to repeat after an error. It is for administrators.
 func (c *Client) ExtendDeadlines(ctx context.Context, extensions ...DeadlineExtension) (endedIDs []string, err error) {
-	messagesByGroup := map[int][]*reprisev1.DeadlineExtension{}
-	for _, extension := range extensions {
+	messages, ids, indexes := make([]*reprisev1.DeadlineExtension, len(extensions)), make([]string, len(extensions)), make([]int, len(extensions))
+	for index, extension := range extensions {
 		message := &reprisev1.DeadlineExtension{TransactionId: extension.TransactionID, RemovesDeadline: extension.Deadline.IsZero()}
 		if !message.RemovesDeadline {
 			message.DeadlineMicros = extension.Deadline.UnixMicro()
 		}
-		group := keyspace.GetHome(extension.TransactionID, c.router.GetGroupCount())
-		messagesByGroup[group] = append(messagesByGroup[group], message)
+		messages[index], ids[index], indexes[index] = message, extension.TransactionID, index
 	}
-	for _, group := range slices.Sorted(maps.Keys(messagesByGroup)) {
-		for batch := range slices.Chunk(messagesByGroup[group], validation.MaxDeadlineExtensions) {
-			response, err := callLeaderService(ctx, c, group, reprisev1connect.NewRequestServiceClient,
-				reprisev1connect.RequestServiceClient.ExtendDeadlines, &reprisev1.ExtendDeadlinesRequest{Extensions: batch})
-			if err != nil {
-				return endedIDs, err
+	var mutex sync.Mutex // It guards the results.
+	c.visitHomes(ctx, ids, indexes, func(group int, indexes []int) (movedIndexes []int) {
+		for batch := range slices.Chunk(indexes, validation.MaxDeadlineExtensions) {
+			request := &reprisev1.ExtendDeadlinesRequest{}
+			for _, index := range batch {
+				request.Extensions = append(request.Extensions, messages[index])
 			}
-			endedIDs = append(endedIDs, response.EndedIds...)
+			response, hasMoved, callErr := callHome(ctx, c, group, ids, batch, reprisev1connect.NewRequestServiceClient,
+				reprisev1connect.RequestServiceClient.ExtendDeadlines, request)
+			mutex.Lock()
+			endedIDs, err = append(endedIDs, response.GetEndedIds()...), cmp.Or(err, callErr)
+			mutex.Unlock()
+			if callErr != nil {
+				return nil
+			} else if hasMoved {
+				movedIndexes = append(movedIndexes, batch...)
+			}
 		}
-	}
-	return endedIDs, nil
+		return movedIndexes
+	})
+	slices.Sort(endedIDs)
+	return endedIDs, err
 }

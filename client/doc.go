@@ -29,7 +29,7 @@
 // # Overload
 //
 // A refusal pauses its scope and halves that scope's writes in flight. They then grow by up to 128 per round trip, oldest
-// first.
+// first. A group that serves no write gets only a batch of 256 after each pause.
 //
 // # Backpressure
 //

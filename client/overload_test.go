@@ -160,3 +160,43 @@ func TestRefusedScopeDelaysNoOtherWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestUnavailableGroupGetsOnlyProbes(t *testing.T) {
+	const writeCount, outageDuration = 20_000, 3 * time.Second
+	runInVirtualTime(t, 1, func(t *testing.T, cluster *servertest.Cluster, connection *client.Client) {
+		var failureCount atomic.Int64
+		returnTime := time.Now().Add(outageDuration)
+		cluster.Groups[0].SetSubmitHook(func(_ context.Context, batch *reprisev1.SubmitRequest, _ applyFunc) (*reprisev1.SubmitResponse, error) {
+			results := make([]request.WriteResult, len(batch.Starts))
+			if time.Now().Before(returnTime) {
+				failureCount.Add(int64(len(results)))
+				for index := range results {
+					results[index].Error = request.NewError(request.Unavailable, "no majority")
+				}
+			}
+			time.Sleep(modelCommitDelay)
+			response := new(reprisev1.SubmitResponse)
+			for _, result := range results {
+				response.Starts = append(response.Starts, &reprisev1.WriteResult{Error: rpc.ToAPIError(result.Error)})
+			}
+			return response, nil
+		})
+		var unfinished sync.WaitGroup
+		unfinished.Add(writeCount)
+		for index := range writeCount {
+			testkit.RequireNoError(t, connection.StartAsync(t.Context(), newStart(strconv.Itoa(index)), func(_ client.WriteResult, err error) {
+				if err != nil {
+					t.Errorf("start %d has failed: %v", index, err)
+				}
+				unfinished.Done()
+			}))
+		}
+		unfinished.Wait()
+		if count := failureCount.Load(); count == 0 || count > 2*writeCount {
+			t.Errorf("%d attempts of %d writes have failed, expected 1 to %d", count, writeCount, 2*writeCount)
+		}
+		if delay := time.Since(returnTime); delay > 200*time.Millisecond {
+			t.Errorf("the backlog ended %v after the outage, expected at most 200ms", delay)
+		}
+	})
+}

@@ -61,6 +61,18 @@ func (c *Client) MeasureShardLoad(ctx context.Context, interval time.Duration) (
 	return total, err
 }
 
+// EstimateShardSizes returns, by shard, about the number of open transactions with their ID or a hold in it. It needs the scope inspect.
+func (c *Client) EstimateShardSizes(ctx context.Context) ([]int, error) {
+	loads, err := callAllLeaders(ctx, c, reprisev1connect.NewPlacementServiceClient, placementService.GetShardLoad, &reprisev1.GetShardLoadRequest{})
+	sizes := make([]int, keyspace.ShardCount)
+	for _, load := range loads {
+		for shard := range min(len(sizes), len(load.GetTransactionCounts())) {
+			sizes[shard] = max(sizes[shard], int(load.TransactionCounts[shard]))
+		}
+	}
+	return sizes, err
+}
+
 // InitializeNode makes a running node with an empty data directory an original member of its group. Use it only for a
 // group that has never run, as `reprise cluster bootstrap` does. It needs the scope administer.
 func (c *Client) InitializeNode(ctx context.Context, group, slot int) error {

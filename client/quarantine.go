@@ -5,22 +5,28 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // ListQuarantine returns the counters and map entries whose values an earlier release may have destroyed, and the
 // transactions that may have read them. It needs the scope admin, and a connection to each leader.
 func (c *Client) ListQuarantine(ctx context.Context) (items []*reprisev1.QuarantinedItem, err error) {
-	for groups, cursor := c.router.RefreshShardMap(ctx).ListGroups(), uint64(0); len(groups) > 0; {
-		page, err := callLeaderService(ctx, c, groups[0], reprisev1connect.NewQuarantineServiceClient,
-			reprisev1connect.QuarantineServiceClient.ListQuarantine, &reprisev1.ListQuarantineRequest{Cursor: cursor})
-		if err != nil {
-			return nil, err
-		}
-		items, cursor = append(items, page.Items...), page.Cursor
-		if cursor == 0 {
-			groups = groups[1:]
-		}
+	isListed := map[[4]string]bool{}
+	err = scanGroups(ctx, c, reprisev1connect.NewQuarantineServiceClient,
+		func(ctx context.Context, service reprisev1connect.QuarantineServiceClient, cursor uint64) (*reprisev1.ListQuarantineResponse, error) {
+			return service.ListQuarantine(ctx, &reprisev1.ListQuarantineRequest{Cursor: cursor})
+		}, func(page *reprisev1.ListQuarantineResponse) bool {
+			for _, item := range page.Items {
+				if subject := [4]string{item.TransactionId, item.Key.GetCounter(), item.Key.GetMap(), item.Key.GetKey()}; !isListed[subject] {
+					items, isListed[subject] = append(items, item), true
+				}
+			}
+			return true
+		})
+	if err != nil {
+		return nil, err
 	}
 	return items, nil
 }
@@ -32,12 +38,17 @@ func (c *Client) EndQuarantine(ctx context.Context, request *reprisev1.EndQuaran
 	if refusal != nil {
 		return newError(refusal, nil)
 	}
-	shardMap := c.router.RefreshShardMap(ctx)
-	group := shardMap.GetHome(release.TransactionId)
-	if request.Key != nil {
-		group = shardMap.GetOwner(release.Address)
+	getGroup := func(shardMap *keyspace.ShardMap) int {
+		if request.Key != nil {
+			return shardMap.GetOwner(release.Address)
+		}
+		return shardMap.GetHome(release.TransactionId)
 	}
-	_, err := callLeaderService(ctx, c, group, reprisev1connect.NewQuarantineServiceClient,
-		reprisev1connect.QuarantineServiceClient.EndQuarantine, request)
+	_, err := runCall(ctx, c, func(ctx context.Context, request *reprisev1.EndQuarantineRequest) (*reprisev1.EndQuarantineResponse, error) {
+		return routing.CallOwner(ctx, c.router, getGroup, reprisev1connect.NewQuarantineServiceClient,
+			func(ctx context.Context, service reprisev1connect.QuarantineServiceClient) (*reprisev1.EndQuarantineResponse, error) {
+				return service.EndQuarantine(ctx, request)
+			})
+	}, request)
 	return err
 }

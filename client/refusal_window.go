@@ -20,6 +20,9 @@ const (
 	maxGrowthRatio = 0.5
 	// batchesPerWindow keeps the group busy. A batch is answered as a whole, so a single one would leave gaps.
 	batchesPerWindow = 4
+	// A group that serves no write gets one batch of probeBatchSize after each pause, or after probeInterval without an answer.
+	probeBatchSize = 256
+	probeInterval  = 100 * time.Millisecond
 )
 
 // refusalWindow limits the writes in flight in one scope, from a refusal until the scope has no backlog. The Python and
@@ -35,6 +38,8 @@ type refusalWindow struct {
 	// round counts the failures that were the first of their round trip.
 	round   int
 	backoff routing.Backoff
+	// isProbing is set while the group serves no write. Repeating the whole backlog would slow the other groups' writes.
+	isProbing bool
 }
 
 func (w *refusalWindow) getFreeCount() int {
@@ -45,10 +50,28 @@ func (w *refusalWindow) getFreeCount() int {
 }
 
 func (w *refusalWindow) getMaxBatchSize() int {
-	if w.size == 0 {
-		return maxBatchSize
+	size := maxBatchSize
+	if w.isProbing {
+		size = probeBatchSize
 	}
-	return min(int(w.size)/batchesPerWindow, maxBatchSize)
+	if w.size == 0 {
+		return size
+	}
+	return min(int(w.size)/batchesPerWindow, size)
+}
+
+func (w *refusalWindow) recordSend(now time.Time) {
+	if w.isProbing {
+		w.resumeTime = now.Add(probeInterval)
+	}
+}
+
+// updateProbing precedes the failures of a batch. isServed means that the group has accepted or refused one of its writes.
+func (w *refusalWindow) updateProbing(isServed bool) {
+	if w.isProbing && isServed {
+		w.resumeTime = time.Time{}
+	}
+	w.isProbing = !isServed
 }
 
 func (w *refusalWindow) recordAcceptance(writeCount int, hasBacklog bool) {

@@ -42,6 +42,8 @@ type UnresolvedRequest struct {
 	IsInDoubt, HasHeldID bool
 	// FirstSendTime is that of the first attempt that may have been processed, or zero if it is unknown.
 	FirstSendTime time.Time
+	// ExpiryTime is the earliest deadline of the transaction, or zero. See [Client.ReleaseEndpoint].
+	ExpiryTime time.Time
 }
 
 // ResolutionAction is what an operator has found out about a request.
@@ -84,23 +86,19 @@ func (c *Client) ListUnresolvedRequests(ctx context.Context) iter.Seq2[Unresolve
 }
 
 func (c *Client) visitUnresolvedRequests(ctx context.Context, visit func(*reprisev1.UnresolvedRequest) (continues bool)) error {
-	for groups, cursor := c.router.RefreshShardMap(ctx).ListGroups(), uint64(0); len(groups) > 0; {
-		page, err := callLeaderService(ctx, c, groups[0], reprisev1connect.NewRequestServiceClient, reprisev1connect.RequestServiceClient.ListUnresolvedRequests,
-			&reprisev1.ListUnresolvedRequestsRequest{Cursor: cursor})
-		if err != nil {
-			return err
-		}
-		for _, request := range page.Requests {
-			if !visit(request) {
-				return nil
+	visitedKeys := map[string]bool{}
+	return scanGroups(ctx, c, reprisev1connect.NewRequestServiceClient,
+		func(ctx context.Context, service reprisev1connect.RequestServiceClient, cursor uint64) (*reprisev1.ListUnresolvedRequestsResponse, error) {
+			return service.ListUnresolvedRequests(ctx, &reprisev1.ListUnresolvedRequestsRequest{Cursor: cursor})
+		}, func(page *reprisev1.ListUnresolvedRequestsResponse) bool {
+			for _, request := range page.Requests {
+				if !visitedKeys[request.Key] && !visit(request) {
+					return false
+				}
+				visitedKeys[request.Key] = true
 			}
-		}
-		cursor = page.Cursor
-		if cursor == 0 {
-			groups = groups[1:]
-		}
-	}
-	return nil
+			return true
+		})
 }
 
 func convertUnresolvedRequest(request *reprisev1.UnresolvedRequest) UnresolvedRequest {
@@ -108,6 +106,9 @@ func convertUnresolvedRequest(request *reprisev1.UnresolvedRequest) UnresolvedRe
 		TransactionID: request.TransactionId, Operation: request.Operation, Key: request.Key, Endpoint: request.Endpoint,
 		Body: request.Body, IsHeld: request.IsHeld, Cause: request.Cause, IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore,
 		IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldId, Method: request.Method, Path: request.Path, Headers: request.Headers,
+	}
+	if request.ExpiryTimeMicros != 0 {
+		converted.ExpiryTime = time.UnixMicro(request.ExpiryTimeMicros)
 	}
 	if request.FirstSendTimeMicros != 0 {
 		converted.FirstSendTime = time.UnixMicro(request.FirstSendTimeMicros)
@@ -123,33 +124,47 @@ func (c *Client) Resolve(ctx context.Context, resolution Resolution) error {
 
 // ResolveAll is Resolve for any number of requests. It returns one error or nil for each.
 func (c *Client) ResolveAll(ctx context.Context, resolutions []Resolution) []error {
-	failures, shardMap := make([]error, len(resolutions)), c.router.RefreshShardMap(ctx)
-	messages, indexesByGroup := make([]*reprisev1.Resolution, len(resolutions)), make([][]int, shardMap.GetGroupCount())
+	failures, messages, ids := make([]error, len(resolutions)), make([]*reprisev1.Resolution, len(resolutions)), make([]string, len(resolutions))
+	var validIndexes []int
 	for index, resolution := range resolutions {
-		messages[index], failures[index] = resolution.encodeMessage(), resolution.Validate()
-		if group := shardMap.GetHome(resolution.TransactionID); failures[index] == nil {
-			indexesByGroup[group] = append(indexesByGroup[group], index)
+		messages[index], failures[index], ids[index] = resolution.encodeMessage(), resolution.Validate(), resolution.TransactionID
+		if failures[index] == nil {
+			validIndexes = append(validIndexes, index)
 		}
 	}
-	routing.CallAllGroups(shardMap, func(group int) (err error) {
-		for indexes := indexesByGroup[group]; len(indexes) > 0; {
+	c.visitHomes(ctx, ids, validIndexes, func(group int, indexes []int) (movedIndexes []int) {
+		for len(indexes) > 0 {
 			request := newResolutionBatch(messages, indexes)
-			var response *reprisev1.ResolveRequestsResponse
-			response, err = callLeaderService(ctx, c, group, reprisev1connect.NewRequestServiceClient,
+			batch := indexes[:len(request.Resolutions)]
+			response, hasMoved, err := callHome(ctx, c, group, ids, batch, reprisev1connect.NewRequestServiceClient,
 				reprisev1connect.RequestServiceClient.ResolveRequests, request)
-			for position, index := range indexes[:len(request.Resolutions)] {
-				failures[index] = err
-				if err == nil && response.Results[position].Error != nil {
+			for position, index := range batch {
+				switch {
+				case err != nil:
+					failures[index] = err
+				case hasMoved || response.Results[position].Error.GetShardMapEpoch() != 0:
+					failures[index] = errResolutionMoved
+				case response.Results[position].Error != nil:
 					failures[index] = newError(response.Results[position].Error, nil)
+				default:
+					failures[index] = nil
 				}
 			}
-			acceptRecordedResolutions(request, failures, indexes, func(id string) ([]Transaction, error) { return c.LookupWithAudit(ctx, id) })
-			indexes = indexes[len(request.Resolutions):]
+			acceptRecordedResolutions(request, failures, batch, func(id string) ([]Transaction, error) { return c.LookupWithAudit(ctx, id) })
+			for _, index := range batch {
+				if errors.Is(failures[index], errResolutionMoved) {
+					movedIndexes = append(movedIndexes, index)
+				}
+			}
+			indexes = indexes[len(batch):]
 		}
-		return nil
+		return movedIndexes
 	})
 	return failures
 }
+
+// errResolutionMoved marks a resolution that is sent again, unless an earlier attempt has recorded it.
+var errResolutionMoved = fmt.Errorf("%w: its shard is moving", ErrFailedPrecondition)
 
 // acceptRecordedResolutions clears each error that an earlier attempt of request has caused, by ending the
 // transaction or its stage. The error of the resolution at a position is failures[indexes[position]].

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -38,9 +39,15 @@ func (c *Client) ListHeldRequests(ctx context.Context) (requests []UnresolvedReq
 // ReleaseEndpoint gives held requests the replies in processed, which must have every request that the endpoint's service
 // has processed since the backup. It then ends the hold, and sends the other requests. If the result has orphans, it fails
 // with [ErrFailedPrecondition] and sends nothing. Repeating the call is safe.
-func (c *Client) ReleaseEndpoint(ctx context.Context, endpoint string, processed []ProcessedRequest) (ReleaseResult, error) {
+//
+// A request stays held if its transaction's deadline precedes sourceStopTime, because the source has aborted that transaction.
+// The zero time stands for the present.
+func (c *Client) ReleaseEndpoint(ctx context.Context, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (ReleaseResult, error) {
+	if sourceStopTime.IsZero() {
+		sourceStopTime = time.Now()
+	}
 	return runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (ReleaseResult, error) {
-		return reconcile.Release(ctx, cluster, endpoint, processed)
+		return reconcile.Release(ctx, cluster, endpoint, processed, sourceStopTime)
 	})
 }
 
@@ -101,7 +108,11 @@ func (c restoredCluster) ResolveRequests(ctx context.Context, messages []*repris
 }
 
 func (c restoredCluster) GetStatuses(ctx context.Context) ([]*reprisev1.RestoreStatus, error) {
-	return callAllLeaders(ctx, c.Client, reprisev1connect.NewRestoreServiceClient, restoreService.GetRestoreStatus, &reprisev1.GetRestoreStatusRequest{})
+	statuses, err := callAllLeaders(ctx, c.Client, reprisev1connect.NewRestoreServiceClient, restoreService.GetRestoreStatus, &reprisev1.GetRestoreStatusRequest{})
+	// A removed group has no status, and a group that is added after the restore learns of it before its first shard.
+	return slices.DeleteFunc(statuses, func(status *reprisev1.RestoreStatus) bool {
+		return status == nil || status.BackupId == "" && c.router.GetShardMap().CountShards(int(status.Group)) == 0
+	}), err
 }
 
 func (c restoredCluster) FindSourceRequests(ctx context.Context, keys []string) (requests []*reprisev1.SourceRequest, _ error) {

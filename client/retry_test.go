@@ -28,8 +28,9 @@ func TestCancellationOfACommitFailsAlsoAfterALostAnswer(t *testing.T) {
 	requireError(t, err, client.ErrFailedPrecondition, "has already committed")
 }
 
+// With the race detector, copying these inputs occupies ten cores, so the test runs alone.
 func TestRefusedStartsDoNotBlockOtherStarts(t *testing.T) {
-	cluster, connection := startCluster(t, servertest.Config{GroupCount: 1})
+	cluster, connection := startSerialCluster(t, servertest.Config{GroupCount: 1})
 	cluster.Groups[0].SetSubmitHook(func(_ context.Context, request *reprisev1.SubmitRequest, _ applyFunc) (*reprisev1.SubmitResponse, error) {
 		response := new(reprisev1.SubmitResponse)
 		for _, start := range request.Starts {

@@ -23,6 +23,8 @@ const (
 	minRefreshInterval = 250 * time.Millisecond
 	maxRefreshInterval = 5 * time.Second
 	refreshTimeout     = 2 * time.Second
+	// Behind a gateway, it tries one address of the topology per directProbeInterval.
+	directProbeInterval = time.Second
 )
 
 // followTopology learns the addresses of replaced machines until the client is closed. seedAddresses stay among
@@ -48,40 +50,56 @@ func (c *Client) followTopology(seedAddresses []string) {
 // refreshTopology reports whether a random node answered. It replaces one gateway by another only if hasFailure is set.
 // isRetry means that the previous refresh has failed.
 func (c *Client) refreshTopology(seedAddresses []string, hasFailure, isRetry bool) bool {
-	addresses := slices.Clone(seedAddresses)
+	addresses, gatewayAddress := seedAddresses, c.router.GetGateway()
+	if gatewayAddress == "" {
+		addresses = append(c.listNodeAddresses(), seedAddresses...)
+	}
+	index := rand.N(len(addresses))
+	if gatewayAddress != "" && hasFailure && !isRetry {
+		index = (1 + slices.IndexFunc(seedAddresses, func(seed string) bool {
+			address, _ := parseAddress(seed)
+			return address == gatewayAddress
+		})) % len(seedAddresses)
+	}
+	address, err := parseAddress(addresses[index])
+	if err != nil || !c.mergeTopologyOf(address) {
+		return false
+	}
+	if hasFailure && address != gatewayAddress {
+		c.router.ReplaceGateway(address)
+	}
+	return true
+}
+
+// leaveGateway ends the use of a gateway once another address of the topology answers. It runs beside followTopology, whose
+// change of the gateway must not wait for unreachable addresses.
+func (c *Client) leaveGateway() {
+	for contexttime.Sleep(c.lifetime, directProbeInterval) {
+		gatewayAddress := c.router.GetGateway()
+		addresses := slices.DeleteFunc(c.listNodeAddresses(), func(address string) bool { return isSameAddress(address, gatewayAddress) })
+		if len(addresses) > 0 && c.mergeTopologyOf(addresses[rand.N(len(addresses))]) {
+			c.router.SetGateway("")
+			return
+		}
+	}
+}
+
+func (c *Client) listNodeAddresses() (addresses []string) {
 	for _, group := range c.GetTopology().Groups {
 		if !group.GetIsRetired() {
 			addresses = append(addresses, group.Addresses...)
 		}
 	}
-	index := rand.N(len(addresses))
-	if c.gatewayAddress != "" && hasFailure && !isRetry {
-		index = (1 + slices.IndexFunc(seedAddresses, func(seed string) bool {
-			address, _ := parseAddress(seed)
-			return address == c.gatewayAddress
-		})) % len(seedAddresses)
-	} else if c.gatewayAddress != "" && rand.N(4) > 0 { // The unreachable addresses of a large topology must not delay a failover.
-		index = rand.N(len(seedAddresses))
-	}
-	address, err := parseAddress(addresses[index])
-	if err != nil {
-		return false
-	}
+	return addresses
+}
+
+// mergeTopologyOf reports whether the node at address has answered.
+func (c *Client) mergeTopologyOf(address string) bool {
 	ctx, cancel := context.WithTimeout(c.lifetime, refreshTimeout)
 	defer cancel()
 	topology, err := c.transport.NewNode(address, c.topology.ClusterId, 0).GetTopology(ctx, &reprisev1.GetTopologyRequest{})
 	if err == nil {
 		c.router.MergeTopology(topology)
-		if index >= len(seedAddresses) {
-			if isSameAddress(address, c.gatewayAddress) {
-				return true
-			}
-			address = ""
-		}
-		if c.gatewayAddress != "" && c.gatewayAddress != address && (hasFailure || address == "") {
-			c.gatewayAddress = address
-			c.router.SetGateway(address)
-		}
 	}
 	return err == nil
 }

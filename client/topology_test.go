@@ -4,7 +4,9 @@ import (
 	"context"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,26 +14,50 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func TestRefreshKeepsGatewayWhoseAliasAnswers(t *testing.T) {
-	topology := &reprisev1.Topology{ClusterId: "test"}
-	tunnel := httptest.NewUnstartedServer(connect.NewUnaryHandlerSimple(reprisev1connect.RepriseServiceGetTopologyProcedure,
+// newGatewayClient returns a client whose topology has one node, and the number of calls that this has answered.
+func newGatewayClient(lifetime context.Context, t *testing.T, getGatewayAddress func(nodeAddress string) string) (*Client, *atomic.Int32) {
+	topology, callCount := &reprisev1.Topology{ClusterId: "test"}, new(atomic.Int32)
+	node := httptest.NewUnstartedServer(connect.NewUnaryHandlerSimple(reprisev1connect.RepriseServiceGetTopologyProcedure,
 		func(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
+			callCount.Add(1)
 			return topology, nil
 		}))
-	address := tunnel.Listener.Addr().String()
+	address := node.Listener.Addr().String()
 	topology.Groups = []*reprisev1.GroupAddresses{{Addresses: []string{address}}}
-	tunnel.Start()
-	defer tunnel.Close()
-	seedAddress := strings.Replace(address, "127.0.0.1", "localhost", 1)
-	c := &Client{transport: rpc.NewTransport(rpc.Credentials{}), topology: topology, lifetime: t.Context(), gatewayAddress: seedAddress}
-	defer c.transport.CloseIdleConnections()
+	node.Start()
+	t.Cleanup(node.Close)
+	c := &Client{transport: rpc.NewTransport(rpc.Credentials{}), topology: topology, lifetime: lifetime}
+	t.Cleanup(c.transport.CloseIdleConnections)
 	c.router = routing.New(routing.Config{Topology: topology, Transport: c.transport})
-	for range 100 { // One refresh in eight selects the topology's address.
-		c.refreshTopology([]string{seedAddress}, false, false)
+	c.router.SetGateway(getGatewayAddress(address))
+	return c, callCount
+}
+
+func TestClientKeepsGatewayWhoseAliasAnswers(t *testing.T) {
+	t.Parallel()
+	lifetime, cancel := context.WithTimeout(t.Context(), directProbeInterval+500*time.Millisecond)
+	defer cancel()
+	c, _ := newGatewayClient(lifetime, t, func(address string) string { return strings.Replace(address, "127.0.0.1", "localhost", 1) })
+	expected := c.router.GetGateway()
+	c.refreshTopology([]string{expected}, false, false)
+	c.leaveGateway()
+	if actual := c.router.GetGateway(); actual != expected {
+		t.Errorf("the gateway is %q, expected %q", actual, expected)
 	}
-	if c.gatewayAddress != seedAddress {
-		t.Errorf("gatewayAddress is %q, expected %q", c.gatewayAddress, seedAddress)
+}
+
+func TestClientLeavesGatewayAtTheFirstAnswerOfANode(t *testing.T) {
+	t.Parallel()
+	lifetime, cancel := context.WithTimeout(t.Context(), testkit.Timeout)
+	defer cancel()
+	const gatewayAddress = "gateway.invalid:1" // It gets no call.
+	c, callCount := newGatewayClient(lifetime, t, func(string) string { return gatewayAddress })
+	c.leaveGateway()
+	c.router.ReplaceGateway(gatewayAddress) // A concurrent refresh must not undo that.
+	if c.router.HasGateway() || callCount.Load() == 0 {
+		t.Errorf("the gateway is %q after %d calls, expected none after a call", c.router.GetGateway(), callCount.Load())
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -51,10 +52,14 @@ type OutcomeBatch struct {
 // Calls of callback for one group are sequential and in the order of its log; calls for different groups
 // are concurrent. callback may keep the batch, and a slow callback slows only its group's stream.
 // The streams of added groups begin by themselves, so Group can exceed an earlier result of GetGroupCount.
+//
+// A watch of all history omits the groups that are already retired. Any other fails with ErrFailedPrecondition if a group
+// was retired before its final batch was processed.
 func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callback func(OutcomeBatch) error) error {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
 	groupCount := c.GetGroupCount()
+	hasPosition := options.FromLatest || slices.ContainsFunc(options.Cursors, func(cursor uint64) bool { return cursor != 0 })
 	if options.FromLatest || len(options.Cursors) > groupCount {
 		groupCount = c.router.RefreshShardMap(ctx).GetGroupCount()
 	}
@@ -71,15 +76,20 @@ func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callba
 	var streamCount, establishedCount atomic.Int64
 	var startStreams func(groupCount int)
 	handleBatch := func(batch OutcomeBatch) error {
+		if batch.GroupCount > c.GetGroupCount() {
+			c.router.RefreshShardMap(ctx)
+		}
 		err := callback(batch)
 		if err == nil {
 			startStreams(batch.GroupCount)
 		}
 		return err
 	}
-	runStream := func(group int) error {
-		request := &reprisev1.StreamOutcomesRequest{Group: uint32(group), IncludeAudit: options.IncludeAudit, FollowsAddedGroups: true}
+	runStream := func(group int, failsIfRetired bool) error {
 		isAdded := group >= len(cursors)
+		request := &reprisev1.StreamOutcomesRequest{
+			Group: uint32(group), IncludeAudit: options.IncludeAudit, FollowsAddedGroups: true, FailsIfRetired: failsIfRetired,
+		}
 		if !isAdded {
 			request.Cursor, request.FromLatest = cursors[group], options.FromLatest
 		}
@@ -92,7 +102,10 @@ func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callba
 	startStreams = func(groupCount int) {
 		for group := streamCount.Load(); group < int64(groupCount); group = streamCount.Load() {
 			if streamCount.CompareAndSwap(group, group+1) {
-				streams.Go(func() error { return runStream(int(group)) })
+				// The first batches can announce groups that were retired before the call.
+				isAddedSinceCursors := len(options.Cursors) > 0 && int(group) >= len(options.Cursors)
+				failsIfRetired := hasPosition || isAddedSinceCursors || establishedCount.Load() == int64(len(cursors))
+				streams.Go(func() error { return runStream(int(group), failsIfRetired) })
 			}
 		}
 	}

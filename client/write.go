@@ -21,7 +21,7 @@ type StartRequest struct {
 	// Input is the program's argument. Nil stands for its zero value.
 	Input any
 	// Deadline is the time after which the transaction aborts, rounded up to milliseconds. Zero selects
-	// the default of 7 days.
+	// the deadline that the program declares, by default none. Executables of earlier SDKs get 7 days.
 	Deadline time.Duration
 	// Labels lets lists find the transaction, and appears in its outcome. It has at most 8 entries.
 	Labels map[string]string

@@ -12,15 +12,19 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [The cost of format version 5 on the main job](cost-of-version-5.md)
 - [Generations order tokens and certificates](credential-generations.md)
 - [Cursors inside a block](cursors-inside-blocks.md)
-- [Figures of the first release](first-release-figures.md)
+- [Format 5 on separate machines](separate-machines.md)
+- [Format 5 against PostgreSQL and Restate](peer-comparison.md)
 - [HTTP transports, and which replies count](http-transports.md)
 - [Checking the conversion and the payment rules from outside](independent-release-and-bank-checks.md)
+- [A settlement service built from the manual](settlement-trial.md)
 - [A migration compares the Go values that both programs get](migration-rule.md)
 - [One Apply, and state as logical rows](one-apply-and-logical-rows.md)
 - [The owner of a key decides each wait](owner-decides-waits.md)
 - [Python and TypeScript clients](python-and-typescript-clients.md)
 - [A restore holds every request with effects, and stops one clock](restore-holds-and-timer-clock.md)
 - [A request with effects waits for the archive's cut](continuous-archive.md)
+- [An archived object counts only once it has a receipt](archive-receipts.md)
+- [What a restore can prove](limits-of-a-restore.md)
 - [Review of the remaining limits and of the checks](review-of-limits-and-checks.md)
 - [Upgrading through a sealed state](sealed-state-upgrade.md)
 - [Fingerprints of secrets in the replicated configuration](secret-fingerprints.md)
@@ -29,6 +33,9 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Deadlock detection outside Apply](deadlock-detection-outside-apply.md)
 - [One scheduler and one admission rule](one-scheduler.md)
 - [A share of the window for each sending group](chunk-shares.md)
+- [Keeping backlogs out of streams](backlogs-outside-streams.md)
+- [A large step occupies a slot for every four effects](large-steps.md)
+- [Workers for a slow program](worker-share.md)
 - [One queue for the unfinished work of Apply](task-queue.md)
 
 ### Execution
@@ -85,6 +92,8 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Failover without the election timeout](fast-failover.md)
 - [The time to restart a whole group](restart-time.md)
 - [Suspended transactions on disk](rows-on-disk.md)
+- [Reading rows ahead of Apply](row-read-ahead.md)
+- [The cost of frequent snapshots](snapshot-cost.md)
 
 ### Storage
 
@@ -143,6 +152,10 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Reaching a p99 of 100 ms on 48 groups](scale-out.md)
 - [Scale-out of the first release](scale-out-first-release.md)
 - [The marginal cost of a contract](marginal-cost.md)
+- [What limits the rate and the latency](limits-of-the-rate.md)
+- [The CPU of a contract, by component](cpu-by-component.md)
+- [Threads, socket loops and other tuning](stage-threads.md)
+- [Why the main job was slower than in the third release](latency-of-the-main-job.md)
 
 ### Developer tools
 
@@ -160,10 +173,14 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Diagnostics for administrators only](diagnostics.md)
 - [Where revocations live](cluster-registry.md)
 - [Routing and outcome streams during a resize](routing-during-a-resize.md)
+- [Backups and lists during a resize](backups-and-lists-during-a-resize.md)
 - [Bring-up, reloading and shutdown](bring-up-and-reload.md)
 - [The shard map](shard-map.md)
+- [Moving shards between running groups](shard-handover.md)
+- [Moving large shards](moving-large-shards.md)
 - [Replicated configuration](replicated-configuration.md)
 - [Replacing a machine at a new address](machine-replacement.md)
+- [The receiver checks a node's address, and the members stay outside the logs](address-check-at-the-receiver.md)
 - [The cut of a backup](backup-cut.md)
 - [What a restored cluster may do](restore-pause.md)
 - [The replicated format version](format-versions.md)
@@ -174,6 +191,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Labels, subjects and exports of maps](labels-and-subjects.md)
 - [The copy in PostgreSQL](sql-copy.md)
 - [Long contracts: stages, deadlines, recipients and patches](stages.md)
+- [Writes of a hot map key without a lock](unlocked-maps.md)
 
 ### Testing
 

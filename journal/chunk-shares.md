@@ -1,5 +1,7 @@
 # A share of the window for each sending group
 
+[backlogs-outside-streams.md](backlogs-outside-streams.md) has since solved the recovery, and [worker-share.md](worker-share.md) limits slow programs.
+
 ## Problem
 
 After a partition, the healthy group refused its own clients. Queue metrics, sampled each second, showed why. Chunks had a limit beside the window, so a backlog

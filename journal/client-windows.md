@@ -30,6 +30,17 @@ I expected the first row to suffice. But after a pause the whole window left as 
 The third row needs a further state of a write and a timer per batch for 1.4 points, and was removed. Growth of 50% is kept: from the minimum of 4 it
 reaches 256 in 10 round trips, against 19.
 
+## A group that serves no write
+
+In one run of the `partition` case, the healthy group was nearly idle from the fourth second of the fault on: the player sent it 1,000 to 3,000 starts/s instead of 12,000. A failure of the
+group paused its class but had no window, so the client repeated the whole backlog after each pause of at most 100 ms. In virtual time, 20,000 writes caused 511,000 failed attempts in 3 s.
+That this slowed the player is an inference; it was not profiled.
+
+Such a group now gets one batch of 256 per pause, and everything again after its first answer. A limit on the writes in flight was rejected by argument: a probe of cancellations can wait for seconds.
+
+In one later run at 12,000 contracts/s, half the earlier rate, the healthy group got its whole load throughout the partition, at a p99 of 40 to 51 ms. The whole case still had 480 ms: for eight seconds
+after the return, both leaders applied about 50,000 messages/s, and their entries took 20 to 37 ms. Both runs had much steal time.
+
 ## Python and TypeScript
 
 They cannot compute a write's group, so holding back new writes would let one full group stop all. They pace only refused writes, per `refusing_group`.

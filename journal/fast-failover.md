@@ -28,6 +28,15 @@ The simulator's check for skipped deadlines now ignores entries without an allow
 Followers campaign 25 ms apart. I accepted split votes on slower links, and expected them to cost 0.3 s. An independent test with 95 ms each way had two splits and 3.1 s without a leader.
 Pre-candidates whose requests cross now yield to the longest log of the lowest rank. 150 simulated failovers with 10 to 120 ms each way needed one election each.
 
+## A second failure during the election
+
+On 48 groups, killing a leader and a follower up to 0.15 s apart gave commit gaps of 1.1 s and more. The followers reacted only to the report about a known leader. In the simulator, a second crash
+12 to 15 ms after the first reproduced gaps of 0.96 to 1.14 s.
+
+My first fix began the turns again only when a candidate became unreachable. It failed the test: a voter that dies after its pre-vote leaves a candidate without a majority, and the node with
+the longest log waits a whole timeout. Now each further unreachable peer begins them again, for the nodes that have not voted for a reachable candidate. All 448 simulated
+double failures of eight seeds took less than 250 ms. The 48 groups were not measured again, and their gap of 5.4 s is not explained.
+
 ## Leases on slow links
 
 A lease of 750 ms never became valid at a round trip of 800 ms. It now lasts four round trips, but at most 1.5 s: a restarted voter has forgotten its grants and must assume the longest, and

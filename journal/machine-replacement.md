@@ -30,6 +30,7 @@ These were compared by argument. Only the last was built.
 - Two processes without a generation are possible if an operator edits the file and starts the new machine first. A starting node
   therefore asks its peers for its address, and waits if all that answer name another. This catches a mistake, and is no proof:
   if no peer answers within 300 ms, the node starts. An empty node [waits for 10 s](unannounced-machine-with-slow-peers.md).
+  [A check at the receiver](address-check-at-the-receiver.md) has since replaced this.
 - Clients merge topologies per slot by generation, so the answer of an outdated node cannot undo a change. They also poll without
   failures, because a client that only talks to the leader would not notice that the other four machines have gone.
 

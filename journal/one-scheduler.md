@@ -49,3 +49,9 @@ CPU per contract rose from 513-526 to 528-550 µs. That rise is not attributed t
 - **Counting a backlog of steps towards the wait of starts from 5 s.** This probably caused the 3.3 s after the long partition. The limit is now 30 s, which is not measured.
 - **One queue for suspects and for the untried rest of their batches.** A fast step waited a full CPU limit for each slow one. It now waits only for their trials of 50 ms,
   on up to eight workers. No order avoids those, because only a trial tells the two apart.
+
+## A published refusal outlived its cause
+
+Refusals are published for the goroutines that decode requests, and were renewed only by an admitted request or a tick. Near a limit, a client's next start could thus be refused for its previous,
+answered one: 52 of 1,000 repeated starts with `max_open_transactions = 2`. Clients retry, so it showed only as a rare second refusal in the test of the metrics. That test's timeout named `/metrics`,
+and I first looked for a deadlock there. The leader now renews a refusal before it answers a request, and none of 1,000 is refused.

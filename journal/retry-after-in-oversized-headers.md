@@ -11,4 +11,5 @@
 **Test.** `TestRetryAfterIsReadFromOversizedHeaders`, which failed before the fix. Its first version wrongly expected that a NUL byte in the value leaves
 the status valid. That is a protocol error, with and without the fix.
 
-**Still open.** A node does not read beyond the limit, so it misses a later `Retry-After`: `TestKnownIssueRetryAfterBeyondTheHeaderLimitIsIgnored`.
+**Since then** the limit is 1 MiB. Beyond it only the status counts, as for an oversized body. Such a reply used to be lost, so an idempotent fetch was retried until its timeout.
+On HTTP/2 that remains so if the library closes the connection for headers far beyond the limit.

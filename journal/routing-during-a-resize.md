@@ -19,8 +19,3 @@ Only the initial groups form the registry's quorums, because five new nodes woul
 
 Two defects that the log was meant to fix occur before a node has one. A new machine now counts only peers that know a term as confirmations of its address.
 The client port refuses a retired certificate after the handshake, and attaches the entry that retires it.
-
-## What keeps the commands hidden
-
-`cluster resize`, `move` and `retire` require `--experimental`. Backups, the archive and restores assume the initial groups. Listings that span groups
-can miss or repeat a row whose shard moves between two pages.

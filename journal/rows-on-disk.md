@@ -54,3 +54,5 @@ One group with 1.5 million, one run each.
 
 The earlier snapshot, with its second copy of the state, explains 150 bytes and nearly all of the higher peak. The shard index had 13. The rest is probably the method: the figure is the growth of resident memory,
 and 75 bytes are less than a row, so the third release reused memory that was resident before the load. Measuring only the second half of the load gave 0 to 16 bytes, which is as wrong, and was dropped.
+
+The later [read-ahead](row-read-ahead.md) replaced the first departure in part.

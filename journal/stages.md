@@ -12,12 +12,15 @@ contracts. Those figures are earlier probes. The options below were compared by 
 | A stage in the state | A new transaction number | The same number: a repeated decision, a deferred answer or the reply to a cancelled fetch would reach the next stage. |
 | What it inherits | A marker at the beginning of the record, which tasks, hashes, exports and audits already cover | Fields in each of those |
 | Taking the escrow | `Reserve` uses the inherited amount first, so one function serves as every stage. | A separate call: a stage that calls `Reserve` again would reserve twice. |
-| `StartOnAbort` | Ends with its stage | Keeping it would compensate a committed payment. The cost: `Terminate`, or a deadline, between a commit and the next call starts no follow-up. |
+| `StartOnAbort` | Lasts until it is replaced. `ContinueWithFollowUp` replaces or removes it in the commit. | Ending it with its stage, which was built first so that it would never compensate a committed payment. In an independent trial, 42 of 796 terminations then fell between a commit and the next call, and started no follow-up. A removal in the next stage would have the same gap. |
 
 The first design missed three things. Scans omit new numbers, so a list or a migration would skip a transaction that continues meanwhile; it now keeps a scan number.
 A stage would see the same publication again, so it inherits the topic positions. A cancellation with new cuts in each stage would lose against a stream of messages, so it keeps its cuts.
 
-An outcome that passes on reservations is never deferred for lack of budget, because the successor's abort could overtake it and leak them.
+An inherited follow-up is only in the marker, so it needs no new state. It does not imply `AllowAbort`, or a later stage that pays would lose its protection unnoticed.
+
+An outcome that passes on reservations was at first never deferred, because the successor's abort could overtake it and leak them. One entry could then end any number of large
+transactions. Moving the reservations at once and deferring the rest costs as much as the whole outcome. So it is deferred whole, and a task behind it holds back the successor's prepare, abort and local steps.
 
 ## No default deadline
 

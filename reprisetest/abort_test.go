@@ -168,7 +168,7 @@ func TestEveryAbortStartsTheFollowUp(t *testing.T) {
 		outcome := x.RequireAbort(test.code)
 		requireOnePayment(t, outcome, bank, test.code != abortcode.Terminated)
 		outcome.FollowUp.RequireCommit(reprise.Abort{
-			TransactionID: "payout", ErrorCode: test.code, ErrorMessage: outcome.ErrorMessage, SentRequests: outcome.SentRequests,
+			TransactionID: "payout", ErrorCode: test.code, ErrorMessage: outcome.ErrorMessage, Stage: 1, SentRequests: outcome.SentRequests,
 		})
 	}
 }

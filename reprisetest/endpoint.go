@@ -49,8 +49,9 @@ type delayedReply struct {
 //
 // If handler returns [reprise.ErrOutcomeUnknown] or [reprise.ErrInvalidSignature], so does the fetch.
 // A [*reprise.StatusError] has the result that it has from an endpoint that is not idempotent: a final 4xx
-// status is [reprise.ErrFetchFailed], and 3xx, 408 and 5xx are [reprise.ErrOutcomeUnknown]. 401 and 429 fail the
-// test, because they only delay a fetch. Any other error becomes [reprise.ErrFetchFailed].
+// status is [reprise.ErrFetchFailed], and 3xx, 408 and 5xx are [reprise.ErrOutcomeUnknown]. 401, 421, 425 and 429 fail
+// the test, because they only delay a fetch. Any other error becomes [reprise.ErrFetchFailed]. After a Latency above the
+// timeout of the fetch, the result is ErrOutcomeUnknown, and for a reply that fails its Validate method, ErrUndecodableReply.
 //
 // The endpoint has effects. So unless the program accepts an unknown outcome, every error but [reprise.ErrFetchFailed]
 // leaves the request in [Transaction.ListUnresolvedRequests].

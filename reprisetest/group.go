@@ -3,6 +3,7 @@ package reprisetest
 import (
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
@@ -51,6 +52,10 @@ type memoryData map[string][]byte
 
 func (d memoryData) Get(address []byte) []byte { return d[string(address)] }
 func (d memoryData) GetHash() uint64           { return 0 }
+func (d memoryData) ListAddresses(shards *keyspace.ShardSet) [][]byte {
+	return shards.SelectAddresses(d)
+}
+
 func (d memoryData) Put(address, value []byte) {
 	if len(value) == 0 {
 		delete(d, string(address))

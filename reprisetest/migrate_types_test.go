@@ -232,6 +232,9 @@ func migrateDynamicReader(t *testing.T, origin string, value json.RawMessage) (r
 }
 
 func TestAcceptedMigrationBetweenRandomTypesKeepsTheOutcome(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test takes up to a minute with the race detector")
+	}
 	const seedCount = 2000
 	var acceptedCount int
 	for seed := range uint64(seedCount) {

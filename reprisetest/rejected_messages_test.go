@@ -37,6 +37,9 @@ func startRejectingReceiver(t *testing.T, messageCount, byteCount int) *repriset
 }
 
 func TestRejectedPayloadsDoNotFillTheRecord(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test takes up to a minute with the race detector")
+	}
 	for _, messageCount := range []int{17, 50} {
 		startRejectingReceiver(t, messageCount, 64000).RequireCommit(7)
 	}
@@ -121,6 +124,9 @@ func TestValidMessageOverflowsANearlyFullRecord(t *testing.T) {
 }
 
 func TestRejectionsDoNotFillANearlyFullRecord(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test takes up to a minute with the race detector")
+	}
 	c, x := startFullReceiver(t, 500, 1, receiveNumber)
 	x.RequireOpen()
 	c.Start("number", "send-number", 7).RequireCommit(0)

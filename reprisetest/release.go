@@ -12,7 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
-// Declaration is a [reprise.Channel], a [reprise.Topic] or a [reprise.Map].
+// Declaration is a [reprise.Channel], a [reprise.Topic], a [reprise.Map] or a [reprise.UnlockedMap].
 type Declaration = execution.Declarer
 
 // Release stands for one executable.

@@ -93,3 +93,22 @@ func SetMapValue[Key reprise.MapKey, Value any](c *Cluster, m reprise.Map[Key, V
 	c.t.Helper()
 	c.runSetup("SetMapValue", func(tx *reprise.Tx) error { return m.Set(tx, key, value) })
 }
+
+// GetUnlockedMapValue returns the committed value of m at key.
+func GetUnlockedMapValue[Key reprise.MapKey, Value any](c *Cluster, m reprise.UnlockedMap[Key, Value], key Key) (value Value, found bool) {
+	c.t.Helper()
+	c.runSetup("GetUnlockedMapValue", func(tx *reprise.Tx) (err error) {
+		value, found, err = m.Get(tx, key)
+		return err
+	})
+	return value, found
+}
+
+// SetUnlockedMapValue stores value in m at key.
+func SetUnlockedMapValue[Key reprise.MapKey, Value any](c *Cluster, m reprise.UnlockedMap[Key, Value], key Key, value Value) {
+	c.t.Helper()
+	c.runSetup("SetUnlockedMapValue", func(tx *reprise.Tx) error {
+		m.Set(tx, key, value)
+		return nil
+	})
+}

@@ -1841,8 +1841,11 @@ type StreamOutcomesRequest struct {
 	// The caller opens a stream from cursor 0 for each further group that OutcomeBatch.group_count announces. Otherwise the
 	// stream fails with FAILED_PRECONDITION once a group has been added, because the caller would miss outcomes.
 	FollowsAddedGroups bool `protobuf:"varint,5,opt,name=follows_added_groups,json=followsAddedGroups,proto3" json:"follows_added_groups,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Cursor 0 of a retired group fails with FAILED_PRECONDITION, like any other cursor before the end of its stream.
+	// Otherwise it yields only the final batch. A caller that resumes, or opens the stream of an added group, sets it.
+	FailsIfRetired bool `protobuf:"varint,6,opt,name=fails_if_retired,json=failsIfRetired,proto3" json:"fails_if_retired,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamOutcomesRequest) Reset() {
@@ -1906,6 +1909,13 @@ func (x *StreamOutcomesRequest) GetIncludeAudit() bool {
 func (x *StreamOutcomesRequest) GetFollowsAddedGroups() bool {
 	if x != nil {
 		return x.FollowsAddedGroups
+	}
+	return false
+}
+
+func (x *StreamOutcomesRequest) GetFailsIfRetired() bool {
+	if x != nil {
+		return x.FailsIfRetired
 	}
 	return false
 }
@@ -2858,7 +2868,9 @@ type MapSchema struct {
 	// Sorted JSON pointers in lower case, in which "*" stands for every element or entry.
 	Paths []string `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
 	// The values that also keep undeclared members, sorted.
-	OpenPaths     []string `protobuf:"bytes,3,rep,name=open_paths,json=openPaths,proto3" json:"open_paths,omitempty"`
+	OpenPaths []string `protobuf:"bytes,3,rep,name=open_paths,json=openPaths,proto3" json:"open_paths,omitempty"`
+	// Programs write the map without locks.
+	IsUnlocked    bool `protobuf:"varint,4,opt,name=is_unlocked,json=isUnlocked,proto3" json:"is_unlocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2912,6 +2924,13 @@ func (x *MapSchema) GetOpenPaths() []string {
 		return x.OpenPaths
 	}
 	return nil
+}
+
+func (x *MapSchema) GetIsUnlocked() bool {
+	if x != nil {
+		return x.IsUnlocked
+	}
+	return false
 }
 
 type DeploymentStatus struct {
@@ -3794,14 +3813,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12#\n" +
 	"\rinclude_audit\x18\x02 \x01(\bR\fincludeAudit\"M\n" +
 	"\x0eLookupResponse\x12;\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x17.reprise.v1.TransactionR\ftransactions\"\xbd\x01\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x17.reprise.v1.TransactionR\ftransactions\"\xe7\x01\n" +
 	"\x15StreamOutcomesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1f\n" +
 	"\vfrom_latest\x18\x03 \x01(\bR\n" +
 	"fromLatest\x12#\n" +
 	"\rinclude_audit\x18\x04 \x01(\bR\fincludeAudit\x120\n" +
-	"\x14follows_added_groups\x18\x05 \x01(\bR\x12followsAddedGroups\"\xdc\x01\n" +
+	"\x14follows_added_groups\x18\x05 \x01(\bR\x12followsAddedGroups\x12(\n" +
+	"\x10fails_if_retired\x18\x06 \x01(\bR\x0efailsIfRetired\"\xdc\x01\n" +
 	"\fOutcomeBatch\x12;\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x17.reprise.v1.TransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12)\n" +
@@ -3872,12 +3892,14 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x17ListDeploymentsResponse\x12>\n" +
 	"\vdeployments\x18\x01 \x03(\v2\x1c.reprise.v1.DeploymentStatusR\vdeployments\x124\n" +
 	"\n" +
-	"map_fields\x18\x02 \x03(\v2\x15.reprise.v1.MapSchemaR\tmapFields\"T\n" +
+	"map_fields\x18\x02 \x03(\v2\x15.reprise.v1.MapSchemaR\tmapFields\"u\n" +
 	"\tMapSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x1d\n" +
 	"\n" +
-	"open_paths\x18\x03 \x03(\tR\topenPaths\"\xe9\x02\n" +
+	"open_paths\x18\x03 \x03(\tR\topenPaths\x12\x1f\n" +
+	"\vis_unlocked\x18\x04 \x01(\bR\n" +
+	"isUnlocked\"\xe9\x02\n" +
 	"\x10DeploymentStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bprograms\x18\x02 \x03(\tR\bprograms\x12\x14\n" +

@@ -227,7 +227,9 @@ type GetCheckpointResponse struct {
 	// Set once the files are written and a peer has confirmed the state hash.
 	Checkpoint *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// A backup has used the checkpoint within the last seconds.
-	IsInUse       bool `protobuf:"varint,3,opt,name=is_in_use,json=isInUse,proto3" json:"is_in_use,omitempty"`
+	IsInUse bool `protobuf:"varint,3,opt,name=is_in_use,json=isInUse,proto3" json:"is_in_use,omitempty"`
+	// The map at the cut, once has_started is set. It is absent while the cluster has its initial map.
+	ShardMap      *ShardMap `protobuf:"bytes,4,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *GetCheckpointResponse) GetIsInUse() bool {
 		return x.IsInUse
 	}
 	return false
+}
+
+func (x *GetCheckpointResponse) GetShardMap() *ShardMap {
+	if x != nil {
+		return x.ShardMap
+	}
+	return nil
 }
 
 // Checkpoint is one group's part of a backup.
@@ -741,7 +750,7 @@ var File_reprise_v1_backup_proto protoreflect.FileDescriptor
 const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17reprise/v1/backup.proto\x12\n" +
-	"reprise.v1\"\x15\n" +
+	"reprise.v1\x1a\x14reprise/v1/api.proto\"\x15\n" +
 	"\x13GetBackupCutRequest\"*\n" +
 	"\x12BeginBackupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\\\n" +
@@ -751,14 +760,15 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\"G\n" +
 	"\x14GetCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"\x8c\x01\n" +
+	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"\xbf\x01\n" +
 	"\x15GetCheckpointResponse\x12\x1f\n" +
 	"\vhas_started\x18\x01 \x01(\bR\n" +
 	"hasStarted\x126\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x16.reprise.v1.CheckpointR\n" +
 	"checkpoint\x12\x1a\n" +
-	"\tis_in_use\x18\x03 \x01(\bR\aisInUse\"\xd3\x03\n" +
+	"\tis_in_use\x18\x03 \x01(\bR\aisInUse\x121\n" +
+	"\tshard_map\x18\x04 \x01(\v2\x14.reprise.v1.ShardMapR\bshardMap\"\xd3\x03\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
@@ -828,29 +838,31 @@ var file_reprise_v1_backup_proto_goTypes = []any{
 	(*BackupData)(nil),                // 10: reprise.v1.BackupData
 	(*ReleaseCheckpointRequest)(nil),  // 11: reprise.v1.ReleaseCheckpointRequest
 	(*ReleaseCheckpointResponse)(nil), // 12: reprise.v1.ReleaseCheckpointResponse
+	(*ShardMap)(nil),                  // 13: reprise.v1.ShardMap
 }
 var file_reprise_v1_backup_proto_depIdxs = []int32{
 	5,  // 0: reprise.v1.GetCheckpointResponse.checkpoint:type_name -> reprise.v1.Checkpoint
-	6,  // 1: reprise.v1.Checkpoint.streams:type_name -> reprise.v1.StreamPosition
-	7,  // 2: reprise.v1.Checkpoint.state_files:type_name -> reprise.v1.CheckpointFile
-	7,  // 3: reprise.v1.Checkpoint.executables:type_name -> reprise.v1.CheckpointFile
-	0,  // 4: reprise.v1.BackupService.GetBackupCut:input_type -> reprise.v1.GetBackupCutRequest
-	1,  // 5: reprise.v1.BackupService.BeginBackup:input_type -> reprise.v1.BeginBackupRequest
-	3,  // 6: reprise.v1.BackupService.GetCheckpoint:input_type -> reprise.v1.GetCheckpointRequest
-	8,  // 7: reprise.v1.BackupService.DownloadFile:input_type -> reprise.v1.DownloadFileRequest
-	9,  // 8: reprise.v1.BackupService.DownloadHistory:input_type -> reprise.v1.DownloadHistoryRequest
-	11, // 9: reprise.v1.BackupService.ReleaseCheckpoint:input_type -> reprise.v1.ReleaseCheckpointRequest
-	2,  // 10: reprise.v1.BackupService.GetBackupCut:output_type -> reprise.v1.BackupCut
-	2,  // 11: reprise.v1.BackupService.BeginBackup:output_type -> reprise.v1.BackupCut
-	4,  // 12: reprise.v1.BackupService.GetCheckpoint:output_type -> reprise.v1.GetCheckpointResponse
-	10, // 13: reprise.v1.BackupService.DownloadFile:output_type -> reprise.v1.BackupData
-	10, // 14: reprise.v1.BackupService.DownloadHistory:output_type -> reprise.v1.BackupData
-	12, // 15: reprise.v1.BackupService.ReleaseCheckpoint:output_type -> reprise.v1.ReleaseCheckpointResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	13, // 1: reprise.v1.GetCheckpointResponse.shard_map:type_name -> reprise.v1.ShardMap
+	6,  // 2: reprise.v1.Checkpoint.streams:type_name -> reprise.v1.StreamPosition
+	7,  // 3: reprise.v1.Checkpoint.state_files:type_name -> reprise.v1.CheckpointFile
+	7,  // 4: reprise.v1.Checkpoint.executables:type_name -> reprise.v1.CheckpointFile
+	0,  // 5: reprise.v1.BackupService.GetBackupCut:input_type -> reprise.v1.GetBackupCutRequest
+	1,  // 6: reprise.v1.BackupService.BeginBackup:input_type -> reprise.v1.BeginBackupRequest
+	3,  // 7: reprise.v1.BackupService.GetCheckpoint:input_type -> reprise.v1.GetCheckpointRequest
+	8,  // 8: reprise.v1.BackupService.DownloadFile:input_type -> reprise.v1.DownloadFileRequest
+	9,  // 9: reprise.v1.BackupService.DownloadHistory:input_type -> reprise.v1.DownloadHistoryRequest
+	11, // 10: reprise.v1.BackupService.ReleaseCheckpoint:input_type -> reprise.v1.ReleaseCheckpointRequest
+	2,  // 11: reprise.v1.BackupService.GetBackupCut:output_type -> reprise.v1.BackupCut
+	2,  // 12: reprise.v1.BackupService.BeginBackup:output_type -> reprise.v1.BackupCut
+	4,  // 13: reprise.v1.BackupService.GetCheckpoint:output_type -> reprise.v1.GetCheckpointResponse
+	10, // 14: reprise.v1.BackupService.DownloadFile:output_type -> reprise.v1.BackupData
+	10, // 15: reprise.v1.BackupService.DownloadHistory:output_type -> reprise.v1.BackupData
+	12, // 16: reprise.v1.BackupService.ReleaseCheckpoint:output_type -> reprise.v1.ReleaseCheckpointResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_backup_proto_init() }
@@ -858,6 +870,7 @@ func file_reprise_v1_backup_proto_init() {
 	if File_reprise_v1_backup_proto != nil {
 		return
 	}
+	file_reprise_v1_api_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

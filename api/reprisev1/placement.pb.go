@@ -255,9 +255,11 @@ func (*GetShardLoadRequest) Descriptor() ([]byte, []int) {
 type ShardLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By shard: the writes that this process has accepted as a leader, modulo 2^32.
-	WriteCounts   []uint32 `protobuf:"varint,1,rep,packed,name=write_counts,json=writeCounts,proto3" json:"write_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteCounts []uint32 `protobuf:"varint,1,rep,packed,name=write_counts,json=writeCounts,proto3" json:"write_counts,omitempty"`
+	// By shard of this group: an estimate of the open transactions with their ID or a hold in it.
+	TransactionCounts []uint32 `protobuf:"varint,2,rep,packed,name=transaction_counts,json=transactionCounts,proto3" json:"transaction_counts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardLoad) Reset() {
@@ -293,6 +295,13 @@ func (*ShardLoad) Descriptor() ([]byte, []int) {
 func (x *ShardLoad) GetWriteCounts() []uint32 {
 	if x != nil {
 		return x.WriteCounts
+	}
+	return nil
+}
+
+func (x *ShardLoad) GetTransactionCounts() []uint32 {
+	if x != nil {
+		return x.TransactionCounts
 	}
 	return nil
 }
@@ -388,9 +397,10 @@ const file_reprise_v1_placement_proto_rawDesc = "" +
 	"\x12aborted_move_count\x18\x06 \x01(\rR\x10abortedMoveCount\x120\n" +
 	"\x14longest_pause_micros\x18\a \x01(\x03R\x12longestPauseMicros\x12!\n" +
 	"\flast_failure\x18\b \x01(\tR\vlastFailure\"\x15\n" +
-	"\x13GetShardLoadRequest\".\n" +
+	"\x13GetShardLoadRequest\"]\n" +
 	"\tShardLoad\x12!\n" +
-	"\fwrite_counts\x18\x01 \x03(\rR\vwriteCounts\"\x17\n" +
+	"\fwrite_counts\x18\x01 \x03(\rR\vwriteCounts\x12-\n" +
+	"\x12transaction_counts\x18\x02 \x03(\rR\x11transactionCounts\"\x17\n" +
 	"\x15InitializeNodeRequest\"\x18\n" +
 	"\x16InitializeNodeResponse2\xc9\x02\n" +
 	"\x10PlacementService\x12F\n" +

@@ -146,9 +146,11 @@ type UnresolvedRequest struct {
 	// The source cluster sent it before the backup, and the service would not recognize a repetition.
 	IsInDoubt bool `protobuf:"varint,11,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
 	// The operator of a restore has dismissed an orphan of its transaction.
-	HasHeldId     bool `protobuf:"varint,12,opt,name=has_held_id,json=hasHeldId,proto3" json:"has_held_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasHeldId bool `protobuf:"varint,12,opt,name=has_held_id,json=hasHeldId,proto3" json:"has_held_id,omitempty"`
+	// A source cluster that has run until this time has reached a deadline of the transaction. It is zero without a deadline.
+	ExpiryTimeMicros int64 `protobuf:"varint,16,opt,name=expiry_time_micros,json=expiryTimeMicros,proto3" json:"expiry_time_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UnresolvedRequest) Reset() {
@@ -284,6 +286,13 @@ func (x *UnresolvedRequest) GetHasHeldId() bool {
 		return x.HasHeldId
 	}
 	return false
+}
+
+func (x *UnresolvedRequest) GetExpiryTimeMicros() int64 {
+	if x != nil {
+		return x.ExpiryTimeMicros
+	}
+	return 0
 }
 
 type ResolveRequestsRequest struct {
@@ -678,7 +687,7 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"s\n" +
 	"\x1eListUnresolvedRequestsResponse\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.reprise.v1.UnresolvedRequestR\brequests\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xb6\x04\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xe4\x04\n" +
 	"\x11UnresolvedRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x10\n" +
@@ -696,7 +705,8 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x16first_send_time_micros\x18\n" +
 	" \x01(\x03R\x13firstSendTimeMicros\x12\x1e\n" +
 	"\vis_in_doubt\x18\v \x01(\bR\tisInDoubt\x12\x1e\n" +
-	"\vhas_held_id\x18\f \x01(\bR\thasHeldId\x1a:\n" +
+	"\vhas_held_id\x18\f \x01(\bR\thasHeldId\x12,\n" +
+	"\x12expiry_time_micros\x18\x10 \x01(\x03R\x10expiryTimeMicros\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +

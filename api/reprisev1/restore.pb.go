@@ -388,8 +388,10 @@ type UpdateRestoreRequest struct {
 	EndsReconciliation bool `protobuf:"varint,4,opt,name=ends_reconciliation,json=endsReconciliation,proto3" json:"ends_reconciliation,omitempty"`
 	// Starts the timers of all groups. Only group 0 accepts it.
 	ResumesTimers bool `protobuf:"varint,5,opt,name=resumes_timers,json=resumesTimers,proto3" json:"resumes_timers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Further requests of a transaction whose deadline is not after this time are held, also after the release of their endpoint.
+	SourceStopTimeMicros int64 `protobuf:"varint,6,opt,name=source_stop_time_micros,json=sourceStopTimeMicros,proto3" json:"source_stop_time_micros,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateRestoreRequest) Reset() {
@@ -457,6 +459,13 @@ func (x *UpdateRestoreRequest) GetResumesTimers() bool {
 	return false
 }
 
+func (x *UpdateRestoreRequest) GetSourceStopTimeMicros() int64 {
+	if x != nil {
+		return x.SourceStopTimeMicros
+	}
+	return 0
+}
+
 type UpdateRestoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -521,13 +530,14 @@ const file_reprise_v1_restore_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x19.reprise.v1.SourceRequestR\brequests\"U\n" +
 	"\rSourceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
-	"\tbody_hash\x18\x02 \x01(\x04R\bbodyHash\"\xeb\x01\n" +
+	"\tbody_hash\x18\x02 \x01(\x04R\bbodyHash\"\xa2\x02\n" +
 	"\x14UpdateRestoreRequest\x123\n" +
 	"\aorphans\x18\x01 \x03(\v2\x19.reprise.v1.SourceRequestR\aorphans\x12\x19\n" +
 	"\bheld_ids\x18\x02 \x03(\tR\aheldIds\x12+\n" +
 	"\x11released_endpoint\x18\x03 \x01(\tR\x10releasedEndpoint\x12/\n" +
 	"\x13ends_reconciliation\x18\x04 \x01(\bR\x12endsReconciliation\x12%\n" +
-	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\"\x17\n" +
+	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\x125\n" +
+	"\x17source_stop_time_micros\x18\x06 \x01(\x03R\x14sourceStopTimeMicros\"\x17\n" +
 	"\x15UpdateRestoreResponse2\x9f\x02\n" +
 	"\x0eRestoreService\x12R\n" +
 	"\x10GetRestoreStatus\x12#.reprise.v1.GetRestoreStatusRequest\x1a\x19.reprise.v1.RestoreStatus\x12c\n" +

@@ -360,6 +360,11 @@ func (m *UpdateRestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceStopTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceStopTimeMicros))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ResumesTimers {
 		i--
 		if m.ResumesTimers {
@@ -594,6 +599,9 @@ func (m *UpdateRestoreRequest) SizeVT() (n int) {
 	}
 	if m.ResumesTimers {
 		n += 2
+	}
+	if m.SourceStopTimeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceStopTimeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1482,6 +1490,25 @@ func (m *UpdateRestoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResumesTimers = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceStopTimeMicros", wireType)
+			}
+			m.SourceStopTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceStopTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2456,6 +2483,25 @@ func (m *UpdateRestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ResumesTimers = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceStopTimeMicros", wireType)
+			}
+			m.SourceStopTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceStopTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,6 +28,7 @@ const (
 func newBenchCommand() *cobra.Command {
 	config := bench.Config{Workload: generator.NewOptions()}
 	config.Workload.Duration = benchDuration
+	var fixedRates []int
 	var fixedRate, startRate int
 	var precisionPercent float64
 	command := &cobra.Command{
@@ -37,8 +38,9 @@ func newBenchCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.IntVar(&fixedRate, "rate", 0, "run one trial at this many contracts per second, instead of a search")
-	flags.StringVar(&config.Case, "case", "", "measure a fault, an overload or a burst at --rate (default 30000): "+strings.Join(bench.ListCases(), ", "))
+	flags.IntSliceVar(&fixedRates, "rate", nil, "run one trial at each of these comma-separated `rates` in contracts per second, instead of a search")
+	flags.StringSliceVar(&config.Cases, "case", nil,
+		"measure these comma-separated faults, overloads or bursts at --rate (default 30000), with a line of JSON for each: "+strings.Join(bench.ListCases(), ", "))
 	flags.Float64Var(&config.Scale, "scale", 1, "with --case, a factor of its length or size, and of the default accounts and suspended contracts")
 	flags.IntVar(&config.Capacity, "capacity", 0, "with --case, the cluster's highest throughput in contracts per second (default: measure it)")
 	flags.IntVar(&startRate, "start-rate", benchStartRate, "first rate of the search")
@@ -51,9 +53,15 @@ func newBenchCommand() *cobra.Command {
 	addWorkloadFlags(flags, &config.Workload)
 	addScenarioFlags(flags, &config.Workload)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if len(fixedRates) > 0 {
+			fixedRate, config.LaterRates = fixedRates[0], fixedRates[1:]
+		}
 		config.Workload.Rate, config.IsSearch = cmp.Or(fixedRate, startRate), fixedRate == 0
-		if config.Case != "" {
-			config.Case, config.Workload.Rate, config.IsSearch = strings.ToLower(config.Case), cmp.Or(fixedRate, benchCaseRate), false
+		if len(config.Cases) > 0 {
+			for index, name := range config.Cases {
+				config.Cases[index] = strings.ToLower(name)
+			}
+			config.Workload.Rate, config.IsSearch = cmp.Or(fixedRate, benchCaseRate), false
 			applyCaseDefaults(flags, &config, &environment.options)
 		}
 		config.Precision, config.DrainTimeout = precisionPercent/100, environment.drainTimeout
@@ -64,15 +72,20 @@ func newBenchCommand() *cobra.Command {
 		if err := config.Validate(); err != nil {
 			return err
 		}
+		config.ReportResult = func(result bench.Result) error {
+			line, err := json.Marshal(result, json.Deterministic(true))
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%s\n", line)
+			}
+			return err
+		}
 		result, err := bench.Run(command.Context(), config)
+		if err == nil {
+			err = config.ReportResult(result)
+		}
 		if err != nil {
 			return err
 		}
-		line, err := json.Marshal(result, json.Deterministic(true))
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(command.OutOrStdout(), "%s\n", line)
 		if !result.CheckPassed || config.IsSearch && !result.Passed {
 			return errFailureReported
 		}
@@ -93,6 +106,6 @@ func applyCaseDefaults(flags *pflag.FlagSet, config *bench.Config, environment *
 		workload.Duration = 0
 	}
 	if !flags.Changed("groups") {
-		environment.GroupCount = cmp.Or(bench.GetCaseGroupCount(config.Case), environment.GroupCount)
+		environment.GroupCount = cmp.Or(bench.GetCaseGroupCount(config.Cases[0]), environment.GroupCount)
 	}
 }

@@ -49,9 +49,9 @@ func addScenarioFlags(flags *pflag.FlagSet, options *generator.Options) {
 	flags.IntVar(&options.WakeCount, "wake", 0, "further loaded contracts that one arrival wakes at --burst-at")
 	flags.IntVar(&options.ExpiryCount, "deadline-burst", 0, "further loaded contracts whose deadlines pass at --burst-at")
 	flags.Var(durationtext.NewFlag(&options.BurstAt, 0), "burst-at", "time of the bursts in the steady phase (default: its middle)")
-	flags.Func("event", "a fault or feed event at a time in the steady phase, as `TIME,ACTION,FIELD=VALUE,...`; repeatable. Examples:\n"+
+	flags.Func("event", "a fault, feed or resize event at a time in the steady phase, as `TIME,ACTION,FIELD=VALUE,...`; repeatable. Examples:\n"+
 		"5s,kill,group=0-3,leader,followers=1,erase  6s,pause,group=1,followers=2\n"+
-		"7s,partition,group=0,sizes=2+3  9s,recover  10s,feed,latency_ms=500,error_percent=20", func(text string) error {
+		"7s,partition,group=0,sizes=2+3  9s,recover  10s,feed,latency_ms=500,error_percent=20  12s,resize,groups=4", func(text string) error {
 		events, err := generator.ParseEvents(text)
 		options.Events = append(options.Events, events...)
 		return err
@@ -78,7 +78,7 @@ func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	flags.Var(durationtext.NewFlag(&e.options.RoundTrip, 0), "round-trip", "add this to the round trip between the started nodes")
 	flags.StringVar(&e.options.Archive.URL, "archive", "", "archive the started cluster at this `URL`, such as file:///DIRECTORY")
 	flags.Var(durationtext.NewFlag(&e.options.SyncDelay, 0), "fsync-delay", "add this to each fsync of the started nodes")
-	flags.StringVar(&e.options.FeedAddress, "feed", "", "use the running feed at this `host:port` address")
+	flags.StringSliceVar(&e.options.FeedAddresses, "feed", nil, "use the running feed at this `host:port` address; with --cluster, list all that its groups use")
 	flags.BoolVar(&e.options.EnableProfiling, "enable-profiling", false, "serve pprof on the started nodes and print their addresses")
 	flags.BoolVar(&e.options.FeedHTTP2, "feed-http2", false, "let the started nodes reach a read-only feed with HTTP/2")
 	flags.IntVar(&e.options.FetchConcurrency, "fetch-concurrency", 0, "limit of quote requests in flight in a started cluster (default: the node's)")

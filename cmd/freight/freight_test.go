@@ -210,6 +210,8 @@ func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	defer cluster.Stop()
 
+	// The first feed gets no request, and its clock begins later, so the check passes only with the converted log of the second.
+	idleAddress, _ := startFeed(t)
 	text, directories := generateTrace(t, "--read-percent=20"), []string{t.TempDir(), t.TempDir()}
 	// A contract that is not in the trace uses the feed throughout the run.
 	var foreignRequests sync.WaitGroup
@@ -224,7 +226,7 @@ func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
 	outputs := make(chan string)
 	for index, directory := range directories {
 		go func() {
-			outputs <- runFreight(t, 0, text, "play", "-", "--out", directory, "--cluster", cluster.GetClientAddresses()[index], "--feed", address, fmt.Sprintf("--shard=%d/2", index))
+			outputs <- runFreight(t, 0, text, "play", "-", "--out", directory, "--cluster", cluster.GetClientAddresses()[index], "--feed", idleAddress+","+address, fmt.Sprintf("--shard=%d/2", index))
 		}()
 	}
 	for range directories {

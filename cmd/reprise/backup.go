@@ -109,7 +109,7 @@ func printBackup(command *cobra.Command, action string, source *restore.Source, 
 	duration := time.Since(startTime)
 	output := backupOutput{
 		ID: source.ID, Directory: directory, ClusterID: source.ClusterID, RestoredClusterID: source.GetRestoredClusterID(), StartTime: source.StartTime,
-		GroupCount: len(source.Groups), ExecutableCount: len(source.Executables), StoredBytes: source.GetStoredBytes(), DurationMs: duration.Milliseconds(),
+		GroupCount: len(source.GetLayout().ListGroups()), ExecutableCount: len(source.Executables), StoredBytes: source.GetStoredBytes(), DurationMs: duration.Milliseconds(),
 	}
 	for _, group := range source.Groups {
 		output.OpenTransactionCount += group.OpenTransactionCount

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -40,7 +41,8 @@ func newClusterInitCommand() *cobra.Command {
 		Use:   "init DIRECTORY (--cluster-id ID (HOST... | --machines FILE) | --topology FILE)",
 		Short: "Create the topology file, the credentials and the instructions for a new cluster",
 		Long: `Create the topology file, the credentials and a first administrator token in DIRECTORY, and say what to
-copy to each machine and to run there. It contacts no machine, and overwrites nothing.
+copy to each machine and to run there. It contacts no machine, and overwrites nothing. 'reprise node init' accepts
+the file for 24 hours (init_expires_at), so that it cannot later turn lost disks into an empty cluster.
 
 The nodes are placed on the machines in turn, so five consecutive machines form a group. If each is written as
 HOST@ZONE, no group gets more than two nodes in one zone.`,
@@ -83,7 +85,7 @@ func (o *clusterInitOptions) writeCluster(
 	command *cobra.Command, directory string, cluster *topology.Topology, hostCount int,
 	createCredentials func(string, *topology.Topology, credentials.NodeOptions) error,
 ) error {
-	for group := range cluster.Groups {
+	for _, group := range cluster.GetLayout().ListGroups() {
 		if err := cluster.CheckHosts(group); err != nil && !o.allowsSharedHosts {
 			if hostCount > 0 && hostCount < platform.GroupSize {
 				err = fmt.Errorf("got %d machines after the DIRECTORY %q, expected at least %d: %w", hostCount, directory, platform.GroupSize, err)
@@ -104,7 +106,7 @@ func (o *clusterInitOptions) writeCluster(
 		preamble = fmt.Sprintf("A backup has no configuration. First copy the [settings] and [endpoints] tables of the source cluster's topology file into %s.\n\n", topologyPath)
 	}
 	instructions.WriteString(preamble)
-	ids, start := cluster.ListNodeIDs(), startInitialized
+	ids, start := cluster.ListActiveNodeIDs(), startInitialized
 	if isRestoredCluster(cluster) {
 		start = startRestored
 	}
@@ -179,14 +181,24 @@ func (o *clusterInitOptions) readMachines(hosts []string) ([]string, error) {
 	return hosts, nil
 }
 
+// initPeriod is for how long 'reprise node init' accepts a new topology file.
+const initPeriod = 24 * time.Hour
+
 // writeTopology keeps the comments of an existing file.
 func (o *clusterInitOptions) writeTopology(cluster *topology.Topology, path string) error {
+	lacksExpiryTime := cluster.InitExpiryTime.IsZero() && !isRestoredCluster(cluster)
+	if lacksExpiryTime {
+		cluster.InitExpiryTime = time.Now().Add(initPeriod).UTC().Truncate(time.Second)
+	}
 	if o.topologyPath == "" {
 		return cluster.Save(path)
 	}
 	content, err := textfile.Read(o.topologyPath)
 	if err != nil {
 		return err
+	}
+	if lacksExpiryTime {
+		content = fmt.Appendf(nil, "init_expires_at = %s\n%s", cluster.InitExpiryTime.Format(time.RFC3339), content)
 	}
 	return disk.WriteFileAtomically(disk.OS{}, path, content)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/admin/resize"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/format/durationtext"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 func newClusterMoveCommand() *cobra.Command {
@@ -52,9 +53,9 @@ func newClusterMoveCommand() *cobra.Command {
 }
 
 func newClusterRetireCommand() *cobra.Command {
-	options := &clusterFlags{}
+	options, topologyPath := &clusterFlags{}, ""
 	command := &cobra.Command{
-		Use:   "retire GROUP",
+		Use:   "retire GROUP [--topology FILE]",
 		Short: "Release the machines of a removed group",
 		Long: `Release the machines of a group that 'reprise cluster resize' has removed. Until then they serve its outcome stream.
 
@@ -75,11 +76,18 @@ consumer gets none of its outcomes. This cannot be undone.`,
 					return err
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Group %d is retired. Stop its nodes.\n", group)
-				return nil
+				if topologyPath == "" {
+					return nil
+				}
+				if _, _, err := loadClusterTopology(ctx, cluster, topologyPath); err != nil {
+					return err
+				}
+				return topology.MarkRetired(topologyPath, group)
 			})
 		},
 	}
 	options.registerConnection(command.Flags())
+	command.Flags().StringVar(&topologyPath, "topology", "", "the topology `FILE` in which to mark the group, so that a later group may have its addresses")
 	command.Flags().Var(durationtext.NewFlag(&options.timeout, time.Minute), "timeout", "the time limit")
 	return command
 }

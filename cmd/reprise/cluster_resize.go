@@ -136,7 +136,11 @@ func (o *clusterResizeOptions) prepareTarget(ctx context.Context, command *cobra
 	if err != nil {
 		return nil, err
 	}
-	encoded := resize.NewBalancedTarget(present, groups)
+	shardSizes, err := cluster.EstimateShardSizes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	encoded := resize.NewBalancedTarget(present, groups, shardSizes)
 	target, err := keyspace.DecodeShardMap(encoded)
 	if err != nil {
 		return nil, err
@@ -192,7 +196,12 @@ func (o *clusterResizeOptions) planGroups(
 			return nil, nil, fmt.Errorf("%w; a group needs five machines, or --%s", err, sharedHostsFlag)
 		}
 	}
-	if err := planned.Validate(); err != nil {
+	// The file must stay valid, and may not know of a retirement.
+	updated := file.Clone()
+	updated.Groups = append(updated.Groups, planned.Groups[len(file.Groups):]...)
+	if err := planned.Validate(); err == nil && updated.Validate() != nil {
+		return nil, nil, fmt.Errorf("%s: %w; see --topology of 'reprise cluster retire'", path, updated.Validate())
+	} else if err != nil {
 		return nil, nil, fmt.Errorf("%w; see --client-port and --peer-port", err)
 	}
 	return file, planned, nil

@@ -21,7 +21,19 @@ const (
     unconfirmed_groups. Restore their majority.
   - A finished transaction shows its choices, effects and attestations until the retention period has passed.
   - --json adds a timeline. The log records the times of the start, the outcome and Now; other events have
-    only an order.`
+    only an order.
+
+What ends each kind of wait:
+  message            A matching message. Up to 16 unmatched ones per key are shown, with the reason.
+  sleep              Time.
+  lock               The outcomes of the holders, of which up to 16 are shown.
+  reservation, read  The outcome of the prepared transaction that delays it.
+  fetch              A final reply, or 'reprise tx resolve' for a held request.
+  step               A worker. Check the leader's alarms if it lasts.
+  pause              'reprise deployment resume'.
+  migration          'reprise deployment migrate'.
+  verdict            A majority of attestations.
+  prepare, release   A majority in each group that has not answered.`
 
 	listHelp = `Open transactions come first, earliest deadline first, then finished ones, latest first. --limit is 50, and 0
 lists all. --cursor continues a list with the same filters, also after a change of leader. Once a group has

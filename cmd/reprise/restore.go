@@ -77,9 +77,9 @@ func newRestoreDevCommand() *cobra.Command {
 				return err
 			}
 			config := localcluster.Config{
-				Directory: directory, GroupCount: source.GetGroupCount(), Settings: topology.Settings{Retention: topology.Duration(source.GetRetention())},
+				Directory: directory, Settings: topology.Settings{Retention: topology.Duration(source.GetRetention())},
 			}
-			err = localcluster.PrepareRestored(command.Context(), config, source.GetRestoredClusterID()+"-dev",
+			err = localcluster.PrepareRestored(command.Context(), config, source.GetRestoredClusterID()+"-dev", source.GetLayout(),
 				func(ctx context.Context, target *topology.Topology, id platform.NodeID, dataDirectory string) error {
 					return node.Restore(ctx, node.Config{Topology: target, Self: id, DataDirectory: dataDirectory}, source)
 				})
@@ -87,7 +87,7 @@ func newRestoreDevCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Restored %d nodes. 'reprise dev --data-dir %s' starts them; see 'reprise restore status'.\n", platform.GroupSize*source.GetGroupCount(), directory)
+			fmt.Fprintf(command.OutOrStdout(), "Restored %d nodes. 'reprise dev --data-dir %s' starts them; see 'reprise restore status'.\n", platform.GroupSize*len(source.GetLayout().ListGroups()), directory)
 			return nil
 		},
 	}

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/admin/backup"
 	"github.com/gendry-freight/reprise/internal/admin/restore"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
@@ -39,7 +41,8 @@ func newRestorePlanCommand() *cobra.Command {
 It only reads the archive at URL, or the manifest of BACKUP. It contacts no node, and overwrites nothing.
 
 The new cluster has the source's settings and endpoints, and its addresses unless machines are given. Clients need new
-credentials, unless --source-credentials and --revocations are given.`,
+credentials, unless --source-credentials is given. A backup then needs --revocations too; an archive has
+every acknowledged revocation, and --revocations adds to those.`,
 		Args: cobra.MinimumNArgs(1), RunE: options.writePlan,
 	}
 	flags := command.Flags()
@@ -55,7 +58,6 @@ credentials, unless --source-credentials and --revocations are given.`,
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	command.MarkFlagsOneRequired("source-stopped-at", "rehearsal")
-	command.MarkFlagsRequiredTogether("source-credentials", "revocations")
 	return command
 }
 
@@ -78,6 +80,9 @@ func (o *restorePlanOptions) createPlan(ctx context.Context, location string) (*
 	if err := cmp.Or(stopTimeErr, cutTimeErr, err); err != nil {
 		return nil, err
 	}
+	if o.revocationsPath != "" && o.sourceCredentialsDirectory == "" {
+		return nil, errors.New("--revocations needs --source-credentials")
+	}
 	if storeurl.IsURL(location) {
 		return restore.NewArchivePlan(ctx, location, source, restore.ArchiveOptions{Time: cutTime, StopTime: stopTime, IsRehearsal: o.isRehearsal})
 	}
@@ -86,6 +91,8 @@ func (o *restorePlanOptions) createPlan(ctx context.Context, location string) (*
 		return nil, fmt.Errorf("%w; an archive needs its URL, such as file:///DIRECTORY", err)
 	} else if !cutTime.IsZero() {
 		return nil, errors.New("--time needs an archive, because a backup has only one cut")
+	} else if o.sourceCredentialsDirectory != "" && o.revocationsPath == "" {
+		return nil, errors.New("--source-credentials needs --revocations, because a backup lacks them")
 	}
 	return restore.NewPlan(manifest, source, stopTime)
 }
@@ -99,18 +106,24 @@ func (o *restorePlanOptions) writePlan(command *cobra.Command, arguments []strin
 		plan.IsolateRehearsal()
 	}
 	if hosts, machines := arguments[1:], o.machines; len(hosts) > 0 || machines.machinesPath != "" {
-		machines.clusterID, machines.groupCount = plan.Topology.ClusterID, len(plan.Topology.Groups)
+		groups := plan.Topology.GetLayout().ListGroups()
+		machines.clusterID, machines.groupCount = plan.Topology.ClusterID, len(groups)
 		placement, err := machines.createTopology(hosts)
 		if err != nil {
 			return err
 		}
-		plan.Topology.Groups = placement.Groups
+		for index, group := range groups {
+			plan.Topology.Groups[group].Nodes = placement.Groups[index].Nodes
+		}
 	} else {
 		o.machines.allowsSharedHosts = true // The operator has accepted this placement for the source.
 	}
+	if err := plan.Topology.Validate(); err != nil {
+		return fmt.Errorf("the new topology needs other machines: %w", err)
+	}
 	planPath := filepath.Join(o.outputDirectory, planFileName)
 	err = o.machines.writeCluster(command, o.outputDirectory, plan.Topology, 0, func(directory string, cluster *topology.Topology, options credentials.NodeOptions) error {
-		if err := o.createCredentials(directory, cluster, options); err != nil || plan.Archive == nil {
+		if err := o.createCredentials(plan.Archive, directory, cluster, options); err != nil || plan.Archive == nil {
 			return err
 		}
 		return plan.Archive.WritePlan(planPath) // The nodes' instructions follow, and name it.
@@ -122,6 +135,9 @@ func (o *restorePlanOptions) writePlan(command *cobra.Command, arguments []strin
 		fmt.Fprintf(output, "\nThis rehearsal has the state of %s. It has no archive and no endpoint with effects.\n", formatCutTime(plan.CutTime))
 	case plan.Archive != nil:
 		printRestoreSteps(output, plan.Summary)
+		if o.sourceCredentialsDirectory != "" {
+			fmt.Fprintln(output, "The source's tokens stay valid. The archive may lack a 'reprise token revoke' that has failed; repeat it, or plan again with --revocations.")
+		}
 		fmt.Fprintf(output, "\nNothing has changed yet. Before the nodes' steps, stop the source for good:\n  reprise restore seal %s\n", quoteShellWord(planPath))
 	default:
 		printRestoreSteps(output, plan.Summary)
@@ -145,7 +161,7 @@ func printRestoreSteps(output io.Writer, summary restore.Summary) {
 			summary.ListStartTime.Format(time.RFC3339), summary.ListEndTime.Format(time.RFC3339))
 	}
 	for _, name := range summary.HeldEndpoints {
-		fmt.Fprintf(output, "  reprise restore release %s --processed FILE\n", quoteShellWord(name))
+		fmt.Fprintf(output, "  reprise restore release %s --processed FILE --source-stopped-at %s\n", quoteShellWord(name), formatCutTime(summary.StopTime))
 	}
 	if len(summary.HeldEndpoints) > 0 && summary.HasOrphanList {
 		fmt.Fprintln(output, "'reprise restore orphans' writes that file from the archive.")
@@ -157,13 +173,31 @@ func printRestoreSteps(output io.Writer, summary restore.Summary) {
 	}
 }
 
-func (o *restorePlanOptions) createCredentials(directory string, cluster *topology.Topology, options credentials.NodeOptions) error {
+func (o *restorePlanOptions) createCredentials(source *restore.ArchiveSource, directory string, cluster *topology.Topology, options credentials.NodeOptions) error {
 	if o.sourceCredentialsDirectory == "" {
 		return credentials.Create(directory, cluster, options)
 	}
-	revocations, err := token.ReadRevocations(o.revocationsPath)
+	revocations, err := o.readRevocations(source)
 	if err != nil {
 		return err
 	}
 	return credentials.Inherit(directory, cluster, options, o.sourceCredentialsDirectory, revocations)
+}
+
+// readRevocations returns those of the file and those of the archive, because either may have one that the other lacks.
+func (o *restorePlanOptions) readRevocations(source *restore.ArchiveSource) (listed []*reprisev1.RegistryEntry, err error) {
+	if o.revocationsPath != "" {
+		listed, err = token.ReadRevocations(o.revocationsPath)
+	}
+	if err != nil || source == nil {
+		return listed, err
+	}
+	archived, err := source.InheritRevocations(o.revocationsPath != "")
+	if err != nil && o.revocationsPath == "" {
+		err = fmt.Errorf("%w; give --revocations, or omit --source-credentials", err)
+	}
+	merged := slices.SortedFunc(slices.Values(append(listed, archived...)), func(a, b *reprisev1.RegistryEntry) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Revision, a.Revision))
+	})
+	return slices.CompactFunc(merged, func(a, b *reprisev1.RegistryEntry) bool { return a.Name == b.Name }), err
 }

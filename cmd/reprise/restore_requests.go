@@ -78,7 +78,7 @@ type releaseOutput struct {
 
 func newRestoreReleaseCommand() *cobra.Command {
 	var flags clusterFlags
-	var listPath string
+	var listPath, stopTimeText string
 	var booksOnly bool
 	command := &cobra.Command{
 		Use:   "release ENDPOINT --processed FILE",
@@ -91,19 +91,27 @@ shows. An empty file states that there is none.
   {"key": "IDEMPOTENCY_KEY", "body": {"amount": 5}, "reply": {"id": "p-1"}, "status": 200}
 
 A held request with the same key and body gets the reply. If lines remain, the command prints these orphans and sends
-nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true and "transaction": "ID", and repeat it.`,
+nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true and "transaction": "ID", and repeat it.
+
+A request stays held if the deadline of its transaction precedes --source-stopped-at, because the source has aborted
+that transaction. End it with 'reprise tx terminate', or resolve the request.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			processed, err := readProcessedRequests(listPath)
 			if err != nil {
 				return fmt.Errorf("--processed %s: %w", listPath, err)
 			}
-			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-				applyList := cluster.ReleaseEndpoint
+			stopTime, err := parseTimeFlag("source-stopped-at", stopTimeText)
+			if err != nil {
+				return err
+			}
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) (err error) {
+				var result client.ReleaseResult
 				if booksOnly {
-					applyList = cluster.BookRequests
+					result, err = cluster.BookRequests(ctx, arguments[0], processed)
+				} else {
+					result, err = cluster.ReleaseEndpoint(ctx, arguments[0], processed, stopTime)
 				}
-				result, err := applyList(ctx, arguments[0], processed)
 				if err != nil {
 					fmt.Fprintf(command.ErrOrStderr(), "Booked %d replies and sent %d requests.\n", result.BookedCount, result.SentCount)
 					return errors.Join(err, printJSONLines(command, result.Orphans))
@@ -120,7 +128,7 @@ nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true an
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Released %s: booked %d replies and sent %d requests.\n", arguments[0], result.BookedCount, result.SentCount)
 				if len(result.Held) > 0 {
-					fmt.Fprintf(command.OutOrStdout(), "%d requests are in doubt or have a held ID; see 'reprise restore requests' and 'reprise restore resolve'.\n", len(result.Held))
+					fmt.Fprintf(command.OutOrStdout(), "%d requests are in doubt, have a held ID or have expired in the source; see 'reprise restore requests' and 'reprise restore resolve'.\n", len(result.Held))
 				}
 				return nil
 			})
@@ -128,6 +136,7 @@ nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true an
 	}
 	flags.registerFlags(command.Flags(), defaultReleaseTimeout)
 	command.Flags().StringVar(&listPath, "processed", "", "the `FILE` with the requests that the service has processed")
+	command.Flags().StringVar(&stopTimeText, "source-stopped-at", "now", "the `TIME` that 'reprise restore plan' has got")
 	command.Flags().BoolVar(&booksOnly, "book-only", false, "book the replies and report the orphans, but keep the hold and send nothing")
 	cobra.CheckErr(command.MarkFlagRequired("processed"))
 	return command

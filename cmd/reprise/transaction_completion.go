@@ -76,7 +76,7 @@ func listTransactionIDs(ctx context.Context, cluster *client.Client, prefix stri
 }
 
 func listGroupNumbers(_ context.Context, cluster *client.Client, _ string) (numbers []string) {
-	for group := range cluster.GetGroupCount() {
+	for _, group := range cluster.ListGroups() {
 		numbers = append(numbers, strconv.Itoa(group))
 	}
 	return numbers

@@ -1,9 +1,3 @@
-// Package consensus replicates a log among the five nodes of a group. It drives go.etcd.io/raft/v3 on
-// the log stage, and adds what that library leaves to its caller: storage, timing, snapshots,
-// membership changes, and recovery from a disk that is empty, corrupt or old. The application runs on the state
-// stage behind a Client, so heartbeats, votes and acknowledgments never wait for it.
-//
-// recovery.go has the safety argument for old disks, and docs/recovery.md the operator's view.
 package consensus
 
 import (

@@ -68,9 +68,9 @@ func Initialize(fileSystem platform.FileSystem, directory, clusterID string, sel
 	return writeIdentity(fileSystem, directory, newIdentity(clusterID, self, getOriginalID(self.Slot)))
 }
 
-// HasIdentity reports whether directory has been initialized or opened, and not marked as corrupt since.
-func HasIdentity(fileSystem platform.FileSystem, directory string) (bool, error) {
-	return disk.Exists(fileSystem, path.Join(directory, identityPath))
+// HasReplica reports whether directory has been initialized or opened. The replica may be empty or marked as corrupt.
+func HasReplica(fileSystem platform.FileSystem, directory string) (bool, error) {
+	return disk.Exists(fileSystem, path.Join(directory, consensusDirectory))
 }
 
 // MarkCorrupt durably makes the next Open treat directory as empty and quarantine its data.

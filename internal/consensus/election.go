@@ -68,6 +68,7 @@ func (n *Node) restartElectionTimer() {
 	}
 	if n.softState.Lead != raft.None {
 		e.leaderlessTicks, e.failureCount, e.hasKnownLeader = 0, 0, true
+		n.failover = failoverState{}
 	}
 }
 

@@ -75,6 +75,27 @@ func TestClosedConnectionsStartAnElectionAtOnce(t *testing.T) {
 	}
 }
 
+func TestCrashOfASecondNodeDuringTheElectionCostsNoTimeout(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		for offset := 1; offset < platform.GroupSize; offset++ {
+			for delay := time.Duration(0); delay < 40*time.Millisecond; delay += 3 * time.Millisecond {
+				c := newCluster(t, seed, noSnapshots)
+				for _, slot := range allSlots {
+					c.setLinkDelays(slot, 2*time.Millisecond)
+				}
+				duration := measureFailover(c, func(leader int) {
+					c.crashDuringReplication(leader)
+					c.world.RunFor(delay)
+					c.crashNodes((leader + offset) % platform.GroupSize)
+				})
+				if duration > 250*time.Millisecond {
+					t.Errorf("with a crash of the leader's slot + %d after %v, the failover took %v, expected at most 250ms", offset, delay, duration)
+				}
+			}
+		}
+	})
+}
+
 func TestClosedConnectionsCauseOneElectionOnSlowLinks(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		for _, milliseconds := range []time.Duration{10, 30, 50, 95, 120} {

@@ -3,6 +3,9 @@ package consensus
 // A follower that cannot connect to its leader does not wait for the election timeout. It forgets the leader, so that it
 // answers pre-votes, and campaigns in its turn. The report may be wrong, and safety does not depend on it: a pre-vote
 // succeeds only if a majority has forgotten the leader, and the lease of a deposed leader runs out as usual (lease.go).
+//
+// A further node that fails before the next leader is known may be the candidate, or a part of its majority. The turns then
+// begin again, for the nodes that have not voted for a reachable candidate.
 
 import (
 	"time"
@@ -16,8 +19,13 @@ import (
 
 // failoverState describes the last report of an unreachable leader.
 type failoverState struct {
-	term       uint64
-	leaderSlot int
+	// leaderTerm is the term of that leader, and term the one in which the turns have last begun.
+	leaderTerm, term uint64
+	leaderSlot       int
+	// isUnreachable is set, by slot, for the peers that were reported since then. Each failed dial repeats a report.
+	isUnreachable [platform.GroupSize]bool
+	// isRepeated is set once the turns have begun again.
+	isRepeated bool
 	// lastPosition is the end of the log in this node's pre-vote requests. It is zero until the node has sent any.
 	lastPosition logPosition
 	// hasYielded means that another node campaigns which gets every vote that this one would.
@@ -34,22 +42,33 @@ func (c *Client) ReportUnreachable(peer platform.NodeID) {
 	if peer.Group != n.config.Self.Group || n.raft == nil {
 		return
 	}
-	status := n.raft.BasicStatus()
-	if status.Lead == raft.None || getSlot(status.Lead) != peer.Slot {
+	status, f := n.raft.BasicStatus(), &n.failover
+	switch {
+	case status.Lead != raft.None && getSlot(status.Lead) == peer.Slot:
+		n.logger.Info("the leader is unreachable", "leader_slot", peer.Slot)
+		n.callRaft(func(r *raft.RawNode) { _ = r.ForgetLeader() })
+		*f = failoverState{leaderTerm: status.GetTerm(), term: status.GetTerm(), leaderSlot: peer.Slot}
+	case status.Lead == raft.None && f.term != 0 && !f.isUnreachable[peer.Slot]:
+		n.logger.Info("a peer is unreachable during the election", "peer_slot", peer.Slot)
+		if f.term != status.GetTerm() {
+			f.term, f.lastPosition = status.GetTerm(), logPosition{}
+		}
+		f.isRepeated, f.hasYielded = true, false
+	default:
 		return
 	}
-	n.logger.Info("the leader is unreachable", "leader_slot", peer.Slot)
-	n.callRaft(func(r *raft.RawNode) { _ = r.ForgetLeader() })
+	f.isUnreachable[peer.Slot] = true
 	// All followers get the report at the same time, so they take turns to avoid a split vote.
-	n.failover = failoverState{term: status.GetTerm(), leaderSlot: peer.Slot}
 	rank := n.failover.getRank(n.config.Self.Slot)
 	n.stage.After(n.config.HeartbeatInterval/20+time.Duration(rank)*n.config.HeartbeatInterval/4, n.campaignAfterFailure)
 }
 
 func (n *Node) campaignAfterFailure() {
 	n.callRaft(func(r *raft.RawNode) {
-		status := r.BasicStatus()
-		if status.GetTerm() == n.failover.term && !n.failover.hasYielded && status.Lead == raft.None && n.shouldCampaign() {
+		status, f := r.BasicStatus(), &n.failover
+		hasTurn := status.GetTerm() == f.leaderTerm ||
+			f.isRepeated && (status.GetVote() == raft.None || f.isUnreachable[getSlot(status.GetVote())])
+		if hasTurn && (!f.hasYielded || status.GetTerm() != f.term) && status.Lead == raft.None && n.shouldCampaign() {
 			_ = r.Campaign()
 		}
 	})

@@ -196,6 +196,9 @@ func (n *Node) setReason(activity string) {
 		condition = EmptyDiskReason
 	case diskStale:
 		condition = "the disk is older than what this node has acknowledged"
+		if getLastPosition(n.log).index == 0 {
+			condition += " (it is newly initialized; a new cluster needs another cluster_id)"
+		}
 	case diskUnverified:
 		condition = "the disk has no marker of this boot, so it may be old"
 	case diskBelowFloor:

@@ -1,12 +1,9 @@
 package consensus
 
 import (
-	"errors"
 	"path"
 	"testing"
 	"time"
-
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // replaceAndInitialize is an operator who runs the command for a new cluster on replaced machines.
@@ -58,18 +55,4 @@ func TestNodesThatMissedTheFirstElectionDoNotCountAsReinitialized(t *testing.T) 
 		c.startNodes(allSlots...)
 		c.requireRecovery()
 	})
-}
-
-// Five initialized disks on new machines are indistinguishable from a new group. Only another group or an archive can tell.
-func TestKnownIssueReinitializedGroupServesWithoutItsCommits(t *testing.T) {
-	c := newCluster(t, 1, noSnapshots)
-	c.replaceAndInitialize(allSlots...)
-	// The cluster's own checks would end the test.
-	c.digests, c.leaders = c.digests[:1], map[uint64]*testProcess{}
-	c.startNodes(allSlots...)
-	var violation error
-	if c.world.RunUntil(c.hasLeader, 5*time.Second) {
-		violation = errors.New("a leader serves without the committed entries")
-	}
-	testkit.ExpectFailure(t, violation)
 }

@@ -33,6 +33,20 @@ func TestRebootedNodeRejoinsFromItsLog(t *testing.T) {
 	})
 }
 
+// Without a reboot, the markers show that five newly initialized disks have replaced those of a group with commits.
+func TestRecreatedGroupWaitsAndNamesTheClusterID(t *testing.T) {
+	c := newCluster(t, 1, noSnapshots)
+	c.commitEntries(10)
+	c.crashNodes(allSlots...)
+	c.wipeDisks(allSlots...)
+	for _, slot := range allSlots {
+		c.initializeDisk(slot)
+	}
+	c.startNodes(allSlots...)
+	c.requireNever("a leader", func() bool { return c.findLeader() >= 0 })
+	c.requireReason(0, "a new cluster needs another cluster_id")
+}
+
 func TestTwoLostDisksRejoin(t *testing.T) {
 	faults := map[string]func(c *testCluster, slot int, image *simulation.Image){
 		"wiped":         func(c *testCluster, slot int, _ *simulation.Image) { c.wipeDisks(slot) },

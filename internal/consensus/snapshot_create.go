@@ -21,9 +21,9 @@ const (
 	retainedSnapshotSizes = 4
 	// A snapshot is due once the entries after the last one have taken minApplyDuration to apply. A restart replays them in
 	// about half that time. A large snapshot waits a second for each snapshotBytesPerApplySecond instead, which keeps its cost
-	// near a sixth of that of Apply (journal/restart-time.md).
+	// near a fifteenth of that of Apply (journal/snapshot-cost.md).
 	minApplyDuration            = 4 * time.Second
-	snapshotBytesPerApplySecond = 6 << 20
+	snapshotBytesPerApplySecond = 4 << 20
 	// A snapshot links a segment, and reads only its footer and the hashes of its rows.
 	segmentCostDivisor = 256
 )

@@ -139,10 +139,14 @@ func (n *Node) dropIncomingSnapshot(cause error) {
 	n.snapshots.incoming = nil
 	n.removeSnapshot(incoming.localName)
 	state := consensuspb.SnapshotReport_STATE_FAILED
-	if errors.Is(cause, platform.ErrCorrupt) {
+	isMissingAtPeer := errors.Is(cause, snapshot.ErrMissingAtPeer)
+	if isMissingAtPeer || errors.Is(cause, platform.ErrCorrupt) {
 		state = consensuspb.SnapshotReport_STATE_CORRUPT
 	}
-	if !errors.Is(cause, snapshot.ErrCanceled) {
+	if isMissingAtPeer { // The peer verifies its files, and reports any damage itself.
+		n.logger.Warn("the snapshot's download has ended; retrying", "error", cause)
+		n.snapshots.retryTick = n.tickCount + n.config.countTicks(retryDelay)
+	} else if !errors.Is(cause, snapshot.ErrCanceled) {
 		n.recordSnapshotFault(cause)
 	}
 	n.sendSnapshotReport(incoming, state)

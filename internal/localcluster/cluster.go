@@ -128,7 +128,11 @@ func (c *Cluster) Stop() {
 // GetTopology returns the cluster's topology, which the caller must not modify.
 func (c *Cluster) GetTopology() *topology.Topology { return c.members.Load().topology }
 
-func (c *Cluster) listNodes() []*node { return cmp.Or(c.members.Load(), new(members)).nodes }
+// listNodes omits the retired groups.
+func (c *Cluster) listNodes() []*node {
+	present := cmp.Or(c.members.Load(), new(members))
+	return slices.DeleteFunc(slices.Clone(present.nodes), func(node *node) bool { return present.topology.Groups[node.id.Group].IsRetired })
+}
 
 // GetTopologyPath returns the path of the topology file that the nodes use.
 func (c *Cluster) GetTopologyPath() string {
@@ -166,7 +170,7 @@ func (c *Cluster) getGroup(group int) ([]*node, error) {
 	if group < 0 || group >= len(c.GetTopology().Groups) {
 		return nil, fmt.Errorf("group is %d, expected 0 to %d", group, len(c.GetTopology().Groups)-1)
 	}
-	return c.listNodes()[group*platform.GroupSize:][:platform.GroupSize], nil
+	return c.members.Load().nodes[group*platform.GroupSize:][:platform.GroupSize], nil
 }
 
 func (c *Cluster) getNode(id platform.NodeID) (*node, error) {
@@ -190,10 +194,18 @@ func (c *Cluster) getNodeFlags(id platform.NodeID, topologyPath string) []string
 }
 
 // getEnvironment limits GOMAXPROCS, because every Go process otherwise sizes its spinning threads and
-// garbage collector for the whole machine. A leader needs far more CPU than a follower, so the limit
-// is half of a group's share of the CPUs, but at least one P for each stage and one for the log's sync.
-// Later entries win, so the caller can override it.
+// garbage collector for the whole machine. Later entries win, so the caller can override it.
 func (c *Cluster) getEnvironment() []string {
-	processorCount := max(int(platform.StageCount)+1, runtime.GOMAXPROCS(0)/c.GetTopology().GetInitialGroupCount()/2)
+	processorCount := getProcessorCount(runtime.GOMAXPROCS(0) / c.GetTopology().GetInitialGroupCount())
 	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ(), c.config.Environment)
+}
+
+// busyLeaderProcessorCount is the GOMAXPROCS below which the stages of a busy leader wait for each other
+// (journal/limits-of-the-rate.md).
+const busyLeaderProcessorCount = 8
+
+// getProcessorCount returns the GOMAXPROCS of a node whose group has groupCPUCount CPUs. A leader needs far more than a
+// follower, so it gets half of them, or up to all if that is too few. Each stage and the log's sync need one P.
+func getProcessorCount(groupCPUCount int) int {
+	return max(int(platform.StageCount)+1, groupCPUCount/2, min(groupCPUCount, busyLeaderProcessorCount))
 }

@@ -40,7 +40,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) error {
 	previous, err := topology.Load(c.GetTopologyPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		groupCount := cmp.Or(c.config.GroupCount, 1)
-		if err := c.createTopology("local-"+strings.ToLower(rand.Text()), groupCount, groupCount); err != nil {
+		if err := c.createTopology("local-"+strings.ToLower(rand.Text()), topology.Layout{InitialGroupCount: groupCount, GroupCount: groupCount}); err != nil {
 			return err
 		}
 		return c.initializeNodes(ctx)
@@ -57,12 +57,12 @@ func (c *Cluster) prepareDirectory(ctx context.Context) error {
 			c.GetTopologyPath(), c.config.Directory)
 	}
 	if c.config.GroupCount != 0 && c.config.GroupCount != len(previous.Groups) {
-		return fmt.Errorf("group count is %d, but the cluster in %s was created with %d",
+		return fmt.Errorf("group count is %d, but the cluster in %s has %d",
 			c.config.GroupCount, c.config.Directory, len(previous.Groups))
 	}
 	c.config.Archive = cmp.Or(c.config.Archive, previous.Archive)
 	c.config.Settings = cmp.Or(c.config.Settings, previous.Settings)
-	if err := c.createTopology(previous.ClusterID, previous.GetInitialGroupCount(), len(previous.Groups)); err != nil {
+	if err := c.createTopology(previous.ClusterID, previous.GetLayout()); err != nil {
 		return err
 	}
 	return c.GetTopology().Save(c.GetTopologyPath())
@@ -91,21 +91,22 @@ func (c *Cluster) unlockDirectory() {
 	}
 }
 
-func (c *Cluster) createTopology(clusterID string, initialGroupCount, groupCount int) error {
+func (c *Cluster) createTopology(clusterID string, layout topology.Layout) error {
 	empty := &members{topology: &topology.Topology{ClusterID: clusterID, Endpoints: c.config.Endpoints, Settings: c.config.Settings, Archive: c.config.Archive}}
-	created, err := c.extendMembers(empty, initialGroupCount, groupCount)
+	created, err := c.extendMembers(empty, layout)
 	c.members.Store(created)
 	return err
 }
 
-// extendMembers returns a copy of base with groupCount groups. It reserves the ports of the further ones.
-func (c *Cluster) extendMembers(base *members, initialGroupCount, groupCount int) (_ *members, err error) {
+// extendMembers returns a copy of base with the groups of layout. It reserves the ports of the further ones.
+func (c *Cluster) extendMembers(base *members, layout topology.Layout) (_ *members, err error) {
+	groupCount := layout.GroupCount
 	if groupCount < 1 || groupCount > keyspace.ShardCount {
 		return nil, fmt.Errorf("group count is %d, expected 1 to %d", groupCount, keyspace.ShardCount)
 	}
 	extended := &members{base.topology.Clone(), slices.Clone(base.nodes)}
 	for index := len(base.topology.Groups); index < groupCount; index++ {
-		group := topology.Group{IsAdded: index >= initialGroupCount, Nodes: make([]topology.Node, platform.GroupSize)}
+		group := topology.Group{Nodes: make([]topology.Node, platform.GroupSize)}
 		for slot := range group.Nodes {
 			preferredPort := 0
 			if len(extended.nodes) == 0 {
@@ -123,7 +124,7 @@ func (c *Cluster) extendMembers(base *members, initialGroupCount, groupCount int
 		}
 		extended.topology.Groups = append(extended.topology.Groups, group)
 	}
-	return extended, nil
+	return extended, extended.topology.ApplyLayout(layout)
 }
 
 func (c *Cluster) initializeNodes(ctx context.Context) error {

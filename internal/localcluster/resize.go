@@ -33,7 +33,7 @@ func (c *Cluster) Resize(ctx context.Context, groupCount int) (*reprisev1.Placem
 }
 
 func (c *Cluster) runResizeCommand(ctx context.Context, arguments ...string) (*reprisev1.Placement, error) {
-	command := exec.CommandContext(ctx, c.config.Binary, append([]string{"cluster", "resize", "--experimental", "--json"}, arguments...)...)
+	command := exec.CommandContext(ctx, c.config.Binary, append([]string{"cluster", "resize", "--json"}, arguments...)...)
 	var output, messages bytes.Buffer
 	command.Stdout, command.Stderr = &output, &messages
 	command.Env = append(os.Environ(), credentials.AddressVariable+"="+strings.Join(c.GetClientAddresses(), ","),
@@ -55,7 +55,9 @@ func (c *Cluster) StartGroups(ctx context.Context, groupCount int) error {
 	if groupCount <= len(previous.topology.Groups) {
 		return nil
 	}
-	extended, err := c.extendMembers(previous, previous.topology.GetInitialGroupCount(), groupCount)
+	layout := previous.topology.GetLayout()
+	layout.GroupCount = groupCount
+	extended, err := c.extendMembers(previous, layout)
 	if err == nil && c.config.Secure {
 		err = credentials.IssueMissingNodes(c.GetCredentialsDirectory(), extended.topology, extended.topology.ListNodeIDs(), credentials.NodeOptions{})
 	}

@@ -18,7 +18,7 @@ type RestoreNodeFunc func(ctx context.Context, target *topology.Topology, id pla
 
 // PrepareRestored creates a cluster in the empty or missing config.Directory, whose nodes get their data from restoreNode.
 // Start then runs it. After a failure the directory is empty.
-func PrepareRestored(ctx context.Context, config Config, clusterID string, restoreNode RestoreNodeFunc) error {
+func PrepareRestored(ctx context.Context, config Config, clusterID string, layout topology.Layout, restoreNode RestoreNodeFunc) error {
 	c, directory := &Cluster{config: config}, config.Directory
 	defer c.unlockDirectory()
 	defer c.ports.Release()
@@ -28,7 +28,7 @@ func PrepareRestored(ctx context.Context, config Config, clusterID string, resto
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return fmt.Errorf("the directory %s is not empty: it contains %s", directory, entries[0].Name())
 	}
-	if err := c.createTopology(clusterID, config.GroupCount, config.GroupCount); err != nil {
+	if err := c.createTopology(clusterID, layout); err != nil {
 		return err
 	}
 	restores, ctx := errgroup.WithContext(ctx)

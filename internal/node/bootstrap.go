@@ -22,11 +22,11 @@ func (s placementService) InitializeNode(ctx context.Context, _ *reprisev1.Initi
 	if err != nil || status.CommitIndex > 0 {
 		return server.EncodeResult(&reprisev1.InitializeNodeResponse{}, err)
 	}
-	current := n.instance.Load()
-	if current == nil {
-		return nil, server.EncodeError(reprisev1.NewError(rpc.Unavailable, "node %v runs no replica: %s", n.config.Self, n.getLastFailure()))
+	select {
+	case n.initializationRequests <- result:
+	case <-ctx.Done():
+		return nil, server.EncodeError(ctx.Err())
 	}
-	current.loop.Post(func() { current.loop.Restart(result) })
 	select {
 	case err := <-result:
 		if err != nil && !errors.Is(err, consensus.ErrNotEmpty) {

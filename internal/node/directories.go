@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
@@ -24,12 +25,19 @@ func Initialize(config Config) error {
 }
 
 func initializeLockedDirectory(config Config) error {
-	if id := config.Topology.ClusterID; clusterid.GetOrigin(id) != id {
+	// A group can be added after a restore.
+	if id := config.Topology.ClusterID; clusterid.GetOrigin(id) != id && !config.Topology.Groups[config.Self.Group].IsAdded {
 		return fmt.Errorf("cluster_id %q is that of a restored cluster; run 'reprise restore node BACKUP' before its first start, "+
 			"and start a node whose disk was lost later with an empty directory", id)
 	}
 	if err := checkArchiveIsUnused(config); err != nil {
 		return err
+	}
+	// Only the time distinguishes the loss of all disks from the first installation. The other groups know an added one.
+	if expiryTime := config.Topology.InitExpiryTime; !expiryTime.IsZero() && time.Now().After(expiryTime) && !config.Topology.Groups[config.Self.Group].IsAdded {
+		return fmt.Errorf("the topology's init_expires_at is %s, so cluster %q may have run; start a node whose disk was lost with an empty directory, "+
+			"and run 'reprise restore plan' if three or more are lost. Only if the cluster has never served, set a later time",
+			expiryTime.Format(time.RFC3339), config.Topology.ClusterID)
 	}
 	err := consensus.Initialize(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self)
 	if err != nil {

@@ -100,9 +100,9 @@ func (n *node) loadConfiguration() (*configuration, error) {
 		return nil, err
 	}
 	running := n.config.Topology
-	if loaded.ClusterID != running.ClusterID || len(loaded.Groups) != len(running.Groups) {
-		return nil, fmt.Errorf("%s has cluster_id %q and %d groups, expected %q and %d",
-			n.config.TopologyPath, loaded.ClusterID, len(loaded.Groups), running.ClusterID, len(running.Groups))
+	if loaded.ClusterID != running.ClusterID || loaded.GetInitialGroupCount() != running.GetInitialGroupCount() {
+		return nil, fmt.Errorf("%s has cluster_id %q and %d initial groups, expected %q and %d",
+			n.config.TopologyPath, loaded.ClusterID, loaded.GetInitialGroupCount(), running.ClusterID, running.GetInitialGroupCount())
 	}
 	settings := running.Settings
 	settings.Retention, settings.AttestationTimeout = loaded.Settings.Retention, loaded.Settings.AttestationTimeout

@@ -125,12 +125,15 @@ func (s groupInspectionService) ScanTransactions(
 	if err := validation.CheckTransactionFilter(request.Filter, request.MaxCount, len(s.node.router.GetTopology().Groups)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	scan, scanErr := groupview.NewScan(s.getGroup(), request)
+	shardMap, err := copyState(ctx, s.node, false, getShardMap)
+	if err != nil {
+		return nil, server.EncodeError(err)
+	}
+	scan, scanErr := groupview.NewScan(s.getGroup(), shardMap, request)
 	if scanErr != nil {
 		return nil, rpc.EncodeError(scanErr)
 	}
 	for startTime, itemCount := time.Now(), firstSliceItems; ; itemCount = min(2*itemCount, maxSliceItems) {
-		var err error
 		if request.Finished {
 			err = s.scanFinished(ctx, scan)
 		} else {

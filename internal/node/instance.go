@@ -32,8 +32,11 @@ type instance struct {
 }
 
 func (n *node) runInstances(ctx context.Context) error {
-	for n.waitUntilSlotIsOwned(ctx) {
-		err := n.runInstance(ctx)
+	for {
+		err := n.waitUntilSlotIsOwned(ctx)
+		if err == nil {
+			err = n.runInstance(ctx)
+		}
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -45,7 +48,7 @@ func (n *node) runInstances(ctx context.Context) error {
 			return err
 		}
 		n.metrics.CountReplicaRestart()
-		n.lastFailure.Store(new(err.Error()))
+		n.lastFailure.Store(&err)
 		level := slog.LevelError
 		if errors.Is(err, consensus.ErrAppliedEntryReplaced) { // An ordinary result of a partition.
 			level = slog.LevelWarn
@@ -55,7 +58,6 @@ func (n *node) runInstances(ctx context.Context) error {
 			return nil
 		}
 	}
-	return nil
 }
 
 func (n *node) runInstance(ctx context.Context) error {
@@ -76,6 +78,13 @@ func (n *node) runInstance(ctx context.Context) error {
 	watchers.Go(func() {
 		if n.waitUntilReplaced(ctx) {
 			loop.Post(func() { loop.Restart(errors.New("another machine has replaced this one")) })
+		}
+	})
+	watchers.Go(func() {
+		select {
+		case request := <-n.initializationRequests:
+			loop.Post(func() { loop.Restart(request) })
+		case <-ctx.Done():
 		}
 	})
 	watchers.Go(func() {

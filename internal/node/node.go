@@ -82,15 +82,16 @@ type node struct {
 	pendingLookupIDs *semaphore.Weighted
 	// isShardMapStored belongs to the goroutine that runs the instances.
 	isShardMapStored bool
-	// addressObjections has the latest answer of each slot to checkSlotOwnership, which alone uses it.
-	addressObjections [platform.GroupSize]error
+	acceptance       acceptance
+	// initializationRequests is unbuffered. The goroutine that runs the instances serves it.
+	initializationRequests chan initializationRequest
 	// ownsSlot is the result of the latest checkSlotOwnership.
 	ownsSlot atomic.Bool
 	// credentials is nil on a cluster without credentials.
 	credentials *credentials.Node
 	// instance is nil between two instances, and lastFailure is then the reason.
 	instance    atomic.Pointer[instance]
-	lastFailure atomic.Pointer[string]
+	lastFailure atomic.Pointer[error]
 }
 
 // Run serves until ctx ends, or the data directory turns out to be unusable for this node.
@@ -121,7 +122,10 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	if err := completeUpgrade(config); err != nil {
 		return err
 	}
-	n := &node{config: config, upgradeCommit: readUpgradeCommit(config.DataDirectory), pendingLookupIDs: semaphore.NewWeighted(maxPendingLookupIDs)}
+	n := &node{
+		config: config, upgradeCommit: readUpgradeCommit(config.DataDirectory), pendingLookupIDs: semaphore.NewWeighted(maxPendingLookupIDs),
+		initializationRequests: make(chan initializationRequest),
+	}
 	n.isShardMapStored, err = checkStoredShardMap(config)
 	if err != nil {
 		return err
@@ -182,10 +186,12 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	if n.credentials != nil {
 		clientListener = tls.NewListener(clientListener, n.credentials.NewAPIServerTLSConfig())
 	}
+	revocations := &revocationArchiver{node: n}
 	api := server.New(server.Config{
 		Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger,
-		Interceptors: []connect.Interceptor{n.metrics.NewInterceptor()}, AddRoutes: n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
-		OwnsSlot: n.ownsSlot.Load,
+		Interceptors: []connect.Interceptor{n.metrics.NewInterceptor(), connect.UnaryInterceptorFunc(n.requireEpoch)},
+		AddRoutes:    n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
+		OwnsSlot: n.ownsSlot.Load, WaitForArchive: revocations.waitForArchive,
 	})
 	n.server = api
 	addressesChanged := n.applyAddresses(api)
@@ -214,11 +220,14 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	})
 	for _, runTask := range []func(context.Context){
 		n.watchConfiguration,
+		n.requestAcceptance,
 		api.GetRegistry().Run,
+		revocations.runUpdates,
 		func(ctx context.Context) { n.watchCertificate(ctx, api.CloseIdleConnections) },
 		tuneGarbageCollector,
 		heap.prefaultPages,
 		n.relaxMonitorThread,
+		n.reportStealTime,
 	} {
 		group.Go(func() error {
 			runTask(groupContext)

@@ -50,12 +50,12 @@ func (l *shardLoad) countWrites(writes []request.Write, results []request.WriteR
 type placementService struct{ node *node }
 
 func (s placementService) GetShardLoad(ctx context.Context, _ *reprisev1.GetShardLoadRequest) (*reprisev1.ShardLoad, error) {
-	return server.EncodeResult(copyState(ctx, s.node, false, func(*replica.Inspector) *reprisev1.ShardLoad {
-		counts := make([]uint32, keyspace.ShardCount)
+	return server.EncodeResult(copyState(ctx, s.node, false, func(i *replica.Inspector) *reprisev1.ShardLoad {
+		counts, sizes := make([]uint32, keyspace.ShardCount), make([]uint32, keyspace.ShardCount)
 		for shard := range counts {
-			counts[shard] = s.node.shardLoad[shard].Load()
+			counts[shard], sizes[shard] = s.node.shardLoad[shard].Load(), uint32(i.EstimateShardSize(shard))
 		}
-		return &reprisev1.ShardLoad{WriteCounts: counts}
+		return &reprisev1.ShardLoad{WriteCounts: counts, TransactionCounts: sizes}
 	}))
 }
 

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"context"
+	"errors"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/consensus"
@@ -26,14 +26,23 @@ func (n *node) getReplicaReport(ctx context.Context) (*replica.Report, error) {
 	return report, nil
 }
 
-// getLastFailure returns why the replica last stopped, if it has.
-func (n *node) getLastFailure() string { return *cmp.Or(n.lastFailure.Load(), new("")) }
+// describeMissingReplica returns the role of a node without an instance, and why it has none, if that is known.
+func (n *node) describeMissingReplica() (role consensus.Role, reason string) {
+	failure := n.lastFailure.Load()
+	switch {
+	case failure == nil:
+		return consensus.RoleStarting, ""
+	case errors.Is(*failure, errNotAccepted):
+		return consensus.RoleWaiting, (*failure).Error()
+	}
+	return consensus.RoleStarting, (*failure).Error()
+}
 
 // readReport waits until the loop answers or stops.
 func (n *node) readReport() *reprisev1.NodeReport {
 	replicaReport, err := n.getReplicaReport(context.Background())
 	if err != nil {
-		return monitoring.NewStartingReport(n.getLastFailure())
+		return monitoring.NewStartingReport(n.describeMissingReplica())
 	}
 	report, configured := replicaapi.NewNodeReport(replicaReport), n.configuration.Load()
 	report.State.Settings, report.State.EndpointsHash = configured.settings.String(), configured.hash
@@ -48,8 +57,6 @@ func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, erro
 	if ctx.Err() != nil {
 		return nil, err
 	}
-	return &reprisev1.NodeStatus{
-		Group: uint32(b.config.Self.Group), Slot: uint32(b.config.Self.Slot),
-		Role: consensus.RoleStarting.String(), Reason: b.getLastFailure(),
-	}, nil
+	role, reason := b.describeMissingReplica()
+	return &reprisev1.NodeStatus{Group: uint32(b.config.Self.Group), Slot: uint32(b.config.Self.Slot), Role: role.String(), Reason: reason}, nil
 }

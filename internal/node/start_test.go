@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -86,4 +88,15 @@ func TestReplacedNodeStartsAfterASecondMove(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	defer listener.Close()
 	testkit.RequireNoError(t, runUntilListening(t, config, config.Topology.GetNode(config.Self).Client))
+}
+
+func TestRestoredClusterInitializesOnlyAnAddedGroup(t *testing.T) {
+	config := newTestConfig(t, "cluster.restored-plan")
+	if err := Initialize(config); !strings.Contains(fmt.Sprint(err), "is that of a restored cluster") {
+		t.Errorf("an initial group has the error %v, expected a refusal", err)
+	}
+	added := newTestConfig(t, "other").Topology.Groups[0]
+	added.IsAdded = true
+	config.Topology.Groups, config.Self.Group = append(config.Topology.Groups, added), 1
+	testkit.RequireNoError(t, Initialize(config))
 }

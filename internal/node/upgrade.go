@@ -22,7 +22,7 @@ func (n *node) addUpgradeRoutes(routes *server.Routes) {
 // upgradeService implements reprisev1connect.UpgradeServiceHandler.
 type upgradeService struct{ *node }
 
-// getActiveFormatVersion returns zero while the node may still have to join a group that runs the bridge.
+// getActiveFormatVersion returns zero until the node has been a member of its group, which may still run the bridge.
 func (n *node) getActiveFormatVersion() uint32 {
 	if n.upgradeCommit == nil && !consensus.IsMember(disk.OS{}, n.config.DataDirectory, n.config.Topology.ClusterID, n.config.Self) {
 		return 0

@@ -76,7 +76,7 @@ const (
 	FetchLost
 	// FetchInvalidSignature means that a 2xx reply had a missing or wrong signature. The result has that reply.
 	FetchInvalidSignature
-	// FetchReplyTooLarge means that the reply body exceeded limits.MaxPayloadBytes.
+	// FetchReplyTooLarge means that the body or the headers of a 2xx reply exceeded their limit.
 	FetchReplyTooLarge
 	// FetchReplyHasSecret means that a 2xx reply contained a credential of the endpoint.
 	FetchReplyHasSecret

@@ -45,6 +45,6 @@ type File interface {
 // NonblockingReader is a File that lets one thread have many reads in flight.
 type NonblockingReader interface {
 	// TryReadAt reports whether it has filled buffer without waiting for the disk. Otherwise it has started to load the
-	// range, for which a later ReadAt waits. It must not run concurrently with Close.
+	// range, for which a later ReadAt waits.
 	TryReadAt(buffer []byte, offset int64) bool
 }

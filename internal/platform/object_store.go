@@ -14,3 +14,6 @@ type ObjectStore interface {
 	// Delete accepts a missing object.
 	Delete(name string) error
 }
+
+// WitnessDirectory is the second element of the names that an archive with a witness keeps in that store.
+const WitnessDirectory = "receipts"

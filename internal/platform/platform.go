@@ -49,7 +49,7 @@ const (
 	QueueArchiveSnapshot              // Uploads of snapshots and history, and the archive's retention.
 	QueueArchiveRead                  // Other accesses to the archive.
 	QueueRows                         // Writes and compactions of the segments of open transactions and messages.
-	QueueLoad                         // The first of the queues that read the committed data for which Apply waits.
+	QueueLoad                         // The first of the queues that read committed data and rows ahead of Apply.
 
 	// QueueQuery is the first of the queues for reads of history other than those of QueueLookup.
 	QueueQuery = QueueLoad + LoadQueueCount

@@ -29,6 +29,8 @@ type appliedEntry struct {
 	entryTime, stateTime int64
 	// archivePoint is nil without an archive.
 	archivePoint *archive.Point
+	// previousShardMap is the map before the entry.
+	previousShardMap *keyspace.ShardMap
 	// notifyObserver may be nil.
 	notifyObserver func()
 }
@@ -172,6 +174,7 @@ func (r *Replica) distributeResult(position logPosition, entry *enginepb.Entry, 
 	applied := appliedEntry{
 		index: index, stateHash: stateHash, blockSequence: result.Block.Sequence, encodedBlock: result.EncodedBlock,
 		entryTime: entry.Time, stateTime: state.GetTime(), archivePoint: r.archive.describeEntry(index, entry),
+		previousShardMap: result.PreviousShardMap,
 	}
 	if r.config.Observer != nil {
 		applied.notifyObserver = r.config.Observer.ObserveApplied(index)
@@ -225,6 +228,9 @@ func (r *Replica) distributeResult(position logPosition, entry *enginepb.Entry, 
 		serving.HandleApplied(index, stateHash, entry, result, r.config.Statistics.prepareOwnEntry(entry, result))
 		// The watchers follow the Leader, whose AwaitConfirmation covers this entry only after HandleApplied.
 		r.watchers.notifyOutcomes(result, serving.AwaitConfirmation)
+		if shardMap := state.GetShardMap(); shardMap != result.PreviousShardMap {
+			r.watchers.notifyMatching(func(id string) bool { return shardMap.GetHome(id) != r.config.Self.Group })
+		}
 	}
 	// This may begin a snapshot, which must find the entry's block in the history.
 	if entry.FullAudit && isVerified && !r.isStopped {

@@ -25,7 +25,7 @@ var earlyFields = func() (isListed [256]bool) {
 		"format_version", "schema_fingerprint", "time", "latest_time", "elapsed_time", "minimum_clock", "random_seed",
 		"control_allowance", "backlog_allowance", "audit", "audited_ids", "fetch_attesters", "acknowledgments", "barrier_groups", "archive_epoch",
 		"chunks", "starts", "start_checks", "resolved_scheduled_starts", "messages", "cancellations", "steps",
-		"fetch_claims", "fetch_updates", "fetch_replies", "decisions",
+		"follows_move", "handover_updates", "fetch_claims", "fetch_updates", "fetch_replies", "decisions",
 	} {
 		isListed[fields.ByName(name).Number()] = true
 	}

@@ -22,15 +22,16 @@ import (
 // archiveHost runs an archive.Archiver while the group's configuration names an archive, and implements archive.Host.
 type archiveHost struct {
 	environment
-	clusterID   string
-	fileSystem  platform.FileSystem
-	openStore   func(url string) (platform.ObjectStore, error)
-	consensus   *consensus.Client
-	machine     *stateMachine
-	history     *history.Store
-	executables *executables.Store
-	peers       *peers.Directory
-	leadership  *leadership
+	clusterID         string
+	initialGroupCount int
+	fileSystem        platform.FileSystem
+	openStore         func(url string) (platform.ObjectStore, error)
+	consensus         *consensus.Client
+	machine           *stateMachine
+	history           *history.Store
+	executables       *executables.Store
+	peers             *peers.Directory
+	leadership        *leadership
 
 	lease *platform.Lease
 	// archiver is nil if url is empty, or has caused openFailure.
@@ -47,7 +48,7 @@ func newArchiveHost(
 	directory *peers.Directory, leadership *leadership,
 ) *archiveHost {
 	return &archiveHost{
-		environment: env, clusterID: config.ClusterID, fileSystem: config.FileSystem, openStore: config.OpenStore,
+		environment: env, clusterID: config.ClusterID, initialGroupCount: config.GroupCount, fileSystem: config.FileSystem, openStore: config.OpenStore,
 		consensus: node, machine: machine, history: store, executables: stored, peers: directory,
 		leadership: leadership, lease: platform.NewLease(env.loop),
 	}
@@ -73,7 +74,8 @@ func (h *archiveHost) followConfiguration() {
 	if h.openFailure == nil {
 		h.archiver = archive.NewArchiver(archive.Config{
 			Group: archive.Timeline{Store: store, ClusterID: h.clusterID}.GetGroup(h.self.Group), URL: url, Slot: h.self.Slot, Host: h,
-			Loop: h.loop, Logger: h.logger, FileSystem: h.fileSystem, ReadLog: h.consensus.ReadStoredEntries, Lease: h.lease,
+			InitialGroupCount: h.initialGroupCount,
+			Loop:              h.loop, Logger: h.logger, FileSystem: h.fileSystem, ReadLog: h.consensus.ReadStoredEntries, Lease: h.lease,
 		})
 	}
 }
@@ -228,7 +230,7 @@ func (h *archiveHost) GetRetentions() (archiveRetention, resultRetention time.Du
 func (h *archiveHost) AnnouncePoints(points []*archive.Point) {
 	frame := &peerpb.Frame{ArchiveUrl: h.url, ArchivePoints: points}
 	for group := range h.getLatestPoint().GetStreams() {
-		if group != h.self.Group && len(points) > 0 {
+		if group != h.self.Group && len(points) > 0 && archive.HasGroup(h.getLatestPoint(), group) {
 			h.peers.SendToLeader(group, frame)
 		}
 	}

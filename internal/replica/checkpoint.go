@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -37,6 +38,7 @@ type Checkpoint struct {
 	// Streams is indexed by group.
 	Streams                 []StreamPosition
 	StateFiles, Executables []CheckpointFile
+	ShardMap                *keyspace.ShardMap
 }
 
 // StreamPosition counts the chunks of messages to and from one group.

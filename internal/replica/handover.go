@@ -1,18 +1,21 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// journal/slow-leader.md and journal/distant-leader.md have the measurements behind these values.
+// journal/scale-out.md and journal/slow-leader.md have the measurements behind these values.
 const (
 	// A machine is slower than another if a delay is at least its minimum, and delayFactor times the other's.
+	minStealPercent  = 10
 	minWriteDuration = 20 * time.Millisecond
 	delayFactor      = 3
-	// minMajorityRoundTrip is well below the round trip at which a lease expires before its renewal arrives.
+	// minMajorityRoundTrip is below the round trip at which a lease expires before its renewal arrives.
 	minMajorityRoundTrip = 500 * time.Millisecond
 	// minSlowerPeriod exceeds the age of a peer's values. Replicas on one machine measure the same delays at
 	// different times, and must not hand over to each other.
@@ -24,6 +27,7 @@ const (
 
 // machineDelays are the delays that do not depend on whether a replica leads.
 type machineDelays struct {
+	stealPercent uint32
 	// A disk is slower only if its fastest recent write is slower than the other's latest writes. Equal statistics
 	// would often differ by chance, because an idle group writes once per second. Both are zero until measured.
 	shortestWriteDuration, latestWriteDuration time.Duration
@@ -33,9 +37,13 @@ type machineDelays struct {
 
 func newMachineDelays(status *peerpb.Status) machineDelays {
 	return machineDelays{
-		time.Duration(status.ShortestWriteDuration), time.Duration(status.LatestWriteDuration),
+		status.StealPercent, time.Duration(status.ShortestWriteDuration), time.Duration(status.LatestWriteDuration),
 		time.Duration(status.MajorityRoundTrip),
 	}
+}
+
+func (d machineDelays) hasMoreStealTime(other machineDelays) bool {
+	return d.stealPercent >= max(minStealPercent, delayFactor*other.stealPercent)
 }
 
 func (d machineDelays) hasSlowerDisk(other machineDelays) bool {
@@ -45,6 +53,10 @@ func (d machineDelays) hasSlowerDisk(other machineDelays) bool {
 
 func (d machineDelays) hasSlowerNetwork(other machineDelays) bool {
 	return other.majorityRoundTrip > 0 && d.majorityRoundTrip >= max(minMajorityRoundTrip, other.majorityRoundTrip*3/2)
+}
+
+func (d machineDelays) isSlower(other machineDelays) bool {
+	return d.hasMoreStealTime(other) || d.hasSlowerDisk(other) || d.hasSlowerNetwork(other)
 }
 
 // handoverPolicy moves leadership away from a slow machine. Such a leader delays every transaction that involves
@@ -57,6 +69,9 @@ type handoverPolicy struct {
 	shutdown    shutdownCoordinator
 	isPreferred bool
 
+	stealPercent uint32
+	// isStealMeasured is false until the first SetStealPercent, a few seconds after the start.
+	isStealMeasured bool
 	// lastAdequateTime is when this replica last knew no better peer.
 	lastAdequateTime, lastOfferTime time.Duration
 }
@@ -76,18 +91,28 @@ func newHandoverPolicy(
 	}
 }
 
-func (h *handoverPolicy) getOwnDelays() machineDelays {
-	shortest, latest := h.consensus.GetWriteDurations()
-	return machineDelays{shortest, latest, h.statuses.getMajorityRoundTrip()}
+func (h *handoverPolicy) setStealPercent(percent uint32) {
+	h.stealPercent, h.isStealMeasured = percent, true
 }
 
+func (h *handoverPolicy) getOwnDelays() machineDelays {
+	shortest, latest := h.consensus.GetWriteDurations()
+	return machineDelays{h.stealPercent, shortest, latest, h.statuses.getMajorityRoundTrip()}
+}
+
+// fillStatus reports a steal time of 100% before the first measurement, so that a replica that has just restarted
+// is not offered leadership.
 func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 	own := h.getOwnDelays()
+	status.StealPercent = own.stealPercent
 	status.ShortestWriteDuration = int64(own.shortestWriteDuration)
 	status.LatestWriteDuration = int64(own.latestWriteDuration)
 	status.MajorityRoundTrip = int64(own.majorityRoundTrip)
 	status.IsPreferredLeader = h.isPreferred
 	h.shutdown.fillStatus(status)
+	if !h.isStealMeasured {
+		status.StealPercent = 100
+	}
 }
 
 func (h *handoverPolicy) handleTick() {
@@ -107,6 +132,7 @@ func (h *handoverPolicy) offerLeadership(own machineDelays, peers []peerDelays) 
 	for _, peer := range peers {
 		if h.consensus.OfferLeadership(peer.slot) {
 			h.logger.Info("offering leadership to a node on a faster machine or in the leader_zone", "to_slot", peer.slot,
+				"steal_percent", own.stealPercent, "to_steal_percent", peer.stealPercent,
 				"write_duration", own.shortestWriteDuration, "to_write_duration", peer.latestWriteDuration,
 				"round_trip", own.majorityRoundTrip, "to_round_trip", peer.majorityRoundTrip)
 			return
@@ -119,8 +145,8 @@ type peerDelays struct {
 	machineDelays
 }
 
-// listBetterPeers returns the peers with a faster network, or with a faster disk and no slower network. Unless this
-// replica is preferred, it adds the preferred peers that are not slower.
+// listBetterPeers returns the peers that are faster in one respect and slower in none, by ascending steal time. Unless
+// this replica is preferred, it adds the preferred peers that are not slower.
 func (h *handoverPolicy) listBetterPeers(own machineDelays) (peers []peerDelays) {
 	for slot := range platform.GroupSize {
 		status := h.statuses.getStatus(slot)
@@ -129,10 +155,11 @@ func (h *handoverPolicy) listBetterPeers(own machineDelays) (peers []peerDelays)
 		}
 		// A slow network outweighs the other delays, because a leader without a lease sends no request at all.
 		delays := newMachineDelays(status)
-		isPreferred := status.IsPreferredLeader && !h.isPreferred && !delays.hasSlowerDisk(own) && !delays.hasSlowerNetwork(own)
-		if isPreferred || own.hasSlowerNetwork(delays) || own.hasSlowerDisk(delays) && !delays.hasSlowerNetwork(own) {
+		isPreferred := status.IsPreferredLeader && !h.isPreferred
+		if own.hasSlowerNetwork(delays) || (isPreferred || own.isSlower(delays)) && !delays.isSlower(own) {
 			peers = append(peers, peerDelays{slot, delays})
 		}
 	}
+	slices.SortStableFunc(peers, func(a, b peerDelays) int { return cmp.Compare(a.stealPercent, b.stealPercent) })
 	return peers
 }

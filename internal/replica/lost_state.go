@@ -32,19 +32,19 @@ type lostStateDetector struct {
 	leadership *leadership
 
 	// receivedCounts and hasReported are indexed by group.
-	receivedCounts [][platform.GroupSize]uint64
-	hasReported    []bool
+	receivedCounts map[int]*[platform.GroupSize]uint64
+	hasReported    map[int]bool
 	nextProbeTime  time.Duration
 	isConfirming   bool
 }
 
 func newLostStateDetector(
-	env environment, groupCount int, machine *stateMachine, directory *peers.Directory, alarms *alarmSet,
+	env environment, machine *stateMachine, directory *peers.Directory, alarms *alarmSet,
 	leadership *leadership,
 ) *lostStateDetector {
 	return &lostStateDetector{
 		environment: env, machine: machine, peers: directory, alarms: alarms, leadership: leadership,
-		receivedCounts: make([][platform.GroupSize]uint64, groupCount), hasReported: make([]bool, groupCount),
+		receivedCounts: map[int]*[platform.GroupSize]uint64{}, hasReported: map[int]bool{},
 	}
 }
 
@@ -63,16 +63,16 @@ func (d *lostStateDetector) newProbeReply(group int, isStateTrusted bool) *peerp
 // sends them a first chunk.
 func (d *lostStateDetector) handleTick() {
 	if leader := d.leadership.leader; leader != nil {
-		for group, hasReported := range d.hasReported {
-			if hasReported && d.machine.state.GetStream(group).LastSent == 0 {
+		for _, group := range d.machine.state.GetShardMap().ListGroups() {
+			if d.hasReported[group] && d.machine.state.GetStream(group).LastSent == 0 {
 				leader.SendBarrier(group)
 			}
 		}
 	}
 	if now := d.loop.Now(); d.leadership.leader != nil && now >= d.nextProbeTime {
 		d.nextProbeTime = now + receiptProbeInterval
-		for group, hasReported := range d.hasReported {
-			if !hasReported && d.machine.state.GetStream(group).LastSent == 0 {
+		for _, group := range d.machine.state.GetShardMap().ListGroups() {
+			if !d.hasReported[group] && d.machine.state.GetStream(group).LastSent == 0 {
 				d.peers.ProbeGroup(group)
 			}
 		}
@@ -88,6 +88,9 @@ func (d *lostStateDetector) observeFrame(from platform.NodeID, frame *peerpb.Fra
 	group := from.Group
 	if group == d.self.Group || d.leadership.leader == nil && !d.leadsNewGroup() {
 		return
+	}
+	if d.receivedCounts[group] == nil {
+		d.receivedCounts[group] = new([platform.GroupSize]uint64)
 	}
 	if frame.ReceivedSequence != nil {
 		d.receivedCounts[group][from.Slot] = *frame.ReceivedSequence

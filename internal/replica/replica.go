@@ -148,17 +148,21 @@ func (r *Replica) checkStoredLog() error {
 	// Damage is left to the replay of the log, which rebuilds the replica.
 	payloads, _ := r.consensus.ReadLogPrefix(checkedLogBytes)
 	state := engine.New(r.config.Self.Group, r.config.GroupCount)
+	var mismatch error
 	for _, payload := range payloads {
 		_, commands := attestation.SplitEntry(payload)
 		entry := &enginepb.Entry{}
 		if err := entry.UnmarshalVTUnsafe(commands); err != nil {
 			break
 		}
-		if err := state.CheckOwnership(entry); err != nil {
-			return fmt.Errorf("%w: in the log of %s, %w", keyspace.ErrShardMapMismatch, r.config.Directory, err)
+		if entry.FollowsMove {
+			return nil // The topology has only the initial map.
+		}
+		if err := state.CheckOwnership(entry); err != nil && mismatch == nil {
+			mismatch = fmt.Errorf("%w: in the log of %s, %w", keyspace.ErrShardMapMismatch, r.config.Directory, err)
 		}
 	}
-	return nil
+	return mismatch
 }
 
 func (r *Replica) openHistory() (err error) {
@@ -209,14 +213,16 @@ func (r *Replica) createComponents(env environment) {
 	r.configuration.keepArchive = r.archive.keepUntilDetached
 	r.configuration.setFile(config.Endpoints, config.Fingerprints, config.Settings, config.Archive)
 	r.handover = newHandoverPolicy(env, r.consensus, r.statuses, r.leadership, config.IsPreferredLeader)
-	r.lostState = newLostStateDetector(env, config.GroupCount, r.machine, r.peers, r.alarms, r.leadership)
+	r.lostState = newLostStateDetector(env, r.machine, r.peers, r.alarms, r.leadership)
 	r.checkpoints = newCheckpointer(
 		env, config.FileSystem, config.Directory, r.machine, r.loader, r.divergence, r.consensus.RequestSnapshot)
 	r.rows = &rowWriter{
 		environment: env, machine: r.machine, directories: r.loader.rows, restart: r.stopForReplacement,
 		isStateUsable: func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() },
 	}
-	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, shardMap.GetOwner)
+	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, func(address []byte) int {
+		return r.shardMap.getPresentMap().GetOwner(address)
+	})
 	r.readCoordinator.IsCutOff = func() bool { return !r.IsLeading() && r.statuses.isCutOff() }
 	r.createReplayer()
 }
@@ -241,7 +247,7 @@ func (r *Replica) createReplayer() {
 
 func (r *Replica) createServices(env environment) {
 	r.Transactions = newTransactionService(env, r.leadership, r.machine, r.history, r.shardMap)
-	r.Writes = newWriteService(r.config.Stages, r.scheduling, r.leadership, r.shardMap, r.config.Statistics)
+	r.Writes = newWriteService(r.config.Stages, r.scheduling, r.leadership, r.config.Statistics)
 	r.Outcomes = newOutcomeService(env, r.leadership, r.machine, r.history, r.watchers)
 	r.Reads = newReadService(r.leadership, r.machine, r.shardMap, r.readCoordinator)
 	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Stages, r.config.Fetcher)

@@ -65,7 +65,7 @@ func (r *Replica) startLeading(term uint64) {
 	proposer := r.consensus.NewProposer(config.Stages[platform.StageScheduling])
 	l.leader = leader.New(leader.Config{
 		DispatcherConfig: leader.DispatcherConfig{
-			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount, Term: term,
+			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, Term: term,
 			Settings: config.Settings,
 			Logger:   config.Logger, Log: newObservedLog(proposer, config.Observer),
 			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryLimits: config.getMemoryLimits(),

@@ -28,7 +28,9 @@ type rowDirectories struct {
 	fileSystem platform.FileSystem
 	directory  string
 	cacheBytes int
-	corruption atomic.Pointer[error]
+	// submitReads is nil outside a running replica.
+	submitReads func(job func())
+	corruption  atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// workingCopies has the open stores whose directories are deleted at the end. createdCount includes the closed ones.
@@ -39,7 +41,7 @@ type rowDirectories struct {
 func newRowDirectories(config Config) *rowDirectories {
 	return &rowDirectories{
 		fileSystem: config.FileSystem, directory: filepath.Join(config.Directory, "data", rowDirectoryName),
-		cacheBytes: config.Settings.StateCacheBytes,
+		cacheBytes: config.Settings.StateCacheBytes, submitReads: newReadSubmitter(config.Loop),
 	}
 }
 
@@ -47,7 +49,7 @@ func newRowDirectories(config Config) *rowDirectories {
 // it, also after an error. A store that isReadOnly has no working copy, and must run no job.
 func (d *rowDirectories) createStore(stateDirectory string, isReadOnly bool) (*memory.CellStore, error) {
 	sourceDirectory := filepath.Join(stateDirectory, rowDirectoryName)
-	config := memory.CellStoreConfig{CacheBytes: d.cacheBytes, HandleReadFailure: d.markIfCorrupt}
+	config := memory.CellStoreConfig{CacheBytes: d.cacheBytes, HandleReadFailure: d.markIfCorrupt, SubmitReads: d.submitReads}
 	if isReadOnly {
 		config.Files = rowstore.New(d.fileSystem, sourceDirectory)
 		return memory.NewCellStore(config), nil

@@ -26,6 +26,8 @@ type rowWriter struct {
 	restart       func(cause error)
 
 	isRunning bool
+	// onSpilled is the argument of spillRows, until its call.
+	onSpilled func()
 	// fault is the error of the last job, until its repetition is overdue.
 	fault                error
 	retryTime, scrubTime time.Duration
@@ -53,7 +55,23 @@ func (w *rowWriter) handleTick() {
 	w.startNextJob()
 }
 
+// spillRows calls done once the jobs of memory.CellStore.RequestSpill have ended or cannot start. A failure only leaves
+// rows in memory.
+func (w *rowWriter) spillRows(done func()) {
+	w.machine.cells.RequestSpill()
+	if !w.machine.cells.HasRequestedSpill() {
+		done()
+		return
+	}
+	w.onSpilled = done
+	w.startNextJob()
+}
+
 func (w *rowWriter) startNextJob() {
+	if done := w.onSpilled; done != nil && !w.isRunning && !(w.mayStartJob() && w.machine.cells.HasRequestedSpill()) {
+		w.onSpilled = nil
+		done()
+	}
 	if !w.mayStartJob() {
 		return
 	}

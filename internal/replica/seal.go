@@ -45,7 +45,7 @@ func (r *Replica) GetUpgradeStatus() UpgradeStatus {
 		return status
 	}
 	status.Change, status.OpenTransactionCount = state.GetUpgrade().GetChange(), state.GetUsage().OpenTransactionCount
-	for group := range r.config.GroupCount {
+	for group := range state.GetStreamCount() {
 		stream := state.GetStream(group)
 		status.Streams = append(status.Streams, StreamPosition{stream.LastSent, stream.LastAcknowledged, stream.LastReceived})
 	}

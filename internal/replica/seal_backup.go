@@ -7,11 +7,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
-// SealCheckpoints is engine.SealCut for the checkpoints of a backup.
+// SealCheckpoints is engine.SealCut for the checkpoints of a backup. That of a removed group is nil.
 func SealCheckpoints(checkpoints []*LoadedCheckpoint) error {
-	var states []*engine.State
-	for _, c := range checkpoints {
-		states = append(states, c.machine.state)
+	states := make([]*engine.State, len(checkpoints))
+	for group, c := range checkpoints {
+		if c != nil {
+			states[group] = c.machine.state
+		}
 	}
 	return engine.SealCut(states, func(group int, result *engine.Result) error {
 		c := checkpoints[group]

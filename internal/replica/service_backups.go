@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 )
@@ -72,6 +73,8 @@ type CheckpointStatus struct {
 	HasStarted, IsInUse bool
 	// Checkpoint is nil until it is ready. The caller must not modify it.
 	Checkpoint *Checkpoint
+	// ShardMap is that of the cut, or nil unless HasStarted is set.
+	ShardMap *keyspace.ShardMap
 }
 
 // GetCheckpoint returns the status of this replica's checkpoint of epoch, and records a use unless isProbe is set.
@@ -83,7 +86,7 @@ func (s *BackupService) GetCheckpoint(epoch uint64, isProbe bool) (*CheckpointSt
 	if err != nil {
 		return nil, err
 	}
-	status := &CheckpointStatus{HasStarted: true, IsInUse: s.loop.Now() < current.inUseUntil}
+	status := &CheckpointStatus{HasStarted: true, IsInUse: s.loop.Now() < current.inUseUntil, ShardMap: current.description.ShardMap}
 	if current.isReady() {
 		status.Checkpoint = current.description
 	}

@@ -34,10 +34,30 @@ func (i *Inspector) ChangePlacement(change *enginepb.PlacementChange, done func(
 	})
 }
 
-// GetShardMap returns the shard map of the replicated state, or nil while no state is loaded.
+// GetShardMap returns the shard map as of the last committed entry, or nil while no state is loaded.
 func (r *Replica) GetShardMap() *keyspace.ShardMap {
 	if r.machine.state == nil {
 		return nil
 	}
+	if r.machine.uncommitted.Len() > 0 {
+		return r.machine.uncommitted.Peek().previousShardMap
+	}
 	return r.machine.state.GetShardMap()
+}
+
+// checkShardIsServed returns a redirect if shard is moving, or belongs to another group.
+func (m *stateMachine) checkShardIsServed(shard int) *request.Error {
+	shardMap, frozen := m.state.GetShardMap(), m.state.GetFrozenShards()
+	if shardMap.GetGroup(shard) == m.state.GetGroup() && (frozen == nil || !frozen.Contains(shard)) {
+		return nil
+	}
+	return request.NewRedirect(shardMap.GetEpoch(), "shard %d is moving from group %d, or belongs to another", shard, m.state.GetGroup())
+}
+
+// EstimateShardSize is [engine.State.EstimateShardSize] for a shard of this group, and otherwise zero.
+func (i *Inspector) EstimateShardSize(shard int) int {
+	if state := i.machine.state; state.GetShardMap().GetGroup(shard) == i.self.Group {
+		return state.EstimateShardSize(shard)
+	}
+	return 0
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -32,6 +33,14 @@ func (i *Inspector) EndQuarantine(release *enginepb.QuarantineRelease, done func
 		done(struct{}{}, request.NewError(request.Unavailable, "group %d is ending another quarantine", i.self.Group))
 		return
 	}
+	shard := keyspace.GetTransactionShard(release.TransactionId)
+	if release.TransactionId == "" {
+		shard = keyspace.GetShard(release.Address)
+	}
+	if err := i.machine.checkShardIsServed(shard); err != nil {
+		done(struct{}{}, err)
+		return
+	}
 	if err := i.machine.state.CheckRelease(release); errors.Is(err, engine.ErrNotQuarantined) {
 		answer(struct{}{}, request.NewError(request.NotFound, "%v", err))
 		return
@@ -46,6 +55,10 @@ func (i *Inspector) EndQuarantine(release *enginepb.QuarantineRelease, done func
 			return
 		}
 		i.leadership.releasingLeader = nil
+		if err := i.machine.checkShardIsServed(shard); err != nil {
+			done(struct{}{}, err)
+			return
+		}
 		if !errors.Is(i.machine.state.CheckRelease(release), engine.ErrNotQuarantined) {
 			answer(struct{}{}, request.NewError(request.Unavailable, "the counter has changed meanwhile"))
 			return

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"slices"
@@ -64,12 +63,16 @@ func (s *TransactionService) LookUpTransactions(
 func (s *TransactionService) pollTransactions(
 	ids []string, includeAudit bool, deadline time.Duration, done func([]TransactionStatus, *request.Error),
 ) {
-	if err := cmp.Or(s.leadership.checkServing(), s.shardMap.checkHome(ids...)); err != nil {
+	if err := s.leadership.checkServing(); err != nil {
 		done(nil, err)
 		return
 	}
 	answer := holdAnswer(s.leadership, request.NotLeader, done)
 	runAfterReadIndex(s.leadership, answer, func() {
+		if err := s.shardMap.checkHome(ids...); err != nil {
+			answer(nil, err)
+			return
+		}
 		s.readStatuses(ids, includeAudit, func(statuses []TransactionStatus, reservedIndexes []int, err error) {
 			switch {
 			case errors.Is(err, history.ErrTooLarge):

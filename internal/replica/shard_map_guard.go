@@ -9,7 +9,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -21,6 +20,7 @@ const checkedLogBytes = 64 << 20
 // shardMapGuard keeps a replica from serving a shard that another group owns. journal/shard-map.md has the argument.
 type shardMapGuard struct {
 	environment
+	// shardMap is the initial map, which identifies the cluster's topology.
 	shardMap *keyspace.ShardMap
 	machine  *stateMachine
 	peers    *peers.Directory
@@ -43,7 +43,7 @@ func newShardMapGuard(
 	g := &shardMapGuard{
 		environment: env, shardMap: shardMap, machine: machine, peers: directory,
 		storeShardMap: storeShardMap, listConflicts: listConflicts, votes: newShardMapVotes(env.self.Group, shardMap),
-		hasEmptyStream: make([]bool, shardMap.GetGroupCount()),
+		hasEmptyStream: make([]bool, countWitnessGroups(env.self.Group, shardMap)),
 	}
 	if storeShardMap == nil {
 		g.markVerified()
@@ -62,7 +62,7 @@ func (g *shardMapGuard) checkFrame(from platform.NodeID, frame *peerpb.Frame) (m
 			from, frame.GetShardMapDigest(), g.shardMap)
 	}
 	isNewVote := g.votes.recordFrame(from, frame)
-	if frame.ReceivedSequence != nil && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot {
+	if from.Group < len(g.hasEmptyStream) && frame.ReceivedSequence != nil && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot {
 		isEmpty := *frame.ReceivedSequence == 0
 		isNewVote = isNewVote || isEmpty && !g.hasEmptyStream[from.Group]
 		g.hasEmptyStream[from.Group] = isEmpty
@@ -143,12 +143,12 @@ func (g *shardMapGuard) listAwaitedGroups() []int {
 // hasWitness reports whether another group has acknowledged a chunk of this one, or there is no other. Until then this
 // group must not serve, because lostStateDetector would not notice the loss of its commits.
 func (g *shardMapGuard) hasWitness() bool {
-	for group := range g.shardMap.GetGroupCount() {
+	for group := range g.machine.state.GetStreamCount() {
 		if g.machine.state.GetStream(group).LastAcknowledged > 0 {
 			return true
 		}
 	}
-	return g.shardMap.GetGroupCount() == 1
+	return g.shardMap.GetGroupCount() == 1 && g.self.Group == 0
 }
 
 func (g *shardMapGuard) requestVotes() {
@@ -180,15 +180,25 @@ func newOwnershipError(cause error) *request.Error {
 	return request.NewError(request.FailedPrecondition, "%v", cause)
 }
 
-// checkWrites returns an error unless this group is the home or owner of all writes of batch. Any stage may call it.
-func (g *shardMapGuard) checkWrites(batch *admission.Request) *request.Error {
-	return newOwnershipError(batch.CheckOwnership(g.shardMap, g.self.Group))
+// getPresentMap returns the map of the state, which on a follower need not be committed.
+func (g *shardMapGuard) getPresentMap() *keyspace.ShardMap {
+	if g.machine.state == nil {
+		return g.shardMap
+	}
+	return g.machine.state.GetShardMap()
+}
+
+func (g *shardMapGuard) newRedirect(cause error) *request.Error {
+	if cause == nil {
+		return nil
+	}
+	return request.NewRedirect(g.getPresentMap().GetEpoch(), "%v", cause)
 }
 
 // checkHome returns an error unless this group is the home of all ids.
 func (g *shardMapGuard) checkHome(ids ...string) (err *request.Error) {
 	for i := 0; i < len(ids) && err == nil; i++ {
-		err = newOwnershipError(g.shardMap.CheckHome(ids[i], g.self.Group))
+		err = g.newRedirect(g.getPresentMap().CheckHome(ids[i], g.self.Group))
 	}
 	return err
 }
@@ -196,7 +206,7 @@ func (g *shardMapGuard) checkHome(ids ...string) (err *request.Error) {
 // checkOwner returns an error unless this group owns all addresses.
 func (g *shardMapGuard) checkOwner(addresses [][]byte) (err *request.Error) {
 	for i := 0; i < len(addresses) && err == nil; i++ {
-		err = newOwnershipError(g.shardMap.CheckOwner(addresses[i], g.self.Group))
+		err = g.newRedirect(g.getPresentMap().CheckOwner(addresses[i], g.self.Group))
 	}
 	return err
 }

@@ -21,7 +21,16 @@ type shardMapVotes struct {
 }
 
 func newShardMapVotes(group int, shardMap *keyspace.ShardMap) shardMapVotes {
-	return shardMapVotes{group: group, shardMap: shardMap, confirmedSlots: make([]uint8, shardMap.GetGroupCount())}
+	return shardMapVotes{group: group, shardMap: shardMap, confirmedSlots: make([]uint8, max(shardMap.GetGroupCount(), group+1))}
+}
+
+// countWitnessGroups returns the number of groups that must confirm the initial map to a new group. One that is added later
+// owns no shard under that map, and asks only group 0, because any other may have been removed.
+func countWitnessGroups(group int, initial *keyspace.ShardMap) int {
+	if initial.HasGroup(group) {
+		return initial.GetGroupCount()
+	}
+	return 1
 }
 
 // isForeign reports whether the sender of frame has another map.
@@ -31,7 +40,7 @@ func (v *shardMapVotes) isForeign(frame *peerpb.Frame) bool {
 
 // recordFrame reports whether frame is the first confirmation by its sender.
 func (v *shardMapVotes) recordFrame(from platform.NodeID, frame *peerpb.Frame) bool {
-	if v.hasConfirmed(from) || (frame.ShardMapDigest != nil && *frame.ShardMapDigest != v.shardMap.GetDigest()) {
+	if from.Group >= len(v.confirmedSlots) || v.hasConfirmed(from) || (frame.ShardMapDigest != nil && *frame.ShardMapDigest != v.shardMap.GetDigest()) {
 		return false
 	}
 	v.confirmedSlots[from.Group] |= 1 << from.Slot
@@ -44,7 +53,7 @@ func (v *shardMapVotes) hasConfirmed(node platform.NodeID) bool {
 
 // listUnconfirmedGroups returns the other groups of which no majority has confirmed the map.
 func (v *shardMapVotes) listUnconfirmedGroups() (groups []int) {
-	for group, slots := range v.confirmedSlots {
+	for group, slots := range v.confirmedSlots[:countWitnessGroups(v.group, v.shardMap)] {
 		if group != v.group && bits.OnesCount8(slots) < platform.Majority {
 			groups = append(groups, group)
 		}
@@ -77,7 +86,7 @@ func (v *shardMapVotes) checkMembership(isNewGroup bool) error {
 		return nil
 	}
 	return fmt.Errorf("group %d does not serve: its topology has %d groups, but group %d belongs to a cluster of %d; "+
-		"groups cannot be added to or removed from a cluster",
+		"only 'reprise cluster resize' adds or removes groups",
 		v.group, v.shardMap.GetGroupCount(), conflict.Node.Group, conflict.GroupCount)
 }
 

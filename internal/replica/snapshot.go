@@ -7,10 +7,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// PrepareSnapshot implements consensus.Application.
+// PrepareSnapshot implements consensus.Application. It first moves the rows in memory to segments, which the snapshot only links.
 func (r *Replica) PrepareSnapshot(done func(error)) {
-	r.confirmation.awaitFullAudit(done)
-	r.requestFullAudit()
+	r.rows.spillRows(func() {
+		if !r.isStopped {
+			r.confirmation.awaitFullAudit(done)
+			r.requestFullAudit()
+		}
+	})
 }
 
 // WriteSnapshot implements consensus.Application. It writes the memory and a checkpoint of the data at the same entry.

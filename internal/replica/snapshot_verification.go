@@ -29,7 +29,8 @@ func (l *stateLoader) verifyDirectory(directory string, readsRows bool) (err err
 		group: l.group, groupCount: l.groupCount, addressHashBits: l.addressHashBits, storeConfig: l.storeConfig,
 		rows: l.rows, isVerifier: true,
 	}
-	verifier.storeConfig.CacheBytes = 1
+	// The verifier only hashes the data. Caching each counter with a reservation would nearly double its time.
+	verifier.storeConfig.CacheBytes, verifier.storeConfig.IsResident = 1, nil
 	defer func() {
 		if failure := recover(); failure != nil {
 			err = fmt.Errorf("%w: loading %s has failed: %v", platform.ErrCorrupt, directory, failure)

@@ -43,10 +43,10 @@ func (m *stateMachine) isExcluded(slot int) bool {
 func (m *stateMachine) describeCheckpoint() *Checkpoint {
 	description := &Checkpoint{
 		FormatVersion: formatversion.Latest, Time: m.state.GetTime(), StateHash: m.state.GetHash(),
-		OpenTransactionCount: uint64(m.state.GetUsage().OpenTransactionCount),
+		OpenTransactionCount: uint64(m.state.GetUsage().OpenTransactionCount), ShardMap: m.state.GetShardMap(),
 	}
 	description.HistorySequence, description.HistoryHash = m.state.GetHistoryPosition()
-	for group := range m.groupCount {
+	for group := range m.state.GetStreamCount() {
 		stream := m.state.GetStream(group)
 		description.Streams = append(description.Streams,
 			StreamPosition{stream.LastSent, stream.LastAcknowledged, stream.LastReceived})

@@ -127,6 +127,9 @@ func (r *Replica) SetFileConfiguration(
 	}
 }
 
+// SetStealPercent records the share of the CPU time that this machine recently needed and did not get.
+func (r *Replica) SetStealPercent(percent uint32) { r.handover.setStealPercent(percent) }
+
 // estimateTime returns the time of the group's clocks, or of the local one until the peers have reported theirs.
 func (r *Replica) estimateTime() int64 {
 	if isSampled, _ := r.clock.GetQuality(); isSampled {

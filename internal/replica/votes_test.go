@@ -6,9 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
-	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -81,17 +79,10 @@ func TestLeaderAcceptsOnlyItsOwnIDsAndKeys(t *testing.T) {
 	shardMap := keyspace.NewInitialShardMap(3)
 	for group := range shardMap.GetGroupCount() {
 		isOwner := shardMap.GetHome(key) == group
-		for _, write := range []request.Write{
-			{Kind: request.Start, ID: key}, {Kind: request.Cancellation, ID: key},
-			{Kind: request.Send, Name: "n", Key: []string{key}},
-			{Kind: request.Publication, Name: "n", Key: []string{key}},
-		} {
-			err := admission.NewRequest([]request.Write{write}, nil).CheckOwnership(shardMap, group)
-			if (err == nil) != isOwner {
-				t.Errorf("group %d has the error %v for %v", group, err, write)
-			}
+		guard := &shardMapGuard{environment: environment{self: platform.NodeID{Group: group}}, shardMap: shardMap, machine: &stateMachine{}}
+		if refusal := guard.checkHome(key); (refusal == nil) != isOwner {
+			t.Errorf("group %d has the refusal %v for a look-up", group, refusal)
 		}
-		guard := &shardMapGuard{environment: environment{self: platform.NodeID{Group: group}}, shardMap: shardMap}
 		addresses := [][]byte{keyspace.NewAddress(keyspace.Counter, "n", key)}
 		if refusal := guard.checkRead(addresses, true); (refusal == nil) != isOwner {
 			t.Errorf("group %d has the refusal %v for a read", group, refusal)

@@ -35,9 +35,13 @@ func (w watcherSet) notifyOutcomes(result *engine.Result, awaitConfirmation func
 	}
 }
 
-func (w watcherSet) notifyAll() {
+func (w watcherSet) notifyAll() { w.notifyMatching(func(string) bool { return true }) }
+
+func (w watcherSet) notifyMatching(matches func(id string) bool) {
 	for _, id := range slices.Sorted(maps.Keys(w)) {
-		notifyEach(w.takeWatchers(id))
+		if matches(id) {
+			notifyEach(w.takeWatchers(id))
+		}
 	}
 }
 

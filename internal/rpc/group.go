@@ -3,6 +3,7 @@ package rpc
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -11,6 +12,9 @@ import (
 
 // GroupHeader holds the group and the shard map that the caller expects at the address, as DescribeGroup writes them.
 const GroupHeader = "Reprise-Group"
+
+// ShardMapEpochHeader holds the epoch of the only shard map under which a leader may answer a call.
+const ShardMapEpochHeader = "Reprise-Shard-Map-Epoch"
 
 // DescribeGroup identifies a group of topology together with the shard map with which the cluster was created.
 func DescribeGroup(topology *reprisev1.Topology, group int) string {
@@ -44,4 +48,12 @@ func EncodeShardMap(shardMap *keyspace.ShardMap) *reprisev1.ShardMap {
 func (t *Transport) NewGroupMember(address string, topology *reprisev1.Topology, id platform.NodeID) *Node {
 	client := httpClient{transport: t, clusterID: topology.ClusterId, group: DescribeGroup(topology, id.Group), destination: &id}
 	return newNode(client, t.getBaseURL(address), id.Group)
+}
+
+// GroupMismatchText begins the refusal of a request whose GroupHeader is not that of the node.
+const GroupMismatchText = "the topologies differ"
+
+// IsGroupMismatchError reports whether err is such a refusal.
+func IsGroupMismatchError(err error) bool {
+	return err != nil && strings.Contains(err.Error(), GroupMismatchText)
 }

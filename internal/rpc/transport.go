@@ -19,6 +19,8 @@ const (
 	NoForwardHeader = "Reprise-No-Forward"
 	// ClusterIDHeader holds the query-escaped ID of the cluster that the caller expects at the address.
 	ClusterIDHeader = "Reprise-Cluster-Id"
+	// SenderHeader holds "GROUP/SLOT GENERATION ADDRESS" of the node that makes a call. Relays pass it on.
+	SenderHeader = "Reprise-Sender"
 )
 
 const (
@@ -44,6 +46,7 @@ type Transport struct {
 	getToken           func() string
 	gatewayConnections *http.Transport
 	sender             atomic.Pointer[Sender]
+	senderHeader       atomic.Pointer[string]
 }
 
 // MaxGatewayConnections fits the 512 connections of a default nginx worker, which needs two for each request.
@@ -57,6 +60,9 @@ type Sender interface {
 
 // SetSender passes the calls of NewGroupMember and NewForwarder to sender. Nil ends that.
 func (t *Transport) SetSender(sender Sender) { t.sender.Store(&sender) }
+
+// SetSenderHeader adds SenderHeader with value to all further calls.
+func (t *Transport) SetSenderHeader(value string) { t.senderHeader.Store(&value) }
 
 // GetHTTP1Connections returns a pool that has at most MaxGatewayConnections per address if isLimited is set.
 func (t *Transport) GetHTTP1Connections(isLimited bool) http.RoundTripper {
@@ -155,6 +161,9 @@ func (c httpClient) sendRequest(request *http.Request) (*http.Response, error) {
 	}
 	if c.group != "" {
 		request.Header.Set(GroupHeader, c.group)
+	}
+	if value := c.transport.senderHeader.Load(); value != nil {
+		request.Header.Set(SenderHeader, *value)
 	}
 	if c.transport.getToken != nil {
 		request.Header.Set("Authorization", "Bearer "+c.transport.getToken())

@@ -1,9 +1,11 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -131,6 +133,37 @@ func AppendGroups(path string, groups []Group) error {
 		return err
 	}
 	return editFile(path, func(document string) string { return document + "\n" + string(appended) })
+}
+
+// groupHeaderPattern matches the line that begins a group.
+var groupHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[\[[ \t]*groups[ \t]*\]\].*\n`)
+
+// MarkRetired sets the key retired of a group in the file at path, in the same way as ReplaceAddresses.
+func MarkRetired(path string, group int) error {
+	file, err := Load(path)
+	if err != nil {
+		return err
+	}
+	if group >= len(file.Groups) {
+		return fmt.Errorf("%s has %d groups, so it lacks group %d", path, len(file.Groups), group)
+	}
+	if file.Groups[group].IsRetired {
+		return nil
+	}
+	editErr := fmt.Errorf("%s has no line [[groups]] for each group, or has the key already; set \"retired = true\" for group %d yourself", path, group)
+	err = editFile(path, func(document string) string {
+		headers := groupHeaderPattern.FindAllStringIndex(document, -1)
+		if len(headers) != len(file.Groups) {
+			return document
+		}
+		edited := document[:headers[group][1]] + "retired = true\n" + document[headers[group][1]:]
+		if toml.Unmarshal([]byte(edited), new(Topology)) != nil {
+			return document
+		}
+		editErr = nil
+		return edited
+	})
+	return cmp.Or(err, editErr)
 }
 
 func editFile(path string, editDocument func(string) string) error {

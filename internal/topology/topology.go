@@ -14,6 +14,8 @@ import (
 type Topology struct {
 	// ClusterID keeps nodes of different clusters from exchanging messages or data directories.
 	ClusterID string `toml:"cluster_id"`
+	// InitExpiryTime, unless zero, ends the period in which the disks of the initial groups may be initialized.
+	InitExpiryTime time.Time `toml:"init_expires_at,omitzero"`
 	// LeaderZone, unless empty, is the zone whose nodes should lead.
 	LeaderZone string              `toml:"leader_zone,omitempty"`
 	Groups     []Group             `toml:"groups"`
@@ -25,10 +27,10 @@ type Topology struct {
 // Group lists platform.GroupSize nodes by slot.
 type Group struct {
 	// IsAdded marks a group that the cluster was not created with.
-	IsAdded bool   `toml:"added,omitempty"`
-	Nodes   []Node `toml:"nodes,inline,multiline"`
-	// IsRetired comes from the cluster registry. The group has been removed, and its nodes need not run.
-	IsRetired bool `toml:"-"`
+	IsAdded bool `toml:"added,omitempty"`
+	// IsRetired marks a removed group whose nodes need not run, and whose addresses are free. The cluster registry can set it too.
+	IsRetired bool   `toml:"retired,omitempty"`
+	Nodes     []Node `toml:"nodes,inline,multiline"`
 }
 
 // Node holds the host:port addresses of one node.

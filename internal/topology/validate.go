@@ -71,6 +71,9 @@ func validateGroups(groups []Group) error {
 		if group.IsAdded && groupIndex == 0 || !group.IsAdded && groupIndex > 0 && groups[groupIndex-1].IsAdded {
 			return newFieldError(fmt.Sprintf("groups[%d].added", groupIndex), "is %t, but the added groups must follow the initial ones", group.IsAdded)
 		}
+		if group.IsRetired && groupIndex == 0 {
+			return newFieldError("groups[0].retired", "is true, but group 0 cannot be removed")
+		}
 		nodesField := fmt.Sprintf("groups[%d].nodes", groupIndex)
 		if len(group.Nodes) != platform.GroupSize {
 			return newFieldError(nodesField, "has %d nodes, expected %d", len(group.Nodes), platform.GroupSize)
@@ -81,6 +84,9 @@ func validateGroups(groups []Group) error {
 				address, err := normalizeAddress(entry.address)
 				if err != nil {
 					return newFieldError(field, "%v", err)
+				}
+				if group.IsRetired {
+					continue
 				}
 				if otherField, isUsed := fieldsByAddress[address]; isUsed {
 					return newFieldError(field, "address %q is also used by %s", entry.address, otherField)

@@ -32,6 +32,8 @@ const (
 	minContractCount = 1000
 	// maxReportCount limits the reported violations of each rule.
 	maxReportCount = 3
+
+	paymentClientsPerShipmentClient = 8
 )
 
 var (
@@ -124,6 +126,17 @@ func (c *check) runWorkload() []*contract {
 					return
 				}
 				contracts[index] = append(contracts[index], current)
+			}
+		})
+	}
+	for index := range max(1, *clientCount/paymentClientsPerShipmentClient) {
+		clients.Go(func() {
+			random := rand.New(rand.NewPCG(*seed, uint64(*clientCount+index+1)))
+			for number := 0; !isStopping.Load(); number++ {
+				if err := c.runShipment(random, fmt.Sprintf("s-%d-%d", index, number)); err != nil {
+					c.Error(err)
+					return
+				}
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package bankcheck
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -26,10 +27,20 @@ import (
 	"github.com/gendry-freight/reprise/tests/bankcheck/schema"
 )
 
-var disasterCount = flag.Int("disasters", 0, "the number of times that TestBankAndLedgerAgreeAfterDisasters destroys the cluster")
+var (
+	disasterCount   = flag.Int("disasters", 0, "the number of times that TestBankAndLedgerAgreeAfterDisasters destroys the cluster")
+	isResizing      = flag.Bool("resize", false, "add or drain a group during each disaster")
+	stateCacheBytes = flag.Int("state-cache-bytes", 0, "the setting state_cache_bytes during the disasters, in `bytes`")
+	archiveURL      = flag.String("archive", "", "the `URL` of its archive (default: a temporary directory); with none, it only measures the latency")
+)
 
-// keyedBank pays once for each idempotency key.
-type keyedBank struct{ accountsByKey sync.Map }
+// keyedBank pays once for each pair of an idempotency key and a body. The key alone would hide a request that has left before
+// its claim was archived, because a repeated start derives the same key again.
+type keyedBank struct {
+	accountsByRequest sync.Map
+	// firstRequestTimes is indexed by transaction ID.
+	firstRequestTimes sync.Map
+}
 
 func (b *keyedBank) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var transfer schema.Transfer
@@ -37,13 +48,15 @@ func (b *keyedBank) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	b.accountsByKey.LoadOrStore(request.Header.Get(signing.IdempotencyKeyHeader), transfer.GetAccount())
+	b.accountsByRequest.Store(request.Header.Get(signing.IdempotencyKeyHeader)+" "+transfer.IssueTime.String(), transfer.GetAccount())
+	b.firstRequestTimes.LoadOrStore(transfer.TransactionID, time.Now())
 	time.Sleep(transfer.Delay)
 	_, _ = writer.Write(encodeReceipt(transfer, "bank"))
 }
 
 type drillStart struct {
 	request client.StartRequest
+	sentAt  time.Time
 	// acknowledgedAt is zero if the start's result is unknown.
 	acknowledgedAt time.Time
 }
@@ -56,6 +69,11 @@ type disasterDrill struct {
 	client  *client.Client
 	bank    keyedBank
 	starts  []*drillStart
+	// feedAddress is empty without -freight.
+	feedAddress string
+	// faultAt is the end of the last undisturbed load.
+	faultAt     time.Time
+	stopFreight func()
 }
 
 const drillTransferCount, drillPayerCount, drillDeposit = 3, 8, 1_000_000
@@ -65,33 +83,47 @@ func TestBankAndLedgerAgreeAfterDisasters(t *testing.T) {
 		t.Skip("-disasters is not set")
 	}
 	d, binaryDirectory := &disasterDrill{T: t}, t.TempDir()
-	if output, err := exec.Command("go", "build", "-o", binaryDirectory+"/", "../../cmd/reprise", "./program").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", binaryDirectory+"/", "../../cmd/reprise", "../../cmd/freight", "./program").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	server := httptest.NewServer(&d.bank)
 	t.Cleanup(server.Close)
 	d.config = localcluster.Config{
 		GroupCount: 2, Binary: filepath.Join(binaryDirectory, "reprise"), Directory: t.TempDir(), Archive: topology.Archive{URL: "file://" + t.TempDir()},
+		Settings: topology.Settings{StateCacheBytes: *stateCacheBytes},
 		Endpoints: map[string]topology.Endpoint{
 			schema.Idempotent:    {URL: server.URL, Idempotent: true, Timeout: topology.Duration(2 * time.Second)},
 			schema.NonIdempotent: {URL: server.URL, Timeout: topology.Duration(2 * time.Second)},
 			schema.Quotes:        {URL: server.URL, ReadOnly: new(true)},
 		},
 	}
+	d.config.Archive.URL = cmp.Or(*archiveURL, d.config.Archive.URL)
+	if *archiveURL == "none" {
+		d.config.Archive.URL = ""
+	}
+	d.startFeed()
 	d.startCluster()
 	d.runOnCluster("deploy", filepath.Join(binaryDirectory, "program"))
 	for index := range drillPayerCount {
 		d.runOnCluster("tx", "start", "deposit", fmt.Sprint("deposit-", index), "--wait", "--input", fmt.Sprintf("{%q:%d}", getPayer(index), drillDeposit))
 	}
+	if d.config.Archive.URL == "" {
+		d.destroyUnderLoad()
+		return
+	}
 	testkit.RequireNoError(t, d.client.WaitForArchive(t.Context()))
 	for disaster := range *disasterCount {
 		destroyedAt := d.destroyUnderLoad()
-		d.restoreCluster()
-		restoreDuration := time.Since(destroyedAt)
+		restoreDuration := d.restoreCluster()
 		lostInterval := d.repeatStarts(destroyedAt)
+		resumedAt := time.Now()
 		d.runOnCluster("restore", "resume")
+		d.starts = append(d.starts, drawDrillStart(fmt.Sprint("payment-", len(d.starts)), true))
+		d.commitPayment(d.starts[len(d.starts)-1].request)
+		paymentDelay := time.Since(resumedAt)
 		d.verifyLedger()
-		t.Logf("disaster %d: %d payments so far, writes of the last %v lost, restored in %v", disaster, len(d.starts), lostInterval, restoreDuration)
+		t.Logf("disaster %d: %d payments so far, writes of the last %v lost, first commit %v after the plan, first payment %v after the resumption",
+			disaster, len(d.starts), lostInterval, restoreDuration, paymentDelay)
 	}
 }
 
@@ -114,44 +146,68 @@ func (d *disasterDrill) startCluster() {
 	d.cluster, err = localcluster.Start(d.Context(), d.config)
 	testkit.RequireNoError(d, err)
 	d.Cleanup(d.cluster.Stop)
+	d.config.GroupCount = 0 // A restored topology has its own.
 	connected, err := client.New(d.Context(), d.cluster.GetClientAddresses())
 	testkit.RequireNoError(d, err)
 	d.Cleanup(func() { connected.Close() })
 	d.client = connected
 }
 
-func drawDrillStart(id string) *drillStart {
-	payment := schema.Payment{Payer: getPayer(rand.N(drillPayerCount)), Schedule: schema.Sequential, LockKey: fmt.Sprint(rand.N(200))}
+func drawDrillStart(id string, needsLock bool) *drillStart {
+	payment := schema.Payment{Payer: getPayer(rand.N(drillPayerCount)), Schedule: schema.Sequential, SetsIssueTime: true}
+	if needsLock {
+		payment.LockKey = fmt.Sprint(rand.N(200))
+	}
 	if rand.N(2) == 0 {
 		payment.Schedule, payment.Ending, payment.Timeout = schema.Concurrent, schema.Sleep, rand.N(300*time.Millisecond)
 	}
 	for index := range drillTransferCount {
 		payment.Transfers = append(payment.Transfers, schema.Transfer{TransactionID: id, Index: index, Endpoint: schema.Idempotent, Delay: rand.N(50 * time.Millisecond)})
 	}
-	return &drillStart{request: client.StartRequest{ID: id, Program: "pay", Input: payment}}
+	return &drillStart{sentAt: time.Now(), request: client.StartRequest{ID: id, Program: "pay", Input: payment}}
 }
 
 // destroyUnderLoad deletes all machines at a random moment, in half of the cases shortly after a leader has died.
 func (d *disasterDrill) destroyUnderLoad() time.Time {
+	checkFreight := d.startFreight()
 	ctx, cancel := context.WithCancel(d.Context())
 	var load sync.WaitGroup
+	firstIndex := len(d.starts)
+	defer func() { d.logRequestLatency(d.starts[firstIndex:]) }()
 	defer d.client.Close()
 	defer load.Wait()
 	defer cancel()
+	startPayment := func(needsLock bool) {
+		start := drawDrillStart(fmt.Sprint("payment-", len(d.starts)), needsLock)
+		d.starts = append(d.starts, start)
+		load.Go(func() {
+			if _, err := d.client.Start(ctx, start.request); err == nil {
+				start.acknowledgedAt = time.Now()
+			}
+		})
+	}
 	load.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			start := drawDrillStart(fmt.Sprint("payment-", len(d.starts)))
-			d.starts = append(d.starts, start)
-			load.Go(func() {
-				if _, err := d.client.Start(ctx, start.request); err == nil {
-					start.acknowledgedAt = time.Now()
-				}
-			})
+		for tickCount := 0; ctx.Err() == nil; tickCount++ {
+			startPayment(true)
+			if tickCount%2 == 0 {
+				startPayment(false) // Its latency includes no other payment's requests.
+			}
+			time.Sleep(10 * time.Millisecond)
 		}
 	})
-	time.Sleep(500*time.Millisecond + rand.N(3*time.Second))
+	if *isResizing {
+		groupCount := 5 - len(d.cluster.GetTopology().GetLayout().ListGroups())
+		testkit.RequireNoError(d, d.cluster.StartGroups(ctx, len(d.cluster.GetTopology().Groups)+max(0, groupCount-2)))
+		load.Go(func() {
+			_, err := d.cluster.Resize(ctx, groupCount) // The disaster may end it.
+			d.Logf("the resize to %d groups has ended with the error %.60v", groupCount, err)
+		})
+	}
+	time.Sleep(*loadDuration + rand.N(3*time.Second))
+	d.faultAt = time.Now()
+	checkFreight()
 	if rand.N(2) == 0 {
-		leader, err := d.cluster.FindLeader(ctx, rand.N(d.config.GroupCount))
+		leader, err := d.cluster.FindLeader(ctx, rand.N(2))
 		testkit.RequireNoError(d, err)
 		testkit.RequireNoError(d, d.cluster.Kill(leader))
 		time.Sleep(rand.N(time.Second))
@@ -163,23 +219,54 @@ func (d *disasterDrill) destroyUnderLoad() time.Time {
 	}
 	kills.Wait()
 	d.cluster.Stop()
+	d.stopFreight()
 	return destroyedAt
 }
 
-func (d *disasterDrill) restoreCluster() {
-	sourceDirectory := d.config.Directory
+// restoreCluster returns the time from the plan to a commit.
+func (d *disasterDrill) restoreCluster() time.Duration {
+	for _, id := range d.cluster.GetTopology().ListNodeIDs() {
+		testkit.RequireNoError(d, os.RemoveAll(d.cluster.GetPaths(id).DataDirectory))
+	}
+	startTime := time.Now()
 	d.config.Directory = d.TempDir()
 	planPath := filepath.Join(d.config.Directory, "plan.json")
 	d.runCommand("restore", "plan", d.config.Archive.URL, "--source-topology", d.cluster.GetTopologyPath(), "--output", d.config.Directory, "--source-stopped-at=now")
-	testkit.RequireNoError(d, os.RemoveAll(sourceDirectory))
 	if output := d.runCommand("restore", "seal", planPath, "--stop-source"); !strings.Contains(output, "The restore is exact") {
 		d.Fatalf("the restore needs a manual step:\n%s", output)
 	}
-	for _, id := range d.cluster.GetTopology().ListNodeIDs() {
-		d.runCommand("restore", "node", planPath, "--topology", filepath.Join(d.config.Directory, "topology.toml"), fmt.Sprint("--group=", id.Group),
+	restored, err := topology.Load(filepath.Join(d.config.Directory, "topology.toml"))
+	testkit.RequireNoError(d, err)
+	d.Logf("the cut has %v", restored.GetLayout())
+	var machines errgroup.Group
+	for _, id := range restored.ListActiveNodeIDs() {
+		command := exec.Command(d.config.Binary, "restore", "node", planPath, "--topology", filepath.Join(d.config.Directory, "topology.toml"), fmt.Sprint("--group=", id.Group),
 			fmt.Sprint("--slot=", id.Slot), "--data-dir", filepath.Join(d.config.Directory, fmt.Sprintf("node-%d-%d", id.Group, id.Slot), "data"))
+		machines.Go(func() error {
+			if output, err := command.CombinedOutput(); err != nil {
+				return fmt.Errorf("restore node %v: %w\n%s", id, err, output)
+			}
+			return nil
+		})
 	}
+	testkit.RequireNoError(d, machines.Wait())
+	d.Logf("the data directories are filled %v after the plan", time.Since(startTime))
 	d.startCluster()
+	for index := range drillPayerCount {
+		d.commitPayment(client.StartRequest{
+			ID: fmt.Sprintf("probe-%d-%d", len(d.starts), index), Program: "pay", Input: schema.Payment{Payer: getPayer(index)},
+		})
+	}
+	return time.Since(startTime)
+}
+
+func (d *disasterDrill) commitPayment(request client.StartRequest) {
+	d.Helper()
+	_, err := d.client.Start(d.Context(), request)
+	testkit.RequireNoError(d, err)
+	if outcome, err := d.client.Wait(d.Context(), request.ID); err != nil || outcome.Status != client.StatusCommitted {
+		d.Fatalf("%s has not committed: %+v, error %v", request.ID, outcome, err)
+	}
 }
 
 func (d *disasterDrill) checkEachStart(check func(context.Context, *drillStart) error) {
@@ -221,7 +308,7 @@ func (d *disasterDrill) verifyLedger() {
 	export, err := os.ReadFile(exportPath)
 	testkit.RequireNoError(d, err)
 	unbookedAmounts, paymentCount, total := map[string]int64{}, 0, int64(0)
-	for _, account := range d.bank.accountsByKey.Range {
+	for _, account := range d.bank.accountsByRequest.Range {
 		unbookedAmounts[account.(string)]++
 		paymentCount++
 	}

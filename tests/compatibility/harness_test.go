@@ -1,4 +1,3 @@
-// Package compatibility opens the files that each release has written. docs/upgrade.md describes them.
 package compatibility
 
 import (

@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -53,9 +52,10 @@ func (w *workspace) startBank(mode bankMode, earlierRequests map[string]bankRequ
 	return bank
 }
 
-// getEndpoints takes nil for an earlier release, which refuses the field read_only.
+// getEndpoints takes nil for an earlier release, which refuses the field read_only. The timeout is testTimeout, so a
+// "silent" request stays in flight until the recording ends.
 func (b *mockBank) getEndpoints(readOnly *bool) map[string]topology.Endpoint {
-	keys, timeout := []string{getEndpointPublicKey()}, topology.Duration(time.Minute)
+	keys, timeout := []string{getEndpointPublicKey()}, topology.Duration(testTimeout)
 	return map[string]topology.Endpoint{
 		"idempotent":     {URL: b.url, PublicKeys: keys, Timeout: timeout, Idempotent: true, ReadOnly: readOnly},
 		"non-idempotent": {URL: b.url, PublicKeys: keys, Timeout: timeout},

@@ -3,6 +3,7 @@ package endtoend
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,11 +13,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/auth/token"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -115,8 +118,9 @@ func TestArchiveRestoresEachPaymentOnce(t *testing.T) {
 	d, archiveDirectory := &archiveDrill{}, t.TempDir()
 	server := httptest.NewServer(&d.bank)
 	t.Cleanup(server.Close)
+	url := "file://" + archiveDirectory + "#witness=file://" + t.TempDir()
 	d.config = localcluster.Config{
-		GroupCount: 2, Binary: getNodeExecutable(), Directory: t.TempDir(), Archive: topology.Archive{URL: "file://" + archiveDirectory},
+		GroupCount: 2, Binary: getNodeExecutable(), Directory: t.TempDir(), Archive: topology.Archive{URL: url},
 		Endpoints: map[string]topology.Endpoint{
 			"bank":  {URL: server.URL, Idempotent: true, Timeout: topology.Duration(time.Second)},
 			"rates": {URL: server.URL + "/rates", ReadOnly: new(true)},
@@ -139,6 +143,14 @@ func TestArchiveRestoresEachPaymentOnce(t *testing.T) {
 
 	d.destroyUnderLoad(30)
 	requireCommand(t, false, "the archive shows that group 1", "node", "init", "--topology", d.cluster.GetTopologyPath(), "--group=1", "--slot=0", "--data-dir", t.TempDir())
+	d.config.Archive.URL = "file://" + archiveDirectory
+	d.planRestore("the given URL has another witness or none")
+	d.config.Archive.URL = url
+	timelineDirectory := filepath.Join(archiveDirectory, "cluster-"+d.cluster.GetTopology().ClusterID)
+	hiddenDirectory := filepath.Join(archiveDirectory, "hidden")
+	d.requireNoError(os.Rename(timelineDirectory, hiddenDirectory))
+	requireCommand(t, false, "is missing", "restore", "plan", url, "--source-topology", d.cluster.GetTopologyPath(), "--output", t.TempDir(), "--source-stopped-at=now")
+	d.requireNoError(os.Rename(hiddenDirectory, timelineDirectory))
 	d.planRestore("The restore is exact")
 	d.restoreNode(false, "is not sealed", 0, 0, t.TempDir())
 	requireCommand(t, true, "The restore is exact", "restore", "seal", d.getPlanPath(), "--stop-source")
@@ -168,4 +180,46 @@ func TestArchiveRestoresEachPaymentOnce(t *testing.T) {
 	d.waitForHeldRequests(2)
 	d.requireCommand(true, "booked 2 replies and sent 0", "restore", "release", "bank", "--processed", orphansPath)
 	d.resumeAndCheck()
+}
+
+func TestClientsKeepTheirCredentialsAfterARestoreFromTheArchive(t *testing.T) {
+	t.Parallel()
+	d, archiveDirectory := &archiveDrill{}, t.TempDir()
+	d.config = localcluster.Config{Binary: getNodeExecutable(), Directory: t.TempDir(), Secure: true, Archive: topology.Archive{URL: "file://" + archiveDirectory}}
+	d.harness, _ = startConfiguredCluster(t, d.config)
+	sourceCredentials, tokens := d.cluster.GetCredentialsDirectory(), map[string]string{}
+	for _, subject := range []string{"valid", "early", "late", "listed"} {
+		tokens[subject], _ = d.createToken(subject, "--scope=read")
+	}
+	revokeSubject := func(expectsSuccess bool, expectedText, subject string) {
+		t.Helper()
+		requireCommand(t, expectsSuccess, expectedText, "token", "revoke", "--subject", subject, "--address", d.cluster.GetClientAddresses()[0],
+			"--ca", filepath.Join(sourceCredentials, "ca.crt"), "--token-file", filepath.Join(sourceCredentials, "admin.token"))
+	}
+	d.requireNoError(d.client.WaitForArchive(d.ctx))
+	d.requireNoError(os.Rename(archiveDirectory, archiveDirectory+"-unreachable"))
+	revokeSubject(false, "failed_precondition: the revocation is in effect, but the archive has not stored it", "early")
+	d.requireNoError(os.Rename(archiveDirectory+"-unreachable", archiveDirectory))
+	revokeSubject(true, "", "early")
+	d.planRestore("The restore is exact", "--source-credentials", sourceCredentials)
+	revokeSubject(true, "", "late")
+	requireCommand(t, false, "has revoked a token since the plan", "restore", "seal", d.getPlanPath(), "--stop-source")
+	// The file has a revocation that the archive lacks, and an older revision of an archived one.
+	listPath, now := filepath.Join(t.TempDir(), "revocations.json"), time.Now()
+	list, err := json.Marshal([]token.Revocation{
+		{Kind: "subject", Name: "listed", Time: now, Generation: now.UnixMicro()}, {Kind: "subject", Name: "late", Time: time.UnixMicro(1)},
+	})
+	d.requireNoError(errors.Join(err, os.WriteFile(listPath, list, 0o600)))
+	d.planRestore("The restore is exact", "--source-credentials", sourceCredentials, "--revocations", listPath)
+	requireCommand(t, true, "The restore is exact", "restore", "seal", d.getPlanPath(), "--stop-source")
+	d.startRestoredCluster()
+	for subject, text := range tokens {
+		connected, err := client.New(d.ctx, d.cluster.GetClientAddresses(), client.WithCAFile(filepath.Join(sourceCredentials, "ca.crt")), client.WithToken(text))
+		if err == nil {
+			connected.Close()
+		}
+		if subject == "valid" && err != nil || subject != "valid" && !strings.Contains(fmt.Sprint(err), "is revoked") {
+			t.Errorf("the token of %s has the error %v", subject, err)
+		}
+	}
 }

@@ -261,7 +261,14 @@ func TestOperatorDecidesAboutDeadlinesAndRequests(t *testing.T) {
 	t.Run("release before the resumption", func(t *testing.T) {
 		h, c := startRestoredCluster(t, directory, config)
 		c.sendAll(newProof(overdue[0]))
-		h.releaseEndpoint(settlement.FuelPriceEndpoint)
+		// The source has reached this contract's deadline, so its request needs a resolution after the release.
+		h.waitForHeldRequests(1)
+		h.requireCommand(true, "have expired in the source", "restore", "release", settlement.FuelPriceEndpoint, "--processed", os.DevNull)
+		held := h.waitForHeldRequests(1)[0]
+		if requestCount := feed.requestCount.Load(); requestCount != 0 {
+			t.Fatalf("the endpoint has received %d requests, expected none for an expired contract", requestCount)
+		}
+		h.requireNoError(h.client.Resolve(h.ctx, client.Resolution{TransactionID: overdue[0].ID, Key: held.Key, Action: client.ResolveSend}))
 		h.requireOutcome(overdue[0].ID, "")
 		h.requireCommand(true, "running", "restore", "resume")
 		h.requireCommand(true, "running", "restore", "resume")

@@ -31,13 +31,7 @@ func TestBootstrapInitializesEmptyNodesOnceAndLeadersPreferTheirZone(t *testing.
 	caFile := filepath.Join(h.credentialsDirectory, credentials.CAFileName)
 	tokenFile := filepath.Join(h.credentialsDirectory, credentials.AdministratorTokenFileName)
 	h.connectClient([]string{address}, client.WithCAFile(caFile), client.WithTokenFile(tokenFile))
-	for _, node := range file.Groups[0].Nodes {
-		h.waitUntil("the node has opened its empty directory", func() bool {
-			status, err := h.client.GetNodeStatus(h.ctx, node.Client)
-			return err == nil && status.Role != "starting"
-		})
-	}
-	arguments := []string{"cluster", "bootstrap", "--address", address, "--ca", caFile, "--token-file", tokenFile}
+	arguments := []string{"cluster", "bootstrap", "--address", address, "--ca", caFile, "--token-file", tokenFile, "--timeout", "2m"}
 	requireCommand(t, true, "Initialized 1 groups", arguments...)
 	h.waitUntil("the node in the leader_zone serves", func() bool {
 		status, _ := h.client.GetNodeStatus(h.ctx, address)

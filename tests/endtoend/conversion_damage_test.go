@@ -17,6 +17,7 @@ import (
 )
 
 func TestConversionHoldsReadersOfLostValues(t *testing.T) {
+	t.Parallel()
 	type access struct {
 		Key    string
 		Length int

@@ -109,7 +109,7 @@ func TestReplacementWhileAnotherNodeIsDown(t *testing.T) {
 
 	// A machine with an edited file does not join before the command has run.
 	killMachine := h.startMachine(replaced, h.saveEditedTopology(replaced, next), directory)
-	h.waitForLogText(filepath.Join(directory, "node.log"), "not running a replica")
+	h.waitForLogText(filepath.Join(directory, "node.log"), refusalText)
 
 	h.requireNoError(h.cluster.Kill(replaced))
 	h.requireNoError(h.cluster.Kill(absent))

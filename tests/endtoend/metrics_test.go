@@ -47,8 +47,22 @@ func (h *harness) sumMetric(selector string) (sum float64) {
 func (h *harness) waitForMetricSums(expectedSums map[string]float64) {
 	h.Helper()
 	for selector, expected := range expectedSums {
-		h.waitUntil("the sum of "+selector+" is "+strconv.FormatFloat(expected, 'f', -1, 64), func() bool { return h.sumMetric(selector) == expected })
+		h.waitForMetricSum(selector, func(sum float64) bool { return sum == expected })
 	}
+}
+
+// waitForMetricSum logs each sum that isExpected rejects, because a timeout ends the test within a scrape.
+func (h *harness) waitForMetricSum(selector string, isExpected func(float64) bool) {
+	h.Helper()
+	lastSum := -1.0
+	h.waitUntil("the sum of "+selector+" is as expected", func() bool {
+		sum := h.sumMetric(selector)
+		if !isExpected(sum) && sum != lastSum {
+			h.Logf("the sum of %s is %v", selector, sum)
+		}
+		lastSum = sum
+		return isExpected(sum)
+	})
 }
 
 // requireMetricsMatchDocuments checks that the manual names exactly the product's metrics, and the rules no others.
@@ -67,7 +81,7 @@ func (h *harness) requireMetricsMatchDocuments() {
 		h.requireNoError(err)
 		names := metricName.FindAllString(string(content), -1)
 		for _, name := range names {
-			needsArchive := strings.HasPrefix(name, "reprise_archive_")
+			needsArchive := name == "reprise_archive_lag_seconds"
 			if !needsArchive && !slices.Contains(families, name) && !slices.Contains(series, name) {
 				h.Errorf("%s names the metric %s, which no node has", path, name)
 			}
@@ -111,7 +125,7 @@ func TestMetricsCountEachEventOnce(t *testing.T) {
 		`reprise_fsync_duration_seconds_count file="log"`, "reprise_log_commit_duration_seconds_sum", "reprise_worker_restarts_total",
 		"reprise_data_directory_bytes", "reprise_state_bytes", `reprise_api_call_duration_seconds_count method="Submit"`,
 	} {
-		h.waitUntil("the sum of "+selector+" is positive", func() bool { return h.sumMetric(selector) > 0 })
+		h.waitForMetricSum(selector, func(sum float64) bool { return sum > 0 })
 	}
 	h.requireMetricsMatchDocuments()
 	requireActivity := func(expectedStarts, expectedCommits, expectedAborts uint64) {

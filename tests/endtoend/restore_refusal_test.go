@@ -34,7 +34,7 @@ func checkRestoreRefusals(t *testing.T, directory, sourceTopologyPath string) {
 	for slot := range target.Groups[0].Nodes {
 		target.Groups[1].Nodes = append(target.Groups[1].Nodes, topology.Node{Client: fmt.Sprint("127.0.0.1:", 1+slot), Peer: fmt.Sprint("127.0.0.1:", 11+slot)})
 	}
-	requireRestore(false, "the topology has 2 groups, but the backup has 1", directory)
+	requireRestore(false, "the topology has 2 groups, but the restored data has 1", directory)
 	target.Groups = target.Groups[:1]
 
 	flipBit := func(content []byte) []byte {

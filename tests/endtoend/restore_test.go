@@ -141,7 +141,7 @@ func TestRestoreBooksEachPaymentOnce(t *testing.T) {
 
 	config.Directory = t.TempDir()
 	plan := []string{"restore", "plan", backupDirectory, "--source-topology", sourceTopologyPath, "--output", config.Directory, "--source-credentials", sourceCredentials}
-	requireCommand(t, false, "missing [revocations]", append(plan, "--source-stopped-at=now")...)
+	requireCommand(t, false, "needs --revocations", append(plan, "--source-stopped-at=now")...)
 	plan = append(plan, "--revocations", revocationsPath)
 	requireCommand(t, false, "precedes the backup", append(plan, "--source-stopped-at=2020-01-01T00:00:00Z")...)
 	requireCommand(t, true, "restore release 'bank'", append(plan, "--source-stopped-at=now")...)

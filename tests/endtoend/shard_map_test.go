@@ -26,7 +26,7 @@ const (
 	shardedAccountCount = 30
 	shardedDeposit      = 100
 	appendedGroup       = 2
-	exclusionText       = "groups cannot be added to or removed from a cluster"
+	exclusionText       = "only 'reprise cluster resize' adds or removes groups"
 	mismatchText        = "the topology file does not list the groups that the cluster was created with"
 )
 

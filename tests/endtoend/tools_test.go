@@ -83,6 +83,7 @@ func TestExportedTransactionVerifiesWithoutTheCluster(t *testing.T) {
 }
 
 func TestVetStopsTheBuildOfNondeterministicPrograms(t *testing.T) {
+	t.Parallel()
 	const faulty, finding = "testdata/program", "testdata/program/main.go:"
 	output := filepath.Join(t.TempDir(), "program")
 	requireCommand(t, true, "", "vet", "../../examples/...", "testdata/long")

@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -13,7 +14,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // renewCredentialsOfNewMachines leaves the files of the original nodes unchanged.
@@ -36,35 +36,41 @@ func (h *replacementHarness) hasNewCertificate(dataDirectory string, id platform
 	return store.FindEntry(entry.Name).GetRevision() == entry.Revision
 }
 
-// checkNoReplica waits for the first decision of the machine in directory.
-func (h *replacementHarness) checkNoReplica(directory string) (violation error) {
+// refusalText is in the log of a machine whose address a peer has refused.
+const refusalText = "a peer refuses the calls of this process"
+
+func (h *replacementHarness) requireNoReplica(directory string) {
 	h.Helper()
-	h.waitUntil("the machine opens or refuses a replica", func() bool {
-		content, err := os.ReadFile(filepath.Join(directory, "node.log"))
-		h.requireNoError(err)
-		if _, err := os.Stat(filepath.Join(directory, "data", "consensus")); err == nil {
-			violation = errors.New("an unannounced machine has opened a replica")
-		}
-		return violation != nil || strings.Contains(string(content), "not running a replica")
-	})
-	return violation
+	if _, err := os.Stat(filepath.Join(directory, "data", "consensus")); err == nil {
+		h.Fatal("an unannounced machine has opened a replica")
+	}
 }
 
-// startUnannouncedMachines starts machineCount machines in turn with one edited file, and returns checkNoReplica's first error.
-func (h *replacementHarness) startUnannouncedMachines(machineCount int) error {
+func (h *replacementHarness) requireRefusalAndNoReplica(directory string) {
+	h.Helper()
+	h.waitForLogText(filepath.Join(directory, "node.log"), refusalText)
+	h.requireNoReplica(directory)
+}
+
+// startUnannouncedMachines starts machines for the first machineCount slots of group 0 with one edited file.
+func (h *replacementHarness) startUnannouncedMachines(machineCount int, runsNodeInit bool) (directories []string) {
 	edited, path := h.cluster.GetTopology().Clone(), filepath.Join(h.TempDir(), "topology.toml")
 	for slot := range machineCount {
 		edited.Groups[0].Nodes[slot] = h.reserveAddresses()
 	}
 	h.requireNoError(edited.Save(path))
 	for slot := range machineCount {
-		directory := h.TempDir()
-		h.startMachine(platform.NodeID{Slot: slot}, path, directory)
-		if err := h.checkNoReplica(directory); err != nil {
-			return err
+		directories = append(directories, h.TempDir())
+		if runsNodeInit {
+			requireCommand(h.T, true, "Initialized", "node", "init", "--topology", path, "--group=0", fmt.Sprint("--slot=", slot), "--data-dir", directories[slot]+"/data")
 		}
+		h.startMachine(platform.NodeID{Slot: slot}, path, directories[slot])
 	}
-	return nil
+	for _, node := range edited.Groups[0].Nodes[:machineCount] {
+		h.waitUntilListening(node.Client)
+	}
+	time.Sleep(2 * time.Second) // A machine asks its peers twice per second, and synchronizes its registry every second.
+	return directories
 }
 
 func (h *replacementHarness) waitUntilListening(address string) {
@@ -90,35 +96,58 @@ func TestUnannouncedMachineWaitsForSlowPeers(t *testing.T) {
 	h.waitUntilListening(next.Client)
 	time.Sleep(4 * time.Second) // A TLS handshake times out after 3 s.
 	h.requireNoError(h.cluster.Recover())
-	h.requireNoError(h.checkNoReplica(directory))
+	h.requireRefusalAndNoReplica(directory)
 }
 
-func TestUnannouncedMachineRemembersTheObjectionsOfStoppedPeers(t *testing.T) {
+func TestUnannouncedMachineRunsNoReplicaAfterItsPeersHaveStopped(t *testing.T) {
 	t.Parallel()
 	h := startReplacementHarness(t, 1)
 	replaced, directory := platform.NodeID{Slot: 2}, t.TempDir()
 	h.startMachine(replaced, h.saveEditedTopology(replaced, h.reserveAddresses()), directory)
-	h.requireNoError(h.checkNoReplica(directory))
+	h.requireRefusalAndNoReplica(directory)
 	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
 		h.requireNoError(h.cluster.Kill(id))
 	}
 	time.Sleep(2 * time.Second) // The check is repeated twice per second.
-	h.requireNoError(h.checkNoReplica(directory))
-}
-
-func TestUnannouncedMachinesDoNotConfirmEachOther(t *testing.T) {
-	t.Parallel()
-	testkit.RequireNoError(t, startReplacementHarness(t, 1).startUnannouncedMachines(3))
+	h.requireRefusalAndNoReplica(directory)
 }
 
 func TestFourUnannouncedMachinesDoNotConfirmEachOther(t *testing.T) {
 	t.Parallel()
-	testkit.RequireNoError(t, startReplacementHarness(t, 1).startUnannouncedMachines(4))
+	h := startReplacementHarness(t, 1)
+	for _, directory := range h.startUnannouncedMachines(4, false) {
+		h.requireRefusalAndNoReplica(directory)
+	}
 }
 
-func TestKnownIssueFiveUnannouncedMachinesRunReplicas(t *testing.T) {
+func TestFiveUnannouncedMachinesRunNoReplicas(t *testing.T) {
 	t.Parallel()
-	testkit.ExpectFailure(t, startReplacementHarness(t, 1).startUnannouncedMachines(5))
+	h := startReplacementHarness(t, 1)
+	for _, directory := range h.startUnannouncedMachines(5, false) {
+		h.requireNoReplica(directory)
+	}
+}
+
+func TestInitializedUnannouncedMachinesDisplaceNoNode(t *testing.T) {
+	t.Parallel()
+	h := startReplacementHarness(t, 1)
+	h.renewCredentialsOfNewMachines()
+	h.pauseOriginalNodes()
+	directories := h.startUnannouncedMachines(3, true)
+	h.requireNoError(h.cluster.Recover())
+	for _, directory := range directories {
+		h.waitForLogText(filepath.Join(directory, "node.log"), refusalText)
+	}
+	h.waitForLogText(h.cluster.GetPaths(platform.NodeID{Slot: 4}).LogFile, "but the cluster has node 0/")
+
+	// Every commit now needs the original machines of the three slots.
+	h.requireNoError(errors.Join(h.cluster.Kill(platform.NodeID{Slot: 3}), h.cluster.Kill(platform.NodeID{Slot: 4})))
+	h.depositFunds("account", 1)
+	for slot := range directories {
+		if id := (platform.NodeID{Slot: slot}); h.hasNewCertificate(h.cluster.GetPaths(platform.NodeID{Slot: 4}).DataDirectory, id) {
+			t.Errorf("the unannounced machine of node %v has retired the certificate of the original one", id)
+		}
+	}
 }
 
 func TestUnannouncedMachineDoesNotRetireTheCertificateOfItsSlot(t *testing.T) {
@@ -128,7 +157,7 @@ func TestUnannouncedMachineDoesNotRetireTheCertificateOfItsSlot(t *testing.T) {
 	replaced, next, directory := platform.NodeID{Slot: 2}, h.reserveAddresses(), t.TempDir()
 	isPublished := func() bool { return h.hasNewCertificate(filepath.Join(directory, "data"), replaced) }
 	h.startMachine(replaced, h.saveEditedTopology(replaced, next), directory)
-	h.requireNoError(h.checkNoReplica(directory))
+	h.requireRefusalAndNoReplica(directory)
 	time.Sleep(2 * time.Second) // The registry synchronizes every second.
 	if isPublished() {
 		t.Fatal("the machine has published its certificate before it owns the slot")

@@ -1,5 +1,3 @@
-// Promisecheck records what clients and a feed observe while the nodes of a cluster fail under load,
-// and checks the record against the documented promises. It uses only public interfaces.
 package main
 
 import (

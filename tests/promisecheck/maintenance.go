@@ -119,6 +119,7 @@ func upgradeCluster(j *injector) {
 	})
 	// The outage is no maintenance without aborts: the starts that it has delayed then contend for the same locks.
 	time.Sleep(faultDuration)
+	j.err = errors.Join(j.err, j.workload.WaitForIncrements())
 	j.recordMaintenance(func() {
 		deployment, err := j.workload.AddDeployment(j.programPath)
 		j.err = errors.Join(j.err, err)

@@ -188,7 +188,7 @@ func rebootWithTwoOldDisks(j *injector) {
 	slots := j.getSlots()
 	backUpDisks(j, slots[1:3])
 	j.recordFault(record.Other, slots[3:], func() { j.applyToSlots(slots[3:], kill) }, sleepFor(2*time.Second))
-	j.recordFault(record.Crash, allSlots, func() { j.applyToSlots(slots, kill, reboot) }, sleepFor(time.Second))
+	j.recordFault(record.Crash, allSlots, func() { j.applyToSlots(slots, kill, reboot) }, sleepFor(faultDuration))
 	j.applyToSlots(slots[1:3], restore)
 }
 

@@ -143,7 +143,8 @@ export class Client {
     const groupCount = cursors.length || Number(topology.shard_map?.group_count ?? knownCount);
     yield* mergeStreams(groupCount, (group) => {
       const position = { cursor: cursors[group] ?? 0n, from_latest: fromLatest && group < groupCount };
-      const request = { group, ...position, include_audit: includeAudit, follows_added_groups: true };
+      const failsIfRetired = group >= groupCount || cursors.some((cursor) => cursor > 0n);
+      const request = { group, ...position, include_audit: includeAudit, follows_added_groups: true, fails_if_retired: failsIfRetired };
       return new GroupStream<Result>(this.#transport, request, this.#timeoutMs);
     });
   }

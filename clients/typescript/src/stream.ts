@@ -24,7 +24,7 @@ export class GroupStream<Result> {
 
   constructor(
     private readonly transport: Transport,
-    private readonly request: { group: number; cursor: bigint; from_latest: boolean; include_audit: boolean },
+    private readonly request: { group: number; cursor: bigint; from_latest: boolean; include_audit: boolean; fails_if_retired: boolean },
     private readonly timeoutMs: number,
   ) {}
 
@@ -32,6 +32,7 @@ export class GroupStream<Result> {
     const batch = await this.transport.retryQuery(() => this.#readMessage(), performance.now() + this.timeoutMs, this.#controller.signal);
     this.request.cursor = batch.cursor;
     this.request.from_latest = false;
+    this.request.fails_if_retired = true;
     return batch;
   }
 
@@ -77,7 +78,9 @@ export async function* mergeStreams<Result>(
     }
     for (;;) {
       const { group, stream, batch } = await Promise.race(reads.values());
-      if (!batch.is_final) {
+      if (batch.is_final) {
+        reads.delete(group);
+      } else {
         startRead(stream, group);
       }
       while (streams.length < (batch.group_count ?? 0)) {

@@ -1,7 +1,10 @@
 // tests/clients runs these tests with the installed package, and provides the cluster, its proxy and the bank.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { describe, test } from "node:test";
 import { Client, type ClientOptions, type Outcome, RepriseError, type StreamOptions } from "@gendry-freight/reprise-client";
 
@@ -169,5 +172,39 @@ describe("Client", { concurrency: true }, () => {
     assert.equal(outcomes[0]?.audit?.counter_changes[0]?.delta, MAX_INT64);
     await assert.rejects(readBatch({ cursors: [0n] }), { code: "invalid_argument" });
     await assert.rejects(readBatch({ cursors: [0n, MAX_INT64] }), { code: "failed_precondition" });
+  });
+
+  test("continues the stream after the final batch of a drained group", async (context) => {
+    const encodeFrame = (batch: object) => {
+      const frame = Buffer.from(`#####${JSON.stringify({ transactions: [], group_count: 2, ...batch })}`);
+      frame.writeUIntBE(frame.length - 5, 0, 5);
+      return frame;
+    };
+    let writeLaterBatch = () => {};
+    const server = createServer(async (request, response) => {
+      const [body] = await once(request, "data");
+      if (request.url?.endsWith("GetTopology")) {
+        response.end(JSON.stringify({ groups: [{}, {}] }));
+      } else if (JSON.parse(body.subarray(5)).group === 1) {
+        response.write(
+          Buffer.concat([encodeFrame({ cursor: 0 }), encodeFrame({ cursor: 1, is_final: true, transactions: [{ id: "a" }] })]),
+        );
+      } else {
+        response.write(encodeFrame({ cursor: 0 }));
+        writeLaterBatch = () => response.write(encodeFrame({ cursor: 1, transactions: [{ id: "b" }] }));
+      }
+    }).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    context.after(() => server.close().closeAllConnections());
+    const ids: string[] = [];
+    for await (const batch of new Client({ url: `http://127.0.0.1:${(server.address() as AddressInfo).port}` }).streamOutcomes()) {
+      ids.push(...batch.transactions.map(({ id }) => id));
+      if (ids.length === 1) {
+        writeLaterBatch();
+      } else if (ids.length === 2) {
+        break;
+      }
+    }
+    assert.deepEqual(ids, ["a", "b"]);
   });
 });

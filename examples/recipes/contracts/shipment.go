@@ -65,7 +65,7 @@ func ChargeFee(tx *reprise.Tx, s Shipment) (int64, error) {
 	if abort, _ := tx.GetParentAbort(); abort.ErrorCode != abortcode.Cancelled {
 		return 0, nil
 	}
-	amount := s.Escrow / 10
+	amount := Accounts.GetInheritedAmount(tx, s.Shipper) / 10
 	fee, err := Accounts.Reserve(tx, s.Shipper, amount) // It is inherited.
 	if err != nil {
 		return 0, err

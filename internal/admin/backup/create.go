@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,14 +17,18 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 const (
 	maxAttemptCount = 5
+	// maxCutCount also counts the attempts that end with errShardMapsDiffer, which download nothing.
+	maxCutCount = 60
 	// retryDelay lets the leaders notice a failed node before they select another.
 	retryDelay = 500 * time.Millisecond
 	// probeTimeout limits a request whose failure does not affect the backup.
@@ -47,6 +52,10 @@ type nodeError struct{ error }
 
 func (e nodeError) Unwrap() error { return e.error }
 
+// errShardMapsDiffer refuses a cut that divides the commit of a move. The moved rows would be in a stream, where a restore
+// cannot hold their requests. Under one map a move is undecided or aborted, and a restored source aborts it.
+var errShardMapsDiffer = errors.New("the shard map has changed between the cuts of two groups")
+
 // Create writes a backup of a running cluster. After an error it leaves the directory empty.
 func Create(ctx context.Context, options Options) (*Manifest, error) {
 	if err := disk.MakeDirectoriesDurably(disk.OS{}, options.Directory); err != nil {
@@ -57,16 +66,20 @@ func Create(ctx context.Context, options Options) (*Manifest, error) {
 		return nil, err
 	}
 	defer unlock()
-	for attemptCount := 1; ; attemptCount++ {
+	for attemptCount, failureCount := 1, 0; ; attemptCount++ {
 		manifest, err := runAttempt(ctx, options)
 		if err == nil {
 			return manifest, nil
 		}
-		_, isRetryable := errors.AsType[nodeError](err)
+		_, hasNodeFailed := errors.AsType[nodeError](err)
+		if hasNodeFailed {
+			failureCount++
+		}
+		isRetryable := hasNodeFailed || errors.Is(err, errShardMapsDiffer)
 		if removeErr := removeFiles(options.Directory, options.Router.GetGroupCount()); removeErr != nil || !isRetryable || ctx.Err() != nil {
 			return nil, errors.Join(err, removeErr)
 		}
-		if attemptCount == maxAttemptCount {
+		if failureCount == maxAttemptCount || attemptCount == maxCutCount {
 			return nil, fmt.Errorf("%d attempts have failed, the last with: %w", attemptCount, err)
 		}
 		options.OnNotice(fmt.Sprintf("Attempt %d has failed: %v. Starting again with a new cut.", attemptCount, err))
@@ -88,12 +101,16 @@ func removeFiles(directory string, groupCount int) error {
 type attempt struct {
 	Options
 	manifest *Manifest
+	// groups are those that were asked to cut.
+	groups []int
 
 	// mutex guards the remaining fields and the calls of OnProgress.
 	mutex sync.Mutex
 	// executables has an entry for each executable that a group has begun to download.
 	executables                     map[string]File
 	downloadedBytes, estimatedBytes int64
+	// shardMap is that of the first cut that a node has reported.
+	shardMap *keyspace.ShardMap
 }
 
 func runAttempt(ctx context.Context, options Options) (*Manifest, error) {
@@ -103,22 +120,29 @@ func runAttempt(ctx context.Context, options Options) (*Manifest, error) {
 	}
 	a := &attempt{Options: options, executables: map[string]File{}, manifest: &Manifest{
 		Format: formatName, Version: manifestVersion, ClusterID: options.ClusterID, Release: buildinfo.GetVersion(),
-		StartTime: startTime.UTC(), Epoch: epoch, Groups: make([]Group, options.Router.GetGroupCount()),
+		StartTime: startTime.UTC(), Epoch: epoch,
 	}}
 	// No leader call is cancelled by another group's failure, so each checkpoint is known and gets released.
 	cuts, err := routing.CallAllLeaders(ctx, a.Router, reprisev1connect.NewBackupServiceClient,
 		func(ctx context.Context, client reprisev1connect.BackupServiceClient) (*reprisev1.BackupCut, error) {
 			return client.BeginBackup(ctx, &reprisev1.BeginBackupRequest{Epoch: epoch})
 		})
-	downloads, downloadContext := errgroup.WithContext(ctx)
-	downloads.Go(func() error { return err })
+	a.manifest.Groups = make([]Group, len(cuts))
 	for group, cut := range cuts {
 		if cut != nil {
-			downloads.Go(func() error { return a.downloadGroup(downloadContext, group, cut) })
+			a.groups = append(a.groups, group)
 		}
 	}
-	if err := downloads.Wait(); err != nil {
+	downloads, downloadContext := errgroup.WithContext(ctx)
+	downloads.Go(func() error { return err })
+	for _, group := range a.groups {
+		downloads.Go(func() error { return a.downloadGroup(downloadContext, group, cuts[group]) })
+	}
+	if err := cmp.Or(err, downloads.Wait()); err != nil {
 		return nil, err
+	}
+	if !a.shardMap.IsInitial() {
+		a.manifest.InitialGroupCount, a.manifest.RemovedGroups = rpc.GetInitialGroupCount(a.Router.GetTopology()), a.shardMap.ListRemovedGroups()
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.executables)) {
 		a.manifest.Executables = append(a.manifest.Executables, a.executables[name])
@@ -139,7 +163,7 @@ func selectEpoch(ctx context.Context, options Options) (startTime time.Time, epo
 			return startTime, 0, err
 		}
 		for _, cut := range cuts {
-			epoch = max(epoch, cut.Epoch+1)
+			epoch = max(epoch, cut.GetEpoch()+1)
 		}
 		if !isBackupRunning(ctx, options.Router, cuts) {
 			return startTime, epoch, nil
@@ -159,6 +183,9 @@ func isBackupRunning(ctx context.Context, router *routing.Router, cuts []*repris
 	isInUse := make([]bool, len(cuts))
 	var probes sync.WaitGroup
 	for group, cut := range cuts {
+		if cut == nil {
+			continue // The group is removed.
+		}
 		probes.Go(func() {
 			// A node that fails to answer serves no backup.
 			response, _ := getNodeClient(router, group, cut).GetCheckpoint(ctx, &reprisev1.GetCheckpointRequest{Epoch: cut.Epoch, IsProbe: true})
@@ -171,6 +198,24 @@ func isBackupRunning(ctx context.Context, router *routing.Router, cuts []*repris
 
 func getNodeClient(router *routing.Router, group int, cut *reprisev1.BackupCut) reprisev1connect.BackupServiceClient {
 	return routing.GetNodeClient(router, platform.NodeID{Group: group, Slot: int(cut.Slot)}, reprisev1connect.NewBackupServiceClient)
+}
+
+// checkShardMap returns errShardMapsDiffer unless encoded is the map of every cut so far, and has the groups that have cut.
+func (a *attempt) checkShardMap(encoded *reprisev1.ShardMap) (err error) {
+	shardMap := keyspace.NewInitialShardMap(rpc.GetInitialGroupCount(a.Router.GetTopology()))
+	if encoded != nil {
+		shardMap, err = keyspace.DecodeShardMap(encoded)
+		if err != nil {
+			return err
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.shardMap = cmp.Or(a.shardMap, shardMap)
+	if shardMap.GetEpoch() != a.shardMap.GetEpoch() || shardMap.GetGroupCount() != len(a.manifest.Groups) || !slices.Equal(shardMap.ListGroups(), a.groups) {
+		return errShardMapsDiffer
+	}
+	return nil
 }
 
 // claimExecutable reports whether the caller is the first to need an executable.

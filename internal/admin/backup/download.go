@@ -93,6 +93,11 @@ func (d groupDownload) waitForCheckpoint(ctx context.Context) (*reprisev1.Checkp
 		callContext, cancel := context.WithTimeout(ctx, silenceTimeout)
 		response, err := d.client.GetCheckpoint(callContext, &reprisev1.GetCheckpointRequest{Epoch: d.manifest.Epoch})
 		cancel()
+		if response.GetHasStarted() {
+			if err := d.checkShardMap(response.ShardMap); err != nil {
+				return nil, err
+			}
+		}
 		switch elapsed := time.Since(startTime); {
 		case connect.CodeOf(err) == connect.CodeDeadlineExceeded && ctx.Err() == nil:
 			return nil, d.newNodeError("it has not answered for %v", silenceTimeout)

@@ -132,7 +132,7 @@ func (c Cut) ReadHistory(source io.Reader, visit func(encoded []byte) error) err
 			return fmt.Errorf("history block %d of %d: %w", sequence, c.HistorySequence, err)
 		case block.Sequence != sequence || block.PreviousHash != hash:
 			return fmt.Errorf("history block %d with previous hash %016x is in the position of block %d with %016x", block.Sequence, block.PreviousHash, sequence, hash)
-		case len(block.Audits) > 0 && (len(block.Audits) != len(block.Outcomes) || historyhash.HashDetails(block) != block.DetailsHash):
+		case len(block.Audits) > 0 && (len(block.Audits) != len(block.Outcomes)+len(block.Copies) || historyhash.HashDetails(block) != block.DetailsHash):
 			return fmt.Errorf("the records in history block %d do not have the hash %016x", sequence, block.DetailsHash)
 		}
 		hash = historyhash.HashBlock(block)

@@ -10,6 +10,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/platform/textfile"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 const (
@@ -45,10 +47,19 @@ type Manifest struct {
 	// Release is that of the executable that created the backup.
 	Release string `json:"release"`
 	// StartTime precedes the cut. Every write that was acknowledged before it is in the backup.
-	StartTime   time.Time `json:"start_time"`
-	Epoch       uint64    `json:"epoch"`
-	Groups      []Group   `json:"groups"`
-	Executables []File    `json:"executables"`
+	StartTime time.Time `json:"start_time"`
+	Epoch     uint64    `json:"epoch"`
+	// Groups has a zero element for each of RemovedGroups.
+	Groups      []Group `json:"groups"`
+	Executables []File  `json:"executables"`
+	// InitialGroupCount is zero if the cluster has never been resized.
+	InitialGroupCount int      `json:"initial_group_count,omitempty"`
+	RemovedGroups     []uint32 `json:"removed_groups,omitempty"`
+}
+
+// GetLayout returns the groups that a restored cluster must have.
+func (m *Manifest) GetLayout() topology.Layout {
+	return topology.Layout{InitialGroupCount: cmp.Or(m.InitialGroupCount, len(m.Groups)), GroupCount: len(m.Groups), RemovedGroups: m.RemovedGroups}
 }
 
 // Group is one group's part of a backup.
@@ -130,7 +141,13 @@ func (m *Manifest) validateFields() error {
 	if groupCount < 1 || groupCount > keyspace.ShardCount {
 		return fmt.Errorf("it has %d groups, expected 1 to %d", groupCount, keyspace.ShardCount)
 	}
-	for index, group := range m.Groups {
+	layout := m.GetLayout()
+	groups := layout.ListGroups()
+	if layout.InitialGroupCount < 1 || layout.InitialGroupCount > groupCount || !slices.Contains(groups, 0) || len(groups)+len(m.RemovedGroups) != groupCount {
+		return fmt.Errorf("it has %d groups, which cannot include %d initial ones and the removed groups %v", groupCount, m.InitialGroupCount, m.RemovedGroups)
+	}
+	for _, index := range groups {
+		group := &m.Groups[index]
 		if len(group.SentChunks) != groupCount || len(group.AcknowledgedChunks) != groupCount || len(group.ReceivedChunks) != groupCount {
 			return fmt.Errorf("group %d does not have the streams of %d groups", index, groupCount)
 		}
@@ -144,8 +161,9 @@ func (m *Manifest) validateFields() error {
 			return err
 		}
 	}
-	for from, sender := range m.Groups {
-		for to, receiver := range m.Groups {
+	for _, from := range groups {
+		for _, to := range groups {
+			sender, receiver := &m.Groups[from], &m.Groups[to]
 			if received := receiver.ReceivedChunks[from]; received < sender.AcknowledgedChunks[to] || received > sender.SentChunks[to] {
 				return fmt.Errorf("the cut is inconsistent: group %d has received %d chunks from group %d, expected %d to %d",
 					to, received, from, sender.AcknowledgedChunks[to], sender.SentChunks[to])

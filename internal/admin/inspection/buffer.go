@@ -18,20 +18,29 @@ const (
 
 // ListMessages implements BufferService.
 func (c Coordinator) ListMessages(ctx context.Context, request *reprisev1.ListMessagesRequest) (*reprisev1.ListMessagesResponse, error) {
-	if err := validation.CheckMessageFilter(request.Filter, request.PageSize, c.Router.GetGroupCount()); err != nil {
+	return listPage(ctx, c, request.Cursor, func(c Coordinator, position string) (*reprisev1.ListMessagesResponse, error) {
+		return c.listMessagesPage(ctx, request, position)
+	})
+}
+
+func (c Coordinator) listMessagesPage(ctx context.Context, request *reprisev1.ListMessagesRequest, position string) (*reprisev1.ListMessagesResponse, error) {
+	if err := validation.CheckMessageFilter(request.Filter, request.PageSize, c.listedMap.GetGroupCount()); err != nil {
 		return nil, err
 	}
-	firstGroup, lastGroup := int(request.Filter.GetGroup()), c.Router.GetGroupCount()-1
+	firstGroup, lastGroup := int(request.Filter.GetGroup()), c.listedMap.GetGroupCount()-1
 	if request.Filter != nil && request.Filter.Group != nil {
 		lastGroup = firstGroup
 	}
 	group := firstGroup
 	scan := &reprisev1.ScanMessagesRequest{Filter: request.Filter, MaxCount: cmp.Or(request.PageSize, defaultMessagePageSize)}
-	if request.Cursor != "" {
-		_, err := fmt.Sscanf(request.Cursor, messagesCursorFormat, &group, &scan.FirstSequence)
+	if position != "" {
+		_, err := fmt.Sscanf(position, messagesCursorFormat, &group, &scan.FirstSequence)
 		if err != nil || group < firstGroup || group > lastGroup {
 			return nil, validation.NewError("cursor", "it is not from a response of ListMessages with this filter")
 		}
+	}
+	if c.listedMap.IsRemoved(group) {
+		return &reprisev1.ListMessagesResponse{}, nil
 	}
 	share, err := callGroupService(ctx, c, group, requiredGroupTimeout, reprisev1connect.NewGroupBufferServiceClient,
 		reprisev1connect.GroupBufferServiceClient.ScanMessages, scan)
@@ -43,14 +52,14 @@ func (c Coordinator) ListMessages(ctx context.Context, request *reprisev1.ListMe
 		group = c.findNextGroup(group + 1)
 	}
 	if group <= lastGroup {
-		response.Cursor = fmt.Sprintf(messagesCursorFormat, group, share.NextSequence)
+		response.Cursor = c.newCursor(fmt.Sprintf(messagesCursorFormat, group, share.NextSequence))
 	}
 	return response, nil
 }
 
 // DeleteMessages implements BufferService.
 func (c Coordinator) DeleteMessages(ctx context.Context, request *reprisev1.DeleteMessagesRequest) (*reprisev1.DeleteMessagesResponse, error) {
-	if err := validation.CheckMessageDeletion(request, c.Router.GetGroupCount()); err != nil {
+	if err := validation.CheckMessageDeletion(request, c.Router.RefreshShardMap(ctx).GetGroupCount()); err != nil {
 		return nil, err
 	}
 	return callGroupService(ctx, c, int(request.Group), requiredGroupTimeout, reprisev1connect.NewGroupBufferServiceClient,

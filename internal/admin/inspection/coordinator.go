@@ -32,6 +32,8 @@ type groupClient = reprisev1connect.GroupInspectionServiceClient
 type Coordinator struct {
 	// Router must not have a local node.
 	Router *routing.Router
+	// listedMap is set during a list, whose groups must answer under that map. A call may then fail with routing.ErrShardMoved.
+	listedMap *keyspace.ShardMap
 }
 
 // callGroup calls a method of the leader of group. Its error is a *reprisev1.Error.
@@ -50,13 +52,17 @@ func callGroupService[Client, Request, Response any](ctx context.Context, c Coor
 // callOwner is callGroupService for the group that getGroup selects in the present shard map.
 func callOwner[Client, Request, Response any](ctx context.Context, c Coordinator, getGroup func(*keyspace.ShardMap) int, timeout time.Duration,
 	newClient func(connect.HTTPClient, string, ...connect.ClientOption) Client,
-	method func(Client, context.Context, Request) (Response, error), request Request) (Response, error) {
+	method func(Client, context.Context, Request) (Response, error), request Request) (response Response, err error) {
 	startTime := time.Now()
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := routing.CallOwner(callContext, c.Router, getGroup, newClient,
-		func(ctx context.Context, client Client) (Response, error) { return method(client, ctx, request) })
-	if _, namesCause := errors.AsType[*reprisev1.Error](err); err != nil && !namesCause {
+	invoke := func(ctx context.Context, client Client) (Response, error) { return method(client, ctx, request) }
+	if c.listedMap != nil {
+		response, err = routing.CallLeaderInEpoch(callContext, c.Router, getGroup(c.listedMap), c.listedMap.GetEpoch(), newClient, invoke)
+	} else {
+		response, err = routing.CallOwner(callContext, c.Router, getGroup, newClient, invoke)
+	}
+	if _, namesCause := errors.AsType[*reprisev1.Error](err); err != nil && !namesCause && !errors.Is(err, routing.ErrShardMoved) {
 		err = reprisev1.NewError(rpc.Unavailable, "group %d has not answered within %v",
 			getGroup(c.Router.GetShardMap()), time.Since(startTime).Round(100*time.Millisecond))
 	}
@@ -70,6 +76,9 @@ func (c Coordinator) callAllGroups(shardMap *keyspace.ShardMap, invoke func(grou
 	if len(failures) == 0 {
 		return nil
 	}
+	if slices.Contains(failures, routing.ErrShardMoved) {
+		return routing.ErrShardMoved
+	}
 	var messages []string
 	for _, err := range failures[:min(len(failures), maxReportedFailures)] {
 		messages = append(messages, getErrorMessage(err))
@@ -82,7 +91,7 @@ func getErrorMessage(err error) string { return rpc.DecodeError(err).Message }
 
 // findNextGroup returns the first group from group on that is not removed. It may be beyond the last group.
 func (c Coordinator) findNextGroup(group int) int {
-	for shardMap := c.Router.GetShardMap(); shardMap.IsRemoved(group); {
+	for c.listedMap.IsRemoved(group) {
 		group++
 	}
 	return group

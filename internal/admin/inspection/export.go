@@ -2,14 +2,17 @@ package inspection
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
@@ -46,51 +49,54 @@ func (c Coordinator) exportValues(
 		_, err := callGroup(context.WithoutCancel(ctx), c, group, closeTimeout, groupClient.CloseExport, &reprisev1.CloseExportRequest{Id: id})
 		return err
 	})
-	clocks := make([]int64, shardMap.GetGroupCount())
+	// Each group fails the export if its shard map changes, so they must only begin under the same one.
+	clocks, opener := make([]int64, shardMap.GetGroupCount()), Coordinator{Router: c.Router, listedMap: shardMap}
 	if err := c.callAllGroups(shardMap, func(group int) error {
-		response, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.OpenExport, &reprisev1.OpenExportRequest{Id: id, Name: name, ExportsMaps: exportsMaps})
+		response, err := callGroup(ctx, opener, group, requiredGroupTimeout, groupClient.OpenExport, &reprisev1.OpenExportRequest{Id: id, Name: name, ExportsMaps: exportsMaps})
 		clocks[group] = response.GetClock()
 		return err
-	}); err != nil {
+	}); errors.Is(err, routing.ErrShardMoved) {
+		return reprisev1.NewError(rpc.Unavailable, "shards are moving; wait for the end of the resize, or pause it")
+	} else if err != nil {
 		return err
 	}
 
-	timestamp, pages := slices.Max(clocks), make(chan *reprisev1.ReadExportResponse)
+	var mutex sync.Mutex // It guards shardCount and sendErr, and serializes send.
+	var sendErr error
+	timestamp, shardCount := slices.Max(clocks), uint32(0)
 	tasks, taskContext := errgroup.WithContext(ctx)
 	for _, group := range shardMap.ListGroups() {
 		tasks.Go(func() error {
-			return c.readExport(taskContext, group, &reprisev1.ReadExportRequest{Id: id, Timestamp: timestamp}, pages)
+			request := &reprisev1.ReadExportRequest{Id: id, Timestamp: timestamp}
+			return c.readExport(taskContext, group, request, func(page *reprisev1.ReadExportResponse) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				// After a resize, the last pages of a group can cover only the shards of others.
+				if shardCount == keyspace.ShardCount || sendErr != nil {
+					return sendErr
+				}
+				shardCount += page.ShardCount
+				sendErr = send(page, timestamp, shardCount)
+				return sendErr
+			})
 		})
 	}
-	tasks.Go(func() error {
-		for shardCount := uint32(0); shardCount < keyspace.ShardCount; {
-			select {
-			case <-taskContext.Done():
-				return taskContext.Err()
-			case page := <-pages:
-				shardCount += page.ShardCount
-				if err := send(page, timestamp, shardCount); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
-	return tasks.Wait()
+	if err := tasks.Wait(); err != nil || shardCount == keyspace.ShardCount {
+		return err
+	}
+	return reprisev1.NewError(rpc.Internal, "the groups have exported %d shards, expected %d", shardCount, keyspace.ShardCount)
 }
 
-func (c Coordinator) readExport(ctx context.Context, group int, request *reprisev1.ReadExportRequest, pages chan<- *reprisev1.ReadExportResponse) error {
+func (c Coordinator) readExport(ctx context.Context, group int, request *reprisev1.ReadExportRequest, send func(*reprisev1.ReadExportResponse) error) error {
 	for request.FirstShard < keyspace.ShardCount {
 		page, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.ReadExport, request)
+		if err == nil {
+			err = send(page)
+		}
 		if err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case pages <- page:
-			request.FirstShard, request.FirstAddress = page.NextShard, page.NextAddress
-		}
+		request.FirstShard, request.FirstAddress = page.NextShard, page.NextAddress
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -43,7 +44,13 @@ type listing struct {
 
 // ListTransactions implements InspectionService.
 func (c Coordinator) ListTransactions(ctx context.Context, request *reprisev1.ListTransactionsRequest) (*reprisev1.ListTransactionsResponse, error) {
-	shardMap := c.Router.RefreshShardMap(ctx)
+	return listPage(ctx, c, request.Cursor, func(c Coordinator, position string) (*reprisev1.ListTransactionsResponse, error) {
+		return c.listTransactionsPage(ctx, request, position)
+	})
+}
+
+func (c Coordinator) listTransactionsPage(ctx context.Context, request *reprisev1.ListTransactionsRequest, position string) (*reprisev1.ListTransactionsResponse, error) {
+	shardMap := c.listedMap
 	if err := validation.CheckTransactionFilter(request.Filter, request.PageSize, shardMap.GetGroupCount()); err != nil {
 		return nil, err
 	}
@@ -51,12 +58,12 @@ func (c Coordinator) ListTransactions(ctx context.Context, request *reprisev1.Li
 		Coordinator: c, filter: cmp.Or(request.Filter, &reprisev1.TransactionFilter{}), pageSize: cmp.Or(int(request.PageSize), defaultPageSize),
 		shardMap: shardMap, buffers: make([]*reprisev1.ScanTransactionsResponse, shardMap.GetGroupCount()),
 	}
-	if err := l.loadCursor(request.Cursor); err != nil {
+	if err := l.loadCursor(position); err != nil {
 		return nil, err
 	}
 	for startTime := time.Now(); !l.advancePhase(); {
 		if len(l.response.Transactions) == l.pageSize || time.Since(startTime) >= pageDuration {
-			l.response.Cursor = base64.RawURLEncoding.EncodeToString(wire.Encode(&l.cursor))
+			l.response.Cursor = c.newCursor(base64.RawURLEncoding.EncodeToString(wire.Encode(&l.cursor)))
 			break
 		}
 		if err := l.fillBuffers(ctx); err != nil {
@@ -92,7 +99,8 @@ func (l *listing) loadCursor(text string) *reprisev1.Error {
 // omit them without naming them. The result is nil for an undecodable cursorText, which ListTransactions refuses.
 func ListOmittedGroups(cursorText string) (groups []*reprisev1.UnreachableGroup) {
 	var cursor reprisev1.TransactionListCursor
-	encoded, err := base64.RawURLEncoding.DecodeString(cursorText)
+	_, position := splitCursor(cursorText)
+	encoded, err := base64.RawURLEncoding.DecodeString(position)
 	if err != nil || cursor.UnmarshalVT(encoded) != nil {
 		return nil
 	}
@@ -157,7 +165,7 @@ func (l *listing) fillBuffers(ctx context.Context) error {
 	})
 	for group, err := range failures {
 		switch response := responses[group]; {
-		case err != nil && (ctx.Err() != nil || !rpc.IsRetryable(rpc.DecodeError(err))):
+		case err != nil && (ctx.Err() != nil || errors.Is(err, routing.ErrShardMoved) || !rpc.IsRetryable(rpc.DecodeError(err))):
 			return err
 		case err != nil:
 			l.cursor.Positions[group].Complete, l.cursor.UnreachableGroups = true, append(l.cursor.UnreachableGroups, uint32(group))

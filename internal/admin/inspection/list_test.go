@@ -31,7 +31,7 @@ func FuzzListCursor(f *testing.F) {
 			return
 		}
 		for group, position := range l.cursor.Positions {
-			scan, err := groupview.NewScan(group, &reprisev1.ScanTransactionsRequest{Finished: l.cursor.Finished, Position: position, MaxCount: 2})
+			scan, err := groupview.NewScan(group, l.shardMap, &reprisev1.ScanTransactionsRequest{Finished: l.cursor.Finished, Position: position, MaxCount: 2})
 			if err != nil {
 				return
 			}

@@ -28,13 +28,19 @@ func (c Coordinator) ListReservations(ctx context.Context, request *reprisev1.Li
 			return nil, err
 		}
 	}
+	return listPage(ctx, c, request.Cursor, func(c Coordinator, position string) (*reprisev1.ListReservationsResponse, error) {
+		return c.listReservationsPage(ctx, request, position)
+	})
+}
+
+func (c Coordinator) listReservationsPage(ctx context.Context, request *reprisev1.ListReservationsRequest, position string) (*reprisev1.ListReservationsResponse, error) {
 	if len(request.Keys) > 0 {
 		return c.readReservations(ctx, request)
 	}
-	position, hasVersion := strings.CutPrefix(cmp.Or(request.Cursor, reservationsCursorVersion+"0:"), reservationsCursorVersion)
+	position, hasVersion := strings.CutPrefix(cmp.Or(position, reservationsCursorVersion+"0:"), reservationsCursorVersion)
 	groupText, groupCursor, _ := strings.Cut(position, ":")
 	group, err := strconv.Atoi(groupText)
-	if !hasVersion || err != nil || group < 0 || group >= c.Router.GetGroupCount() {
+	if !hasVersion || err != nil || !c.listedMap.HasGroup(group) {
 		return nil, validation.NewError("cursor", "it is not from a response of ListReservations of this cluster")
 	}
 	response, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.ScanReservations,
@@ -45,14 +51,14 @@ func (c Coordinator) ListReservations(ctx context.Context, request *reprisev1.Li
 	if response.Cursor == "" {
 		group = c.findNextGroup(group + 1)
 	}
-	if group < c.Router.GetGroupCount() {
-		response.Cursor = fmt.Sprintf("%s%d:%s", reservationsCursorVersion, group, response.Cursor)
+	if group < c.listedMap.GetGroupCount() {
+		response.Cursor = c.newCursor(fmt.Sprintf("%s%d:%s", reservationsCursorVersion, group, response.Cursor))
 	}
 	return response, nil
 }
 
 func (c Coordinator) readReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
-	shardMap := c.Router.RefreshShardMap(ctx)
+	shardMap := c.listedMap
 	groupCount := shardMap.GetGroupCount()
 	keysByGroup, indexesByGroup := make([][]string, groupCount), make([][]int, groupCount)
 	for index, key := range request.Keys {

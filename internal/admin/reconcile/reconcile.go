@@ -80,11 +80,11 @@ func waitForGroups(ctx context.Context, cluster Cluster, isReady func(*reprisev1
 		if err != nil {
 			return nil, errors.Join(reason, err)
 		}
-		group := slices.IndexFunc(statuses, func(status *reprisev1.RestoreStatus) bool { return !isReady(status) })
-		if group < 0 {
+		index := slices.IndexFunc(statuses, func(status *reprisev1.RestoreStatus) bool { return !isReady(status) })
+		if index < 0 {
 			return statuses, nil
 		}
-		reason = fmt.Errorf("group %d %s", group, lack)
+		reason = fmt.Errorf("group %d %s", statuses[index].Group, lack)
 		if err := cluster.WaitForProgress(ctx); err != nil {
 			return nil, errors.Join(reason, err)
 		}

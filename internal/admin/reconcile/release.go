@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -25,21 +26,23 @@ type Result struct {
 	Orphans []ProcessedRequest
 	// WasReleased means that the hold had ended before the call, which therefore could not detect orphans.
 	WasReleased bool
-	// Held has the endpoint's requests that still wait. After a release, each is in doubt or has a held ID.
+	// Held has the endpoint's requests that still wait. After a release, each is in doubt, has a held ID or has expired.
 	Held []*reprisev1.UnresolvedRequest
 }
 
 type release struct {
 	Result
-	cluster   Cluster
-	endpoint  string
-	keepsHold bool
+	cluster        Cluster
+	endpoint       string
+	keepsHold      bool
+	sourceStopTime time.Time
 }
 
 // Release books the replies of the processed requests. Unless orphans remain, it then ends the hold of endpoint and sends
-// the other held requests. The Result is valid also after an error.
-func Release(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest) (Result, error) {
-	r := &release{cluster: cluster, endpoint: endpoint}
+// the other held requests. The present and later requests of a transaction that has expired by sourceStopTime are held.
+// The Result is valid also after an error.
+func Release(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (Result, error) {
+	r := &release{cluster: cluster, endpoint: endpoint, sourceStopTime: sourceStopTime}
 	err := r.runSteps(ctx, processed)
 	return r.Result, err
 }
@@ -85,7 +88,8 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 		return err
 	}
 	if isHeld {
-		if err := r.cluster.UpdateGroups(ctx, &reprisev1.UpdateRestoreRequest{ReleasedEndpoint: r.endpoint}); err != nil {
+		update := &reprisev1.UpdateRestoreRequest{ReleasedEndpoint: r.endpoint, SourceStopTimeMicros: r.sourceStopTime.UnixMicro()}
+		if err := r.cluster.UpdateGroups(ctx, update); err != nil {
 			return err
 		}
 	}
@@ -197,14 +201,16 @@ func (r *release) recordOrphans(ctx context.Context, orphans []*listedRequest) e
 	return nil
 }
 
-// sendRequests omits a request that is in doubt, because the service may have processed it before its list begins.
+// sendRequests omits a request that is in doubt, because the service may have processed it before its list begins. It
+// also omits one whose deadline the source has reached without it, because a client may have replaced the aborted transaction.
 func (r *release) sendRequests(ctx context.Context) error {
 	if err := r.loadHeldRequests(ctx); err != nil {
 		return err
 	}
 	var resolutions []*reprisev1.Resolution
 	r.Held = slices.DeleteFunc(r.Held, func(request *reprisev1.UnresolvedRequest) bool {
-		if request.IsInDoubt || request.HasHeldId {
+		hasExpired := request.ExpiryTimeMicros != 0 && request.ExpiryTimeMicros <= r.sourceStopTime.UnixMicro()
+		if request.IsInDoubt || request.HasHeldId || hasExpired {
 			return false
 		}
 		resolutions = append(resolutions, &reprisev1.Resolution{TransactionId: request.TransactionId, Key: request.Key, Action: "send"})

@@ -17,8 +17,9 @@ import (
 type Transfer struct{ Source, Target, ShardCount int }
 
 // NewBalancedTarget returns the map in which the ascending groups have equal numbers of shards, give or take one, and all
-// others are removed. It moves the fewest shards. groups may go beyond those of present.
-func NewBalancedTarget(present *keyspace.ShardMap, groups []int) *reprisev1.ShardMap {
+// others are removed. It moves the fewest shards, and of each group the smallest, because the time
+// of a move is in proportion to its transactions. groups may go beyond those of present. shardSizes is a result of client.Client.EstimateShardSizes.
+func NewBalancedTarget(present *keyspace.ShardMap, groups, shardSizes []int) *reprisev1.ShardMap {
 	target := &reprisev1.ShardMap{GroupCount: uint32(max(present.GetGroupCount(), slices.Max(groups)+1)), Groups: present.EncodeGroups()}
 	for group := range target.GroupCount {
 		if !slices.Contains(groups, int(group)) {
@@ -30,8 +31,13 @@ func NewBalancedTarget(present *keyspace.ShardMap, groups []int) *reprisev1.Shar
 	for rank, group := range bySize {
 		missingCounts[group] = (keyspace.ShardCount + len(groups) - 1 - rank) / len(groups)
 	}
+	shards := make([]int, keyspace.ShardCount)
+	for shard := range shards {
+		shards[shard] = shard
+	}
+	slices.SortStableFunc(shards, func(a, b int) int { return shardSizes[b] - shardSizes[a] })
 	var movingShards []int
-	for shard := range keyspace.ShardCount {
+	for _, shard := range shards {
 		if group := present.GetGroup(shard); missingCounts[group] > 0 {
 			missingCounts[group]--
 		} else {
@@ -39,7 +45,7 @@ func NewBalancedTarget(present *keyspace.ShardMap, groups []int) *reprisev1.Shar
 		}
 	}
 	// Each pair of source and target costs a pass over the source's history, so a source has as few targets as possible.
-	slices.SortStableFunc(movingShards, func(a, b int) int { return present.GetGroup(a) - present.GetGroup(b) })
+	slices.SortFunc(movingShards, func(a, b int) int { return cmp.Or(present.GetGroup(a)-present.GetGroup(b), a-b) })
 	for group, count := range missingCounts {
 		for _, shard := range movingShards[:count] {
 			assignShard(target, shard, group)

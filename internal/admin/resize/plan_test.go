@@ -15,7 +15,7 @@ func TestRandomResizesAreBalancedAndMoveTheFewestShards(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		target, err := keyspace.DecodeShardMap(NewBalancedTarget(present, groups))
+		target, err := keyspace.DecodeShardMap(NewBalancedTarget(present, groups, random.Perm(8 * keyspace.ShardCount)[:keyspace.ShardCount]))
 		if err != nil || len(target.ListGroups()) != groupCount {
 			t.Fatalf("the target is %v with error %v, expected %d groups", target, err, groupCount)
 		}
@@ -33,6 +33,15 @@ func TestRandomResizesAreBalancedAndMoveTheFewestShards(t *testing.T) {
 			t.Fatalf("%d shards move, expected %d", movedCount, gainedCount)
 		}
 		present = target
+	}
+}
+
+func TestGrowthMovesTheSmallestShards(t *testing.T) {
+	present, sizes := keyspace.NewInitialShardMap(2), make([]int, keyspace.ShardCount)
+	sizes[4000], sizes[4095] = 1, 600_000
+	target, err := keyspace.DecodeShardMap(NewBalancedTarget(present, []int{0, 1, 2, 3}, sizes))
+	if err != nil || target.GetGroup(4000) != 0 || target.GetGroup(4095) != 1 || target.GetGroup(4094) == 0 {
+		t.Fatalf("the target is %v with error %v, expected that of the last shards only 4000 and 4095 stay", target, err)
 	}
 }
 

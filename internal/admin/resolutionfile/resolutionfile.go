@@ -35,6 +35,7 @@ type Line struct {
 	IsFromRestore bool              `json:"from_restore,omitempty"`
 	IsInDoubt     bool              `json:"in_doubt,omitempty"`
 	HasHeldID     bool              `json:"held_id,omitempty"`
+	ExpiryTime    time.Time         `json:"expiry_time,omitzero"`
 
 	// Number counts the lines of the file from 1.
 	Number int `json:"-"`
@@ -47,6 +48,7 @@ func NewLine(request client.UnresolvedRequest) Line {
 		Method: request.Method, Path: request.Path, Headers: request.Headers, Body: request.Body,
 		Operation: request.Operation, FirstSendTime: request.FirstSendTime.UTC(), IsHeld: request.IsHeld, Cause: request.Cause,
 		IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore, IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldID,
+		ExpiryTime: request.ExpiryTime.UTC(),
 	}
 }
 

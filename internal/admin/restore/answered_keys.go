@@ -37,7 +37,7 @@ func addAnsweredKeys(options *engine.RestoreOptions, encoded []byte) error {
 	if err := block.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
-	for index, encodedAudit := range block.Audits {
+	for index, encodedAudit := range block.Audits[:min(len(block.Audits), len(block.Outcomes))] {
 		var audit historypb.Audit
 		if err := audit.UnmarshalVTUnsafe(encodedAudit); err != nil {
 			return err

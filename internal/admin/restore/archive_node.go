@@ -36,6 +36,9 @@ func (s *ArchiveSource) getSourceGroup(group int) archive.Group {
 }
 
 func (s *ArchiveSource) writeReplica(ctx context.Context, target *topology.Topology, self platform.NodeID, stagingDirectory string) error {
+	if s.plan.Cut.Groups[self.Group].Point == nil {
+		return fmt.Errorf("group %d was removed before the cut, and has no nodes", self.Group)
+	}
 	if err := s.getNewTimeline().GetGroup(self.Group).CheckUnused(); errors.Is(err, archive.ErrUsed) {
 		return fmt.Errorf("group %d of this plan has already run, or another plan has replaced it; "+
 			"start a node whose disk was lost with an empty directory, or run 'reprise restore plan' again", self.Group)
@@ -121,7 +124,7 @@ func (s *ArchiveSource) replayToCut(
 	if err := s.downloadSnapshot(source, snapshot, snapshotDirectory); err != nil {
 		return err
 	}
-	loaded, err := replica.LoadCheckpoint(newReplicaConfig(source.Number, len(snapshot.Point.Streams), workingDirectory), snapshotDirectory)
+	loaded, err := replica.LoadCheckpoint(newReplicaConfig(source.Number, s.plan.Cut.InitialGroupCount, workingDirectory), snapshotDirectory)
 	if err != nil {
 		return fmt.Errorf("load snapshot %d of group %d, from release %s: %w", snapshot.Number, source.Number, snapshot.Release, err)
 	}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 	"time"
 
@@ -39,10 +38,12 @@ type archivePlan struct {
 	IsRehearsal bool               `json:"is_rehearsal"`
 	Target      archive.Target     `json:"target"`
 	Cut         *archive.Selection `json:"cut"`
-	// The remaining fields describe the source's endpoints with effects.
+	// The next three fields describe the source's endpoints with effects.
 	Endpoints              []string      `json:"endpoints"`
 	AreEndpointsIdempotent bool          `json:"are_endpoints_idempotent"`
 	MaxTimeout             time.Duration `json:"max_timeout_nanos"`
+	// RevocationDigest is empty unless the new credentials have the archive's revocations.
+	RevocationDigest string `json:"revocation_digest,omitempty"`
 }
 
 // ArchiveOptions selects a cut.
@@ -88,10 +89,10 @@ func findOnlyOrigin(store platform.ObjectStore) (origin string, err error) {
 	return origin, err
 }
 
-func isSameStore(firstURL, secondURL string) bool {
-	first, firstErr := storeurl.Parse(firstURL)
-	second, secondErr := storeurl.Parse(secondURL)
-	return firstErr == nil && secondErr == nil && first == second
+// parseURL returns the zero value for an empty or invalid URL. That of the plan is valid, because its store is open.
+func parseURL(url string) storeurl.Archive {
+	parsed, _ := storeurl.Parse(url)
+	return parsed
 }
 
 func (s *ArchiveSource) selectCut() (err error) {
@@ -101,8 +102,10 @@ func (s *ArchiveSource) selectCut() (err error) {
 		return err
 	case s.plan.IsRehearsal:
 		cut.LossCause = "a rehearsal does not stop its source"
-	case !isSameStore(cut.URL, s.plan.URL):
+	case parseURL(cut.URL).Store != parseURL(s.plan.URL).Store:
 		cut.LossCause, cut.HasAllRequests = fmt.Sprintf("the source has written to %s, of which this may be an outdated copy", cut.URL), false
+	case parseURL(cut.URL) != parseURL(s.plan.URL):
+		cut.LossCause, cut.HasAllRequests = fmt.Sprintf("the source has written to %s, and the given URL has another witness or none", cut.URL), false
 	}
 	return nil
 }
@@ -135,7 +138,7 @@ func (s *ArchiveSource) decodePlan(encoded []byte) error {
 	if err := json.Unmarshal(encoded, &s.plan); err != nil {
 		return err
 	}
-	if cut := s.plan.Cut; cut == nil || len(cut.Groups) == 0 || slices.ContainsFunc(cut.Groups, func(g archive.GroupSelection) bool { return g.Point == nil }) {
+	if cut := s.plan.Cut; cut == nil || cut.InitialGroupCount < 1 || len(s.GetLayout().ListGroups()) == 0 {
 		return errors.New("it has no cut")
 	}
 	return nil
@@ -170,6 +173,7 @@ func (s *ArchiveSource) Seal(stopsSource bool) error {
 	if err := s.LoadSeal(); !errors.Is(err, errNotSealed) {
 		return err
 	}
+	plannedLayout := s.GetLayout()
 	if err := s.selectCut(); err != nil {
 		return err
 	}
@@ -179,10 +183,16 @@ func (s *ArchiveSource) Seal(stopsSource bool) error {
 	if err := archive.CheckStore(s.store); err != nil {
 		return err
 	}
-	if err := archive.Seal(s.store, s.plan.Target.ClusterID, s.GetGroupCount()); err != nil {
+	if err := archive.Seal(s.store, s.plan.Target.ClusterID); err != nil {
 		return err
 	}
 	if err := s.selectCut(); err != nil {
+		return err
+	}
+	if s.GetLayout().String() != plannedLayout.String() {
+		return fmt.Errorf("the source is sealed with %v, but the plan has %v; run 'reprise restore plan' again", s.GetLayout(), plannedLayout)
+	}
+	if err := s.checkRevocations(); err != nil {
 		return err
 	}
 	encoded, err := json.Marshal(s.plan)
@@ -211,13 +221,22 @@ func (s *ArchiveSource) GetSummary() Summary {
 	summary := Summary{CutTime: time.UnixMicro(earliestTime), LossCause: cut.LossCause, HasOrphanList: cut.HasAllRequests}
 	if cut.LossCause != "" {
 		stopTime := time.UnixMicro(max(s.plan.Target.StopTime, cut.LastUploadTime+archive.LeaseDuration.Microseconds()))
+		summary.StopTime = stopTime
 		summary.HeldEndpoints, summary.ListStartTime, summary.ListEndTime = s.plan.Endpoints, GetListStartTime(summary.CutTime), stopTime.Add(s.plan.MaxTimeout).UTC()
 	}
 	return summary
 }
 
-// GetGroupCount returns the number of groups in the cut.
-func (s *ArchiveSource) GetGroupCount() int { return len(s.plan.Cut.Groups) }
+// GetLayout returns the groups of the cut.
+func (s *ArchiveSource) GetLayout() topology.Layout {
+	layout := topology.Layout{InitialGroupCount: s.plan.Cut.InitialGroupCount, GroupCount: len(s.plan.Cut.Groups)}
+	for number, group := range s.plan.Cut.Groups {
+		if group.Point == nil {
+			layout.RemovedGroups = append(layout.RemovedGroups, uint32(number))
+		}
+	}
+	return layout
+}
 
 // GetRestoredClusterID returns the ID of the new cluster. A rehearsal may add a label.
 func (s *ArchiveSource) GetRestoredClusterID() string { return s.plan.Target.ClusterID }
@@ -232,12 +251,10 @@ func (s *ArchiveSource) CheckTopology(target *topology.Topology) error {
 	switch id := s.GetRestoredClusterID(); {
 	case target.ClusterID != id && (!s.plan.IsRehearsal || !clusterid.IsRestored(target.ClusterID, id, s.plan.ID)):
 		return fmt.Errorf("the topology's cluster_id is %q, but the plan is for %q", target.ClusterID, id)
-	case len(target.Groups) != s.GetGroupCount():
-		return fmt.Errorf("the topology has %d groups, but the cut has %d; a restore cannot change their number", len(target.Groups), s.GetGroupCount())
-	case s.plan.IsRehearsal && isSameStore(target.Archive.URL, s.plan.URL):
+	case s.plan.IsRehearsal && parseURL(target.Archive.URL).Store == parseURL(s.plan.URL).Store:
 		return errors.New("a rehearsal must not write to the archive of its source; remove [archive] from the topology")
-	case !s.plan.IsRehearsal && !isSameStore(target.Archive.URL, s.plan.URL):
+	case !s.plan.IsRehearsal && parseURL(target.Archive.URL) != parseURL(s.plan.URL):
 		return fmt.Errorf("the topology's archive.url must be %s, so that a later restore finds this cluster; change it once the cluster runs", s.plan.URL)
 	}
-	return checkRetention(target, s.GetRetention())
+	return cmp.Or(target.CheckLayout(s.GetLayout()), checkRetention(target, s.GetRetention()))
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/admin/upgrade"
 	"github.com/gendry-freight/reprise/internal/format/exportfile"
@@ -29,7 +30,9 @@ func (s *Source) Export(ctx context.Context, outputDirectory string) error {
 
 // exportGroups loads the groups that follow loaded, and then exports all.
 func (s *Source) exportGroups(ctx context.Context, loaded []*replica.LoadedCheckpoint, workingDirectory, outputDirectory string) error {
-	if group := len(loaded); group < len(s.Groups) {
+	if group := len(loaded); slices.Contains(s.RemovedGroups, uint32(group)) {
+		return s.exportGroups(ctx, append(loaded, nil), workingDirectory, outputDirectory)
+	} else if group < len(s.Groups) {
 		directory := filepath.Join(workingDirectory, fmt.Sprint(group))
 		return s.loadState(ctx, group, filepath.Join(directory, "state"), directory, func(checkpoint *replica.LoadedCheckpoint) error {
 			return s.exportGroups(ctx, append(loaded, checkpoint), workingDirectory, outputDirectory)
@@ -38,9 +41,9 @@ func (s *Source) exportGroups(ctx context.Context, loaded []*replica.LoadedCheck
 	if err := replica.SealCheckpoints(loaded); err != nil {
 		return err
 	}
-	for group, checkpoint := range loaded {
+	for _, group := range s.GetLayout().ListGroups() {
 		err := disk.StreamFileAtomically(disk.OS{}, upgrade.GetRowsPath(outputDirectory, group), func(output io.Writer) error {
-			return exportfile.WriteBatches(output, checkpoint.Export)
+			return exportfile.WriteBatches(output, loaded[group].Export)
 		})
 		if err != nil {
 			return fmt.Errorf("export group %d: %w", group, err)

@@ -30,7 +30,7 @@ func (s *ArchiveSource) ListOrphans(ctx context.Context, endpoint, temporaryDire
 		return nil, fmt.Errorf("the source's topology has no endpoint %q with effects, expected one of %q", endpoint, s.plan.Endpoints)
 	}
 	list := NewOrphanList(endpoint)
-	for group := range s.plan.Cut.Groups {
+	for _, group := range s.GetLayout().ListGroups() {
 		directory, err := os.MkdirTemp(temporaryDirectory, "reprise-orphans-")
 		if err != nil {
 			return nil, err

@@ -34,6 +34,8 @@ type Plan struct {
 type Summary struct {
 	// CutTime precedes every write that the restore loses.
 	CutTime time.Time
+	// StopTime follows every abort in the source. It is set if the restore is lossy.
+	StopTime time.Time
 	// LossCause is empty if the restore is exact.
 	LossCause string
 	// HeldEndpoints are the endpoints with effects, unless the restore is exact.
@@ -49,8 +51,8 @@ func NewPlan(manifest *backup.Manifest, source *topology.Topology, stopTime time
 	switch {
 	case clusterid.GetOrigin(source.ClusterID) != clusterid.GetOrigin(manifest.ClusterID):
 		return nil, fmt.Errorf("the source's topology describes cluster %q, but the backup is from %q", source.ClusterID, manifest.ClusterID)
-	case len(source.Groups) != len(manifest.Groups):
-		return nil, fmt.Errorf("the source's topology has %d groups, but the backup has %d", len(source.Groups), len(manifest.Groups))
+	case len(source.Groups) < len(manifest.Groups) || source.GetInitialGroupCount() != manifest.GetLayout().InitialGroupCount:
+		return nil, fmt.Errorf("the source's topology has %v, but the backup has %v", source.GetLayout(), manifest.GetLayout())
 	case stopTime.Before(manifest.StartTime.Truncate(time.Second)):
 		return nil, fmt.Errorf("the source's stop time %s precedes the backup of %s",
 			stopTime.UTC().Format(time.RFC3339), manifest.StartTime.UTC().Format(time.RFC3339))
@@ -58,10 +60,10 @@ func NewPlan(manifest *backup.Manifest, source *topology.Topology, stopTime time
 	endpoints, maxTimeout := listEndpointsWithEffects(source)
 	plan := &Plan{Topology: source.Clone(), Summary: Summary{
 		CutTime: manifest.StartTime.Truncate(time.Second), LossCause: "a backup cannot show what its source has sent", HeldEndpoints: endpoints,
-		ListStartTime: GetListStartTime(manifest.StartTime), ListEndTime: stopTime.Add(maxTimeout).UTC(),
+		ListStartTime: GetListStartTime(manifest.StartTime), ListEndTime: stopTime.Add(maxTimeout).UTC(), StopTime: stopTime,
 	}}
 	plan.Topology.ClusterID = clusterid.NewRestored(manifest.ClusterID, manifest.ID) + "-" + strings.ToLower(rand.Text()[:labelLength])
-	return plan, checkStopTime(stopTime)
+	return plan, cmp.Or(plan.Topology.ApplyLayout(manifest.GetLayout()), checkStopTime(stopTime))
 }
 
 // NewArchivePlan returns the plan for the archive at url. It sets options.SourceID.
@@ -71,15 +73,14 @@ func NewArchivePlan(ctx context.Context, url string, source *topology.Topology, 
 	if err != nil {
 		return nil, err
 	}
-	if len(source.Groups) < opened.GetGroupCount() {
-		return nil, fmt.Errorf("the source's topology has %d groups, but the archive's cut has %d", len(source.Groups), opened.GetGroupCount())
+	if layout := opened.GetLayout(); len(source.Groups) < layout.GroupCount {
+		return nil, fmt.Errorf("the source's topology has %v, but the archive's cut has %v", source.GetLayout(), layout)
 	}
 	opened.plan.Endpoints, opened.plan.MaxTimeout = listEndpointsWithEffects(source)
 	opened.plan.AreEndpointsIdempotent = !slices.ContainsFunc(opened.plan.Endpoints, func(name string) bool { return !source.Endpoints[name].Idempotent })
 	plan := &Plan{Topology: source.Clone(), Archive: opened, Summary: opened.GetSummary()}
 	plan.Topology.ClusterID, plan.Topology.Archive.URL = opened.GetRestoredClusterID(), url
-	plan.Topology.Groups = plan.Topology.Groups[:opened.GetGroupCount()]
-	return plan, checkStopTime(options.StopTime)
+	return plan, cmp.Or(plan.Topology.ApplyLayout(opened.GetLayout()), checkStopTime(options.StopTime))
 }
 
 func checkStopTime(stopTime time.Time) error {

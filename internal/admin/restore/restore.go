@@ -62,9 +62,6 @@ func Open(directory string) (*Source, error) {
 // GetRestoredClusterID returns the ID that a cluster restored from the backup has, apart from an optional label.
 func (s *Source) GetRestoredClusterID() string { return clusterid.NewRestored(s.ClusterID, s.ID) }
 
-// GetGroupCount returns the number of groups in the backup.
-func (s *Source) GetGroupCount() int { return len(s.Groups) }
-
 // GetNodeBytes returns the stored bytes that FillDataDirectory processes for a node of group.
 func (s *Source) GetNodeBytes(group int) int64 {
 	return backup.SumStoredBytes(s.Groups[group].ListFiles()) + backup.SumStoredBytes(s.ListExecutables(group))
@@ -72,8 +69,8 @@ func (s *Source) GetNodeBytes(group int) int64 {
 
 // GetRetention returns the longest retention of any group, including the default of one that had set none.
 func (s *Source) GetRetention() (retention time.Duration) {
-	for _, group := range s.Groups {
-		groupRetention := time.Duration(group.RetentionMicros) * time.Microsecond
+	for _, group := range s.GetLayout().ListGroups() {
+		groupRetention := time.Duration(s.Groups[group].RetentionMicros) * time.Microsecond
 		retention = max(retention, cmp.Or(groupRetention, topology.DefaultRetention))
 	}
 	return retention
@@ -81,8 +78,8 @@ func (s *Source) GetRetention() (retention time.Duration) {
 
 // CheckTopology returns an error unless the backup can be restored to the cluster that target describes.
 func (s *Source) CheckTopology(target *topology.Topology) error {
-	if len(target.Groups) != len(s.Groups) {
-		return fmt.Errorf("the topology has %d groups, but the backup has %d; a restore cannot change their number", len(target.Groups), len(s.Groups))
+	if err := target.CheckLayout(s.GetLayout()); err != nil {
+		return err
 	}
 	if !clusterid.IsRestored(target.ClusterID, s.ClusterID, s.ID) {
 		return fmt.Errorf("the topology's cluster_id is %q, but a cluster that is restored from this backup needs the new ID %q, optionally followed by \"-LABEL\"",
@@ -126,7 +123,7 @@ func (s *Source) writeReplica(ctx context.Context, target *topology.Topology, se
 // NodeSource is a Source or an ArchiveSource.
 type NodeSource interface {
 	CheckTopology(target *topology.Topology) error
-	GetGroupCount() int
+	GetLayout() topology.Layout
 	GetRestoredClusterID() string
 	GetRetention() time.Duration
 	// writeReplica creates the directories of the replica self in stagingDirectory.
@@ -149,6 +146,9 @@ func FillDataDirectory(
 ) (err error) {
 	if err := source.CheckTopology(target); err != nil {
 		return err
+	}
+	if target.Groups[self.Group].IsRetired {
+		return fmt.Errorf("group %d is retired, so its nodes need no restore and must not run", self.Group)
 	}
 	stagingDirectory := filepath.Join(dataDirectory, stagingName)
 	if err := removeIncompleteReplica(dataDirectory); err != nil {
@@ -220,7 +220,7 @@ func (s *Source) Verify(ctx context.Context, temporaryDirectory string) (err err
 			return err
 		}
 	}
-	for group := range s.Groups {
+	for _, group := range s.GetLayout().ListGroups() {
 		if err := s.verifyGroup(ctx, group, filepath.Join(directory, "group")); err != nil {
 			return err
 		}
@@ -256,7 +256,7 @@ func (s *Source) restoreExecutables(ctx context.Context, group int, dataDirector
 // bridge has made that comparison for an exported state.
 func (s *Source) loadState(ctx context.Context, group int, stateDirectory, workingDirectory string, use func(*replica.LoadedCheckpoint) error) error {
 	part := &s.Groups[group]
-	config := newReplicaConfig(group, len(s.Groups), workingDirectory)
+	config := newReplicaConfig(group, s.GetLayout().InitialGroupCount, workingDirectory)
 	var err error
 	if s.exportDirectory == "" {
 		err = s.extractFiles(ctx, backup.GetGroupDirectory(s.directory, group), part.StateFiles, stateDirectory)
@@ -278,9 +278,9 @@ func (s *Source) loadState(ctx context.Context, group int, stateDirectory, worki
 	return errors.Join(err, loaded.Close())
 }
 
-func newReplicaConfig(group, groupCount int, workingDirectory string) replica.Config {
+func newReplicaConfig(group, initialGroupCount int, workingDirectory string) replica.Config {
 	return replica.Config{
-		Self: platform.NodeID{Group: group}, GroupCount: groupCount, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: workingDirectory,
+		Self: platform.NodeID{Group: group}, GroupCount: initialGroupCount, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: workingDirectory,
 	}
 }
 

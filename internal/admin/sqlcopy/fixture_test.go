@@ -12,6 +12,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
@@ -32,6 +33,14 @@ type fakeCluster struct {
 	mutex   sync.Mutex
 	id      string
 	batches [][]client.OutcomeBatch
+	// retiredGroup, unless zero, has only a final batch.
+	retiredGroup int
+}
+
+func (c *fakeCluster) retireGroup(group int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.retiredGroup = group
 }
 
 func (c *fakeCluster) addGroup() {
@@ -58,13 +67,20 @@ func (c *fakeCluster) listBatches(group int) []client.OutcomeBatch {
 func (c *fakeCluster) GetTopology() *reprisev1.Topology {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &reprisev1.Topology{ClusterId: c.id, Groups: make([]*reprisev1.GroupAddresses, len(c.batches))}
+	groups := make([]*reprisev1.GroupAddresses, len(c.batches))
+	if c.retiredGroup > 0 {
+		groups[c.retiredGroup] = &reprisev1.GroupAddresses{IsRetired: new(true)}
+	}
+	return &reprisev1.Topology{ClusterId: c.id, Groups: groups}
 }
 
 func (c *fakeCluster) WatchOutcomes(ctx context.Context, options client.WatchOptions, callback func(client.OutcomeBatch) error) error {
 	streams, ctx := errgroup.WithContext(ctx)
 	for group, cursor := range options.Cursors {
 		streams.Go(func() error {
+			if c.GetTopology().Groups[group].GetIsRetired() {
+				return callback(client.OutcomeBatch{Group: group, Cursor: outcomecursor.Final, IsFinal: true})
+			}
 			for contexttime.Sleep(ctx, time.Millisecond) {
 				batches := c.listBatches(group)
 				if cursor > uint64(len(batches)) {

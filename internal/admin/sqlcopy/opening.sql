@@ -21,7 +21,7 @@ FULL JOIN (
     SELECT DISTINCT ON (map, key) map, key, value, commit_time
     FROM map_changes
     WHERE commit_time <= (SELECT map_snapshot_time FROM copy_state)
-    ORDER BY map, key, commit_time DESC
+    ORDER BY map, key, commit_time DESC, transaction_id DESC
 ) AS latest USING (map, key)
 WHERE map_snapshot.value IS DISTINCT FROM latest.value;
 

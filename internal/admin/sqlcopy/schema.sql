@@ -95,7 +95,7 @@ FROM (
     SELECT DISTINCT ON (map, key) map, key, value
     FROM map_changes
     WHERE commit_time < (SELECT watermark FROM progress)
-    ORDER BY map, key, commit_time DESC
+    ORDER BY map, key, commit_time DESC, transaction_id DESC
 ) AS latest
 WHERE value IS NOT NULL;
 

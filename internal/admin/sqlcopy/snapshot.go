@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -101,7 +102,7 @@ func (d *database) createSchema(ctx context.Context, tx pgx.Tx) (isNew bool, err
 // includes every commit before the cursors, and the second one is not earlier than the first.
 func (e *exporter) storeSnapshots(ctx context.Context, tx pgx.Tx, cluster Cluster) (err error) {
 	e.Logger.Info("beginning a new copy with a snapshot of all counters and maps", "schema", e.Schema)
-	var cursors []uint64
+	cursors := listInitialCursors(cluster.GetTopology())
 	if e.FromLatest {
 		cursors, err = e.findLatestCursors(ctx, cluster)
 		if err != nil {
@@ -139,7 +140,11 @@ func (e *exporter) storeSnapshots(ctx context.Context, tx pgx.Tx, cluster Cluste
 	inserts.Queue(`INSERT INTO copy_state VALUES ($1, $2, $3, $4)`,
 		schemaVersion, cluster.GetTopology().ClusterId, time.UnixMicro(counterTimestamp), time.UnixMicro(mapTimestamp))
 	for group, cursor := range cursors {
-		inserts.Queue(`INSERT INTO streams VALUES ($1, $2, 'epoch', $3)`, group, cursor, time.UnixMicro(counterTimestamp))
+		var lastOmittedTime *time.Time
+		if e.FromLatest || cursor != 0 {
+			lastOmittedTime = new(time.UnixMicro(counterTimestamp))
+		}
+		inserts.Queue(`INSERT INTO streams VALUES ($1, $2, 'epoch', $3)`, group, cursor, lastOmittedTime)
 	}
 	return tx.SendBatch(ctx, inserts).Close()
 }
@@ -152,6 +157,17 @@ func receiveExport[Batch any](
 	return watchdog.stopWatching(export(ctx, "", func(batch Batch) error {
 		return watchdog.runSuspended(0, func() error { return handleBatch(batch) })
 	}))
+}
+
+// listInitialCursors selects all history. It skips the retired groups, whose effects a later snapshot includes.
+func listInitialCursors(topology *reprisev1.Topology) []uint64 {
+	cursors := make([]uint64, rpc.GetShardMap(topology).GetGroupCount())
+	for group, addresses := range topology.Groups {
+		if group < len(cursors) && addresses.GetIsRetired() {
+			cursors[group] = outcomecursor.Final
+		}
+	}
+	return cursors
 }
 
 func (e *exporter) findLatestCursors(ctx context.Context, cluster Cluster) ([]uint64, error) {

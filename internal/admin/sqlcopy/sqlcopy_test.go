@@ -49,6 +49,15 @@ func TestEveryColumnHasItsValue(t *testing.T) {
 	f.RequireRows("SELECT * FROM reprise.map_entries", "slots|a|null")
 }
 
+func TestHighestTransactionIDDecidesAmongWritesWithEqualTimestamps(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	f.cluster.addBatch(0, 110, newMapWrite("B", 104, "key", "1"), newMapWrite("b", 104, "key", "2"), newMapWrite("a", 104, "key", "3"))
+	f.startExporter()
+	f.waitForWatermark(110)
+	f.RequireRows("SELECT * FROM reprise.map_entries", "slots|key|2")
+}
+
 func TestValuesThatPostgreSQLRefusesAreEscaped(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
@@ -127,7 +136,7 @@ func TestOtherHistoryStopsTheCopy(t *testing.T) {
 	requireErrorText(t, testkit.Receive(t, result), `is a copy of cluster "original", not of "restored"`)
 
 	f.cluster.id, f.cluster.batches[0] = "original", nil
-	requireErrorText(t, Run(t.Context(), f.config), "has outcomes that the cluster does not have")
+	requireErrorText(t, Run(t.Context(), f.config), "cannot continue the streams")
 }
 
 func TestWatermarkWaitsForAnAddedGroupInWhichAnIDCommitsAgain(t *testing.T) {
@@ -155,6 +164,29 @@ func TestRemovedGroupDoesNotHoldTheWatermarkBack(t *testing.T) {
 	f.startExporter()
 	f.waitForWatermark(130)
 	f.RequireRows("SELECT transaction_id, balance FROM reprise.get_statement('accounts', 'a', 'epoch', to_timestamp(130))", "c-1|1", "c-2|3")
+}
+
+func TestNewCopySkipsARetiredGroup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	f.cluster.retireGroup(1)
+	f.cluster.addBatch(0, 130, newDeposit("c-1", 120, "a", 2))
+	f.startExporter()
+	f.waitForWatermark(130)
+	f.RequireRows("SELECT group_number FROM reprise.streams WHERE last_omitted_time = to_timestamp(100)", "1")
+}
+
+func TestGroupThatIsAddedAndRetiredBeforeTheOpeningRowsStopsTheCopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	f.cluster.addBatch(0, snapshotSecond-1)
+	_, stop := f.startExporter()
+	testkit.WaitUntil(t, "the batch is stored", func() bool { return f.IsTrue("SELECT max(cursor) = 1 FROM reprise.streams") })
+	stop()
+	f.cluster.addGroup()
+	f.cluster.retireGroup(1)
+	result, _ := f.startExporter()
+	requireErrorText(t, testkit.Receive(t, result), "group 1 was retired")
 }
 
 func TestConcurrentExportersInsertEachRowOnce(t *testing.T) {

@@ -51,14 +51,11 @@ func (e *exporter) copyStreams(ctx context.Context, cluster Cluster, positions [
 			// A running group begins with an empty batch, so this one has been retired with all its outcomes unread.
 			isUnread := batch.IsFinal && !hasBatch[batch.Group] && positions[batch.Group].cursor == 0
 			hasBatch[batch.Group] = true
-			if isUnread && state.hasOpeningRows {
+			if isUnread {
 				return newPermanentError("group %d was retired before its outcomes were copied, so %s", batch.Group, newSchemaAdvice)
 			}
 			if batch.IsFinal {
 				final := &segment{end: position{batch.Cursor, finalWatermark.UnixMicro()}}
-				if isUnread {
-					final.lastOmittedTime = state.counterSnapshotTime.UnixMicro()
-				}
 				watchdog.timers[batch.Group].Stop()
 				return writers[batch.Group].addSegment(ctx, final)
 			}
@@ -69,7 +66,7 @@ func (e *exporter) copyStreams(ctx context.Context, cluster Cluster, positions [
 			return watchdog.runSuspended(batch.Group, func() error { return writers[batch.Group].addSegment(ctx, converted) })
 		}))
 		if errors.Is(err, client.ErrFailedPrecondition) {
-			return newPermanentError("schema %q has outcomes that the cluster does not have, so %s (%w)", e.Schema, newSchemaAdvice, err)
+			return newPermanentError("the cluster cannot continue the streams of schema %q, so %s (%w)", e.Schema, newSchemaAdvice, err)
 		}
 		return err
 	})

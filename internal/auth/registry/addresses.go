@@ -80,7 +80,9 @@ func ApplyAddresses(base *topology.Topology, entries []*reprisev1.RegistryEntry)
 			value.Zone = cmp.Or(value.Zone, applied.GetNode(id).Zone)
 			applied.Groups[id.Group].Nodes[id.Slot] = value.getNode(entry.Revision)
 		}
-		applied.Groups[id.Group].IsRetired = entriesByName[retirementPrefix+strconv.Itoa(id.Group)] != nil
+		if entriesByName[retirementPrefix+strconv.Itoa(id.Group)] != nil {
+			applied.Groups[id.Group].IsRetired = true
+		}
 	}
 	return applied
 }

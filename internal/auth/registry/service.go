@@ -113,6 +113,11 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 		// Every synchronization that starts from now on finds the entries. The leases of earlier ones must end.
 		time.Sleep(LeaseDuration + leaseMargin)
 	}
+	if r.config.WaitForArchive != nil {
+		if err := r.config.WaitForArchive(ctx, entries); err != nil {
+			return nil, rpc.EncodeError(err)
+		}
+	}
 	return response, nil
 }
 

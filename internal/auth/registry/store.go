@@ -1,9 +1,3 @@
-// Package registry implements the cluster registry: a small set of named entries that every node stores
-// outside the Raft logs, such as the revocations of tokens.
-//
-// Entries merge in any order: of two with one name, compareEntries selects the same on every node. A write
-// is acknowledged once a majority of every group has stored it, so a majority of any one group knows all
-// acknowledged writes. journal/cluster-registry.md has the argument and the alternatives.
 package registry
 
 import (
@@ -14,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,8 +48,9 @@ type storeVersion struct {
 // Store is one node's copy of the registry. It is safe for concurrent use. Entries are never modified.
 //
 // A store is intact if it has every entry that it has ever reported as stored. The data directory cannot
-// prove that, because it may be an old copy. The runtime file does: it is written only by an intact store,
-// and before each such report.
+// prove that, because it may be an old copy. The runtime file lists those entries: it is written only by an intact store,
+// before each such report, and any other store deletes it before a report. Its entries are compared with those of the data
+// directory and are not added to them, because they may be those of an earlier cluster with the same ID.
 type Store struct {
 	config   StoreConfig
 	state    atomic.Pointer[storeVersion]
@@ -67,30 +63,47 @@ type Store struct {
 	isStored bool
 }
 
-// OpenStore reads a node's files. It ignores a damaged one, because the peers have its entries.
+// OpenStore reads a node's files. It replaces a damaged one with the runtime file, if any, and the peers have the rest.
 func OpenStore(config StoreConfig) (*Store, error) {
 	store := &Store{config: config}
 	store.state.Store(newState(map[string]*reprisev1.RegistryEntry{}))
-	for _, path := range []string{store.getDataPath(), config.RuntimePath} {
-		data, err := disk.ReadFile(disk.OS{}, path)
-		var file *reprisev1.RegistryFile
-		if err == nil {
-			file, err = decodeFile(data)
-		}
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
-		case errors.Is(err, platform.ErrUnsupportedFormat):
-			return nil, fmt.Errorf("read %s: %w", path, err)
-		case err != nil:
-			config.Logger.Warn("ignoring a damaged registry file", "path", path, "error", err)
-		case file.ClusterId != config.ClusterID:
-			return nil, fmt.Errorf("%w: %s belongs to cluster %q, expected %q", platform.ErrUnsupportedFormat, path, file.ClusterId, config.ClusterID)
-		default:
-			store.mergeLocked(file.Entries)
-			store.isIntact.Store(path == config.RuntimePath && file.BootId == config.BootID)
-		}
+	stored, isDamaged, storedErr := store.readFile(store.getDataPath())
+	reported, _, reportedErr := store.readFile(config.RuntimePath)
+	if err := errors.Join(storedErr, reportedErr); err != nil {
+		return nil, err
 	}
+	if isDamaged {
+		stored = reported
+	}
+	store.mergeLocked(stored.GetEntries())
+	store.isIntact.Store(reported != nil && reported.BootId == config.BootID && !slices.ContainsFunc(reported.Entries, store.lacksEntry))
 	return store, nil
+}
+
+// readFile returns a nil file if it is absent or damaged.
+func (s *Store) readFile(path string) (file *reprisev1.RegistryFile, isDamaged bool, _ error) {
+	data, err := disk.ReadFile(disk.OS{}, path)
+	if err == nil {
+		file, err = decodeFile(data)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, false, nil
+	case errors.Is(err, platform.ErrUnsupportedFormat):
+		return nil, false, fmt.Errorf("read %s: %w", path, err)
+	case err != nil:
+		s.config.Logger.Warn("ignoring a damaged registry file", "path", path, "error", err)
+		return nil, true, nil
+	case file.ClusterId != s.config.ClusterID:
+		return nil, false, fmt.Errorf("%w: %s belongs to cluster %q, expected %q", platform.ErrUnsupportedFormat, path, file.ClusterId, s.config.ClusterID)
+	}
+	return file, false, nil
+}
+
+// lacksEntry reports whether the store has neither entry nor one that supersedes it.
+func (s *Store) lacksEntry(entry *reprisev1.RegistryEntry) bool {
+	present := s.FindEntry(entry.Name)
+	return present == nil || compareEntries(entry, present) > 0
 }
 
 func (s *Store) getDataPath() string { return filepath.Join(s.config.DataDirectory, FileName) }
@@ -166,6 +179,10 @@ func (s *Store) storeLocked() error {
 	}
 	if s.isIntact.Load() {
 		err = errors.Join(err, disk.WriteFileAtomically(disk.OS{}, s.config.RuntimePath, encodeFile(s.config.ClusterID, s.config.BootID, entries)))
+	} else if len(entries) > 0 {
+		if removalErr := os.Remove(s.config.RuntimePath); !errors.Is(removalErr, fs.ErrNotExist) {
+			err = errors.Join(err, removalErr)
+		}
 	}
 	s.isStored = err == nil
 	return err

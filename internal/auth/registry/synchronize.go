@@ -42,6 +42,8 @@ type Config struct {
 	GetPeer func(platform.NodeID) Peer
 	// GetOwnEntry, unless nil, returns an entry that this node adds once it is synchronized, or nil.
 	GetOwnEntry func() *reprisev1.RegistryEntry
+	// WaitForArchive, unless nil, is the last step of PutEntries.
+	WaitForArchive func(context.Context, []*reprisev1.RegistryEntry) *reprisev1.Error
 }
 
 // Registry keeps a Store synchronized with the other nodes. It is safe for concurrent use.

@@ -21,6 +21,9 @@ const (
 // ErrCanceled is matched by the error of a canceled download.
 var ErrCanceled = errors.New("canceled")
 
+// ErrMissingAtPeer is matched by the error of a download whose peer lacks a file.
+var ErrMissingAtPeer = errors.New("the peer has deleted the snapshot or lost a file")
+
 // DownloadConfig holds the parameters of StartDownload.
 type DownloadConfig struct {
 	Loop     platform.Loop
@@ -85,7 +88,7 @@ func (d *Download) transferFile(fileIndex, attempt int) {
 			d.transferFile(fileIndex, attempt+1)
 		case errors.Is(err, fs.ErrNotExist):
 			// The peer has either deleted the snapshot or lost the file. Only the peer can tell.
-			d.failWithError(classifyMissingFile(err))
+			d.failWithError(fmt.Errorf("%w: %w", ErrMissingAtPeer, err))
 		default:
 			d.failWithError(err)
 		}

@@ -165,7 +165,7 @@ func TestDownload(t *testing.T) {
 		"flipped byte": {expected: platform.ErrCorrupt, prepare: func(f fixture) error {
 			return f.source.GetDisk().FlipByte(f.store.GetStateDirectory(f.manifest.Name)+"/dump", 9)
 		}},
-		"deleted":      {expected: platform.ErrCorrupt, prepare: func(f fixture) error { return f.store.Remove(f.manifest.Name) }},
+		"deleted":      {expected: ErrMissingAtPeer, prepare: func(f fixture) error { return f.store.Remove(f.manifest.Name) }},
 		"outside path": {expected: platform.ErrCorrupt, prepare: func(f fixture) error { f.manifest.Files[0].Path = "../../x"; return nil }},
 		"source down":  {expected: transfer.ErrStalled, prepare: func(f fixture) error { f.source.Crash(); return nil }},
 		"canceled":     {expected: ErrCanceled, cancelAfter: 4 * time.Millisecond},

@@ -21,6 +21,9 @@
 //     refuse each other's connections and data.
 //  3. Give each new durable field a new field in export.proto, and export and import it. Derive it from earlier rows in
 //     the importer. An import writes no history, so work that can end a transaction gets a timer.
+//  4. Make the upgrade handle added and removed groups. No version before 5 can resize a cluster, so admin/upgrade
+//     expects a status from every group index, and no test seals a resized cluster.
+//  5. Before the release, pin the new fingerprint in fingerprint_test.go and add a fixture to tests/compatibility.
 //
 // The bridge of version 4 is a branch from the third release, joined with git merge -s ours. Its tests and those of the
 // earlier formats are on that branch. To change it, commit on top of BridgeCommit, join again and update the constant.

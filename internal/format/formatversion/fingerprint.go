@@ -36,8 +36,8 @@ func writeSchema(output io.Writer, message protoreflect.MessageDescriptor) {
 	}
 }
 
-// GetFingerprint returns a hash of the field numbers and types of log entries and replicated records. It tells apart
-// development builds, which change a format version until it is released.
+// GetFingerprint returns a hash of the field numbers and types of log entries and replicated records. All releases of a
+// format version have the same one, so another value identifies a development build.
 func GetFingerprint() uint32 { return computeFingerprint() }
 
 // CheckSchema is CheckSupported, and also requires the fingerprint of the running executable.

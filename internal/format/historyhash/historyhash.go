@@ -4,17 +4,23 @@ package historyhash
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 )
 
+// ListOutcomes returns the outcomes of block and then its copies, which is the order of its audits.
+func ListOutcomes(block *historypb.Block) []*historypb.Outcome {
+	return append(slices.Clip(block.Outcomes), block.Copies...)
+}
+
 // HashBlock returns the hash that the next block stores as previous_hash. It covers the sequence, the time,
 // previous_hash, details_hash and the tombstone fields of the outcomes, so retention does not change it.
 func HashBlock(block *historypb.Block) uint64 {
 	var outcomesHash uint64
-	for _, outcome := range block.Outcomes {
+	for _, outcome := range ListOutcomes(block) {
 		outcomesHash = HashOutcome(outcomesHash, outcome)
 	}
 	return HashHeader(outcomesHash, block.Sequence, block.Time, block.PreviousHash, block.DetailsHash)
@@ -23,7 +29,7 @@ func HashBlock(block *historypb.Block) uint64 {
 // HashDetails returns a hash of the fields that retention removes from the outcomes. Through it, the chain of
 // a replica whose state had diverged differs even if its tombstones do not. An audit includes the result.
 func HashDetails(block *historypb.Block) (hash uint64) {
-	for i, outcome := range block.Outcomes {
+	for i, outcome := range ListOutcomes(block) {
 		hash = HashOutcomeDetails(hash, outcome, block.Audits[i])
 	}
 	return hash
@@ -53,6 +59,9 @@ func HashOutcome(hash uint64, outcome *historypb.Outcome) uint64 {
 	encoded = append(append(encoded, outcome.Id...), outcome.ErrorCode...)
 	if outcome.StartDigest != 0 {
 		encoded = binary.LittleEndian.AppendUint64(encoded, outcome.StartDigest)
+	}
+	if outcome.OriginTime != 0 {
+		encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(encoded, uint64(outcome.OriginTime)), outcome.OriginGroup)
 	}
 	return xxh3.Hash(encoded)
 }

@@ -57,7 +57,7 @@ func AddFields(stored, schemas []*programpb.MapSchema) []*programpb.MapSchema {
 		}
 		paths := slices.DeleteFunc(slices.Concat(stored[index].GetPaths(), schema.Paths), func(path string) bool { return !keepsPath(schema, path) })
 		slices.Sort(paths)
-		stored[index] = &programpb.MapSchema{Name: schema.Name, Paths: slices.Compact(paths)}
+		stored[index] = &programpb.MapSchema{Name: schema.Name, Paths: slices.Compact(paths), IsUnlocked: schema.IsUnlocked}
 	}
 	return stored
 }

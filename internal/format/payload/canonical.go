@@ -1,6 +1,8 @@
 package payload
 
 import (
+	"bytes"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,6 +44,10 @@ func Canonicalize(data []byte, floats FloatRule) ([]byte, error) {
 
 func appendCanonicalValue(output []byte, value item) []byte {
 	switch {
+	case value.major == majorUnsigned || value.major == majorNegative && value.argument < math.MaxUint64:
+		return appendCanonicalInteger(output, value.head)
+	case value.major == majorText && !mayBeTime(value.content):
+		return appendString(output, majorText, value.content)
 	case value.major == majorText || value.major == majorBytes:
 		return appendString(output, majorText, normalizeTime(formatKey(value)))
 	case value.major == majorTag && value.getInteger() == nil:
@@ -69,21 +75,42 @@ func appendCanonicalValue(output []byte, value item) []byte {
 
 func appendCanonicalObject(output []byte, keysAndValues []item) []byte {
 	type member struct {
-		key   string
+		key   []byte
 		value *item
 	}
 	members := make([]member, 0, 16)
 	// The last of several members with one key counts.
 	for index := len(keysAndValues) - 2; index >= 0; index -= 2 {
-		members = append(members, member{formatKey(keysAndValues[index]), &keysAndValues[index+1]})
+		key := keysAndValues[index].content
+		if keysAndValues[index].major != majorText {
+			key = []byte(formatKey(keysAndValues[index]))
+		}
+		members = append(members, member{key, &keysAndValues[index+1]})
 	}
-	slices.SortStableFunc(members, func(a, b member) int { return strings.Compare(a.key, b.key) })
-	members = slices.CompactFunc(members, func(a, b member) bool { return a.key == b.key })
+	slices.SortStableFunc(members, func(a, b member) int { return bytes.Compare(a.key, b.key) })
+	members = slices.CompactFunc(members, func(a, b member) bool { return bytes.Equal(a.key, b.key) })
 	output = appendHead(output, majorMap, uint64(len(members)))
 	for _, m := range members {
 		output = appendCanonicalValue(appendString(output, majorText, m.key), *m.value)
 	}
 	return output
+}
+
+// appendCanonicalInteger writes what normalizeNumber returns for an integer whose magnitude has at most 64 bits.
+func appendCanonicalInteger(output []byte, integer head) []byte {
+	var storage [24]byte
+	text, magnitude, exponent := storage[:0], integer.argument, uint64(0)
+	if integer.major == majorNegative {
+		text, magnitude = append(text, '-'), magnitude+1
+	}
+	if magnitude == 0 {
+		return appendString(output, majorUnsigned, "0")
+	}
+	for ; magnitude%10 == 0; magnitude /= 10 {
+		exponent++
+	}
+	text = append(strconv.AppendUint(text, magnitude, 10), 'e')
+	return appendString(output, majorUnsigned, strconv.AppendUint(text, exponent, 10))
 }
 
 // normalizeNumber writes a JSON number as its significant digits and an exponent, without rounding.
@@ -107,9 +134,13 @@ func normalizeNumber(literal string) string {
 	return digits + "e" + strconv.FormatInt(exponent, 10)
 }
 
+func mayBeTime[Text string | []byte](text Text) bool {
+	return len(text) > len(time.DateTime) && text[len(time.DateOnly)] == 'T'
+}
+
 // normalizeTime converts an RFC 3339 time to UTC, and returns any other text unchanged.
 func normalizeTime(text string) string {
-	if len(text) <= len(time.DateTime) || text[len(time.DateOnly)] != 'T' {
+	if !mayBeTime(text) {
 		return text
 	}
 	instant, err := time.Parse(time.RFC3339Nano, text)

@@ -2,6 +2,8 @@ package payload
 
 import (
 	"encoding/hex"
+	"math"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -62,5 +64,33 @@ func TestEqualAcceptsEncodingOfProtocol1Client(t *testing.T) {
 	retry, err := FromJSON([]byte(`{"t":"2030-01-01T12:00:00+02:00","m":{"10":false,"2":true},"f":0.1,"b":"AQI="}`))
 	if err != nil || !Equal(released, retry) {
 		t.Errorf("%x differs from %x (error: %v)", released, retry, err)
+	}
+}
+
+func TestCanonicalIntegerMatchesItsText(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	arguments := []uint64{0, math.MaxInt64, math.MaxUint64 - 1, math.MaxUint64}
+	for exponent, power := 0, uint64(1); exponent < 20; exponent, power = exponent+1, power*10 {
+		arguments = append(arguments, power-1, power, power+1, random.Uint64()/power*power, random.Uint64N(power))
+	}
+	for _, argument := range arguments {
+		for _, major := range []byte{majorUnsigned, majorNegative} {
+			integer := item{head: head{major: major, argument: argument}}
+			text := integer.getInteger().String()
+			expected := appendString(nil, majorUnsigned, normalizeNumber(text))
+			if actual := appendCanonicalValue(nil, integer); string(actual) != string(expected) {
+				t.Errorf("the canonical form of %s is %q, expected %q", text, actual, expected)
+			}
+		}
+	}
+}
+
+func BenchmarkCanonicalize(b *testing.B) {
+	data, err := FromJSON([]byte(`{"shipper":"shipper-1234","carrier":"carrier-56","lane":"CNSHA-NLRTM","base":90000,"fuel_litres":300,"escrow":160000}`))
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		_, _ = Canonicalize(data, ExactFloats)
 	}
 }

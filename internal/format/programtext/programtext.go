@@ -127,7 +127,11 @@ func FormatEffect(effect *programpb.Effect) string {
 	case programpb.EffectKind_EFFECT_KIND_KEEP:
 		return fmt.Sprintf("keep %d of %s reserved", effect.Delta, FormatAddress(effect.Address))
 	case programpb.EffectKind_EFFECT_KIND_CONTINUE:
-		return fmt.Sprintf("continue with %s on %s", effect.Program, FormatPayload(effect.Value))
+		text = fmt.Sprintf("continue with %s on %s", effect.Program, FormatPayload(effect.Value))
+		if followUp := new(programpb.Operation); len(effect.FollowUp) > 0 && followUp.UnmarshalVT(effect.FollowUp) == nil {
+			text += ", and keep " + FormatOperation(followUp)
+		}
+		return text
 	case programpb.EffectKind_EFFECT_KIND_MESSAGE:
 		text = fmt.Sprintf("send %s to %s%s", FormatPayload(effect.Value), FormatAddress(effect.Address), FormatFilters(effect.Sender, effect.Attributes))
 	case programpb.EffectKind_EFFECT_KIND_START:

@@ -2,17 +2,29 @@
 //
 //	file:///DIRECTORY
 //	s3://BUCKET[/PREFIX][?endpoint=https://HOST[:PORT]][&region=REGION]
+//
+// "#witness=" and the URL of a second store may follow.
 package storeurl
 
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/url"
 	"path"
 	"strings"
 )
 
-const defaultEndpoint = "https://s3.amazonaws.com"
+const (
+	defaultEndpoint  = "https://s3.amazonaws.com"
+	witnessSeparator = "#witness="
+)
+
+// Archive names the stores of an archive.
+type Archive struct {
+	// Witness is zero if the archive has none.
+	Store, Witness Location
+}
 
 // Location is a directory if Bucket is empty. Equal values name the same store.
 type Location struct {
@@ -26,7 +38,27 @@ type Location struct {
 func IsURL(text string) bool { return strings.Contains(text, "://") }
 
 // Parse returns an error that does not quote text, in which a user may have put a secret.
-func Parse(text string) (Location, error) {
+func Parse(text string) (parsed Archive, err error) {
+	storeText, witnessText, hasWitness := strings.Cut(text, witnessSeparator)
+	parsed.Store, err = parseLocation(storeText)
+	if err != nil || !hasWitness {
+		return parsed, err
+	}
+	parsed.Witness, err = parseLocation(witnessText)
+	if err != nil {
+		return Archive{}, fmt.Errorf("after %q, %w", witnessSeparator, err)
+	} else if parsed.Witness.contains(parsed.Store) || parsed.Store.contains(parsed.Witness) {
+		return Archive{}, errors.New("the witness overlaps the store, expected one that fails independently")
+	}
+	return parsed, nil
+}
+
+func (l Location) contains(other Location) bool {
+	isRoot := l.Path == "" || l.Path == "/"
+	return l.Bucket == other.Bucket && l.Host == other.Host && (isRoot || strings.HasPrefix(other.Path+"/", l.Path+"/"))
+}
+
+func parseLocation(text string) (Location, error) {
 	parsed, err := url.Parse(text)
 	switch {
 	case err != nil || parsed.Fragment != "":
@@ -37,7 +69,7 @@ func Parse(text string) (Location, error) {
 	case parsed.Scheme == "s3" && parsed.Host != "":
 		return parseBucket(parsed)
 	}
-	return Location{}, errors.New("the URL is invalid, expected file:///DIRECTORY or s3://BUCKET/PREFIX")
+	return Location{}, errors.New("the URL is invalid, expected file:///DIRECTORY or s3://BUCKET/PREFIX, and optionally #witness=URL")
 }
 
 func parseBucket(parsed *url.URL) (Location, error) {

@@ -34,11 +34,14 @@ const (
 // Config describes a benchmark.
 type Config struct {
 	Environment runner.Options
-	// Workload's Rate is the only rate, or with IsSearch the first.
-	Workload generator.Options
-	IsSearch bool
-	// Case, unless empty, is one of ListCases. It selects the length of the load if Workload.Duration is 0.
-	Case string
+	// Workload's Rate is that of the first trial. IsSearch or LaterRates determines the others.
+	Workload   generator.Options
+	IsSearch   bool
+	LaterRates []int
+	// Cases holds values of ListCases, which run in order on one cluster. Each selects the length of its load if
+	// Workload.Duration is 0. ReportResult gets the result of each but the last.
+	Cases        []string
+	ReportResult func(Result) error
 	// Scale multiplies the length of the case's outage or overload, or the size of its burst.
 	Scale float64
 	// Capacity is in contracts per second. If it is 0, a case that needs it measures it.
@@ -55,23 +58,38 @@ type Config struct {
 
 // Validate checks the configuration. Its errors use the names of the command-line flags.
 func (c *Config) Validate() error {
-	switch definition, isKnown := cases[c.Case]; {
-	case c.Case != "" && !isKnown:
-		return fmt.Errorf("--case is %q; expected one of %s", c.Case, strings.Join(ListCases(), ", "))
-	case !(c.Scale > 0 && c.Scale <= maxScale) || c.Capacity < 0 || c.Capacity > maxCapacity:
-		return fmt.Errorf("--scale and --capacity are %v and %d; expected positive values up to %d and %d", c.Scale, c.Capacity, maxScale, maxCapacity)
-	case definition.usesJSON && (c.Environment.Secure || len(c.Environment.ClusterAddresses) > 0):
-		return fmt.Errorf("--case %s does not apply with --secure or --cluster", c.Case)
-	case definition.feedArguments != nil && c.Environment.FeedAddress != "":
-		return fmt.Errorf("--case %s does not apply with --feed", c.Case)
+	for _, name := range c.Cases {
+		if err := c.validateCase(name); err != nil {
+			return err
+		}
 	}
-	if !(c.Precision > 0) || c.MaxP99 <= 0 || c.Workload.Duration <= 0 && c.Case == "" {
+	if !(c.Scale > 0 && c.Scale <= maxScale) || c.Capacity < 0 || c.Capacity > maxCapacity {
+		return fmt.Errorf("--scale and --capacity are %v and %d; expected positive values up to %d and %d", c.Scale, c.Capacity, maxScale, maxCapacity)
+	}
+	if !(c.Precision > 0) || c.MaxP99 <= 0 || c.Workload.Duration <= 0 && len(c.Cases) == 0 {
 		return fmt.Errorf("--precision-percent, --max-p99 and --duration are %v, %v and %v; each must be positive", 100*c.Precision, c.MaxP99, c.Workload.Duration)
+	}
+	if len(c.LaterRates) > 0 && (len(c.Cases) > 0 || c.IsSearch || slices.Min(c.LaterRates) <= 0) {
+		return fmt.Errorf("--rate has the further values %v; a list needs positive rates and does not apply with --case", c.LaterRates)
 	}
 	if c.HistoryCount < 0 {
 		return fmt.Errorf("--history is %d; the minimum is 0", c.HistoryCount)
 	}
 	return c.validateWorkload(&c.Workload)
+}
+
+func (c *Config) validateCase(name string) error {
+	switch definition, isKnown := cases[name]; {
+	case !isKnown:
+		return fmt.Errorf("--case is %q; expected one of %s", name, strings.Join(ListCases(), ", "))
+	case definition.usesJSON && (c.Environment.Secure || len(c.Environment.ClusterAddresses) > 0):
+		return fmt.Errorf("--case %s does not apply with --secure or --cluster", name)
+	case definition.feedArguments != nil && len(c.Environment.FeedAddresses) > 0:
+		return fmt.Errorf("--case %s does not apply with --feed", name)
+	case len(c.Cases) > 1 && (definition.feedArguments != nil || definition.groupCount != 0):
+		return fmt.Errorf("--case %s needs a cluster of its own, so it cannot be part of a list", name)
+	}
+	return nil
 }
 
 func (c *Config) validateWorkload(workload *generator.Options) error {
@@ -119,20 +137,25 @@ type benchmark struct {
 	sequence          *runner.Sequence
 	bytesPerSuspended float64
 	trialCount        int
+	// capacities holds the measured ones, by benchmarkCase.usesJSON.
+	capacities map[bool]int
 }
 
 // Run runs the benchmark. A wrong answer at any rate is an error.
 func Run(ctx context.Context, config Config) (Result, error) {
-	b := &benchmark{Config: config}
+	b := &benchmark{Config: config, capacities: map[bool]int{}}
 	defer b.stopCluster()
-	if config.Case != "" {
-		return b.runCase(ctx)
+	if len(config.Cases) > 0 {
+		return b.runCases(ctx)
 	}
 	var best Result
-	rates := search{precision: config.Precision}
+	getNextRate := (&search{precision: config.Precision}).getNextRate
+	if !config.IsSearch {
+		getNextRate = (&rateList{config.LaterRates}).getNextRate
+	}
 	for rate := config.Workload.Rate; rate != 0; {
 		workload, trial := config.Workload, b.newRunConfig("")
-		if config.IsSearch {
+		if config.IsSearch || len(config.LaterRates) > 0 {
 			trial = b.newRunConfig(fmt.Sprintf("rate-%d", rate))
 		}
 		workload.Rate = rate
@@ -143,16 +166,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		if result.Passed || !best.Passed {
 			best = result
 		}
-		rate = rates.getNextRate(rate, result.Passed)
-		if !config.IsSearch {
-			rate = 0
-		}
+		rate = getNextRate(rate, result.Passed)
 		// Contracts that are still due would load the next trial, and a fault may not have been undone.
 		hasFaults := slices.ContainsFunc(config.Workload.Events, func(event trace.Event) bool { return event.Fault != nil })
 		if !result.CheckPassed || hasFaults {
 			b.stopCluster()
 			if rate != 0 && len(config.Environment.ClusterAddresses) > 0 {
-				config.Environment.Logf("the search ends early: the cluster of --cluster has unfinished contracts")
+				config.Environment.Logf("the trials end early: the cluster of --cluster has unfinished contracts")
 				break
 			}
 		}

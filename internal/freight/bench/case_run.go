@@ -44,25 +44,45 @@ type caseRun struct {
 	workload    generator.Options
 	cluster     *client.Client
 	groupCount  int
+	trialNumber int
 	environment *runner.Environment
 	maxP99      trace.Time
 	sideLoad    func(context.Context, trace.Clock) error
 }
 
-func (b *benchmark) runCase(ctx context.Context) (result Result, err error) {
-	definition := cases[b.Case]
+// runCases returns the result of the last case, or of the first one that fails its check.
+func (b *benchmark) runCases(ctx context.Context) (Result, error) {
+	for index := 0; ; index++ {
+		result, err := b.runCase(ctx, b.Cases[index])
+		if err != nil || !result.CheckPassed || index == len(b.Cases)-1 {
+			return result, err
+		}
+		if err := b.ReportResult(result); err != nil {
+			return result, err
+		}
+		if cases[b.Cases[index]].leavesFault {
+			b.stopCluster()
+		}
+	}
+}
+
+func (b *benchmark) runCase(ctx context.Context, name string) (result Result, err error) {
+	definition := cases[name]
 	b.Environment.FeedArguments = slices.Concat(b.Environment.FeedArguments, definition.feedArguments)
 	run := &caseRun{
-		CaseResult: CaseResult{Name: b.Case, Scale: b.Scale, Capacity: b.Capacity, Figures: map[string]any{}},
+		CaseResult: CaseResult{Name: name, Scale: b.Scale, Capacity: cmp.Or(b.Capacity, b.capacities[definition.usesJSON]), Figures: map[string]any{}},
 		workload:   b.Workload, maxP99: trace.NewTime(b.MaxP99),
 	}
-	load, err := b.startCluster(ctx)
-	if err == nil {
-		err = b.loadCluster(ctx, load)
+	if b.environment == nil {
+		var load *runner.RunConfig
+		load, err = b.startCluster(ctx)
+		if err == nil {
+			err = b.loadCluster(ctx, load)
+		}
 	}
 	if err == nil && (definition.plan == nil || definition.needsCapacity && run.Capacity == 0) {
 		result, err = b.measureCapacity(ctx, definition.usesJSON)
-		run.Capacity = result.Rate
+		run.Capacity, b.capacities[definition.usesJSON] = result.Rate, result.Rate
 	}
 	if err == nil && definition.plan != nil {
 		result, err = b.runCaseTrial(ctx, definition, run)
@@ -75,6 +95,10 @@ func (b *benchmark) runCaseTrial(ctx context.Context, definition benchmarkCase, 
 	run.environment = b.environment
 	run.cluster, run.groupCount = b.environment.GetClient(), b.environment.GetGroupCount()
 	trial := b.newRunConfig("")
+	if len(b.Cases) > 1 {
+		trial = b.newRunConfig(run.Name)
+	}
+	run.trialNumber = b.trialCount + 1
 	trial.OnChecked = definition.plan(run)
 	trial.SideLoad, trial.UsesJSON = run.sideLoad, definition.usesJSON
 	return b.runTrial(ctx, run.workload, trial)

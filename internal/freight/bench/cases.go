@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -50,6 +51,8 @@ type benchmarkCase struct {
 	plan          func(*caseRun) measureFunc
 	needsCapacity bool
 	usesJSON      bool
+	// leavesFault means that the next case needs a new cluster.
+	leavesFault bool
 	// groupCount, unless 0, replaces the default number of groups.
 	groupCount    int
 	feedArguments []string
@@ -64,7 +67,7 @@ var cases = map[string]benchmarkCase{
 	"feed-outage":   {plan: planFeedOutage, needsCapacity: true},
 	"feed-429":      {plan: planFeedOutage, needsCapacity: true, feedArguments: []string{"--error-status=429"}},
 	"restart":       {plan: planRestart, needsCapacity: true},
-	"leader-death":  {plan: planLeaderDeath},
+	"leader-death":  {plan: planLeaderDeath, leavesFault: true},
 	"followers":     {plan: planReturningFollowers, groupCount: 1},
 	"overload":      {plan: planOverload, needsCapacity: true},
 	"overload-json": {plan: planOverload, needsCapacity: true, usesJSON: true},
@@ -190,7 +193,7 @@ func newBurstCase(kind burst.Kind, transactionCount int) benchmarkCase {
 			ctx, cancel := context.WithTimeout(ctx, (releaseAt + maxRecoveryDuration).ToDuration())
 			defer cancel()
 			err := burst.Burst{
-				Kind: kind, Prefix: r.workload.Prefix + "burst-", TransactionCount: r.scaleCount(transactionCount),
+				Kind: kind, Prefix: fmt.Sprintf("%sburst-%d-", r.workload.Prefix, r.trialNumber), TransactionCount: r.scaleCount(transactionCount),
 				ReleaseTime: clock.Origin.Add(releaseAt.ToDuration()),
 			}.Run(ctx, r.cluster)
 			endAt = clock.GetTime()

@@ -44,3 +44,14 @@ func roundToThreeDigits(value int) int {
 	unit := int(math.Pow10(max(int(math.Log10(float64(value)))-2, 0)))
 	return (value + unit/2) / unit * unit
 }
+
+// rateList yields fixed rates, whatever the results.
+type rateList struct{ remaining []int }
+
+// getNextRate returns zero at the end.
+func (l *rateList) getNextRate(int, bool) (next int) {
+	if len(l.remaining) > 0 {
+		next, l.remaining = l.remaining[0], l.remaining[1:]
+	}
+	return next
+}

@@ -18,3 +18,12 @@ func TestSearchEndsWithinPrecisionOfCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestRateListContinuesAfterFailedTrial(t *testing.T) {
+	rates := rateList{[]int{45_000, 30_000}}
+	for _, expected := range []int{45_000, 30_000, 0} {
+		if actual := rates.getNextRate(60_000, false); actual != expected {
+			t.Errorf("the next rate is %d, expected %d", actual, expected)
+		}
+	}
+}

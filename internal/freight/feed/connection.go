@@ -16,8 +16,8 @@ const (
 	// maxConnections allows 100,000 requests per second at a latency of several seconds.
 	maxConnections        = 1 << 20
 	connectionBufferBytes = 20 << 10
-	// socketLoopCount suffices for about 130,000 requests per second with TLS.
-	socketLoopCount = 7
+	// socketLoopCount suffices for about 75,000 requests per second with TLS. More loops sign smaller batches.
+	socketLoopCount = 4
 )
 
 // Serve accepts TCP connections until ctx ends, and then closes them and listener.

@@ -12,7 +12,7 @@ import (
 
 const maxGroupRange = 4096
 
-// ParseEvents parses "TIME,ACTION,FIELD=VALUE,...", where ACTION is "feed" or a fault's action, and
+// ParseEvents parses "TIME,ACTION,FIELD=VALUE,...", where ACTION is "feed", "resize" or a fault's action, and
 // the fields are those of the trace line. A field without a value is true, "sizes" has the form "2+3",
 // and "group" may be a range such as "0-3", which gives one event per group.
 func ParseEvents(text string) ([]trace.Event, error) {
@@ -29,8 +29,8 @@ func parseEventParts(parts []string) ([]trace.Event, error) {
 		return nil, fmt.Errorf("expected TIME,ACTION,FIELD=VALUE,... such as 5s,kill,group=0,leader")
 	}
 	fields := map[string]any{"at_ms": at.Milliseconds(), "op": trace.OperationFault, "action": parts[1]}
-	if parts[1] == string(trace.OperationFeed) {
-		fields["op"] = trace.OperationFeed
+	if operation := trace.Operation(parts[1]); operation == trace.OperationFeed || operation == trace.OperationResize {
+		fields["op"] = operation
 		delete(fields, "action")
 	}
 	firstGroup, lastGroup := 0, 0

@@ -42,7 +42,7 @@ type Options struct {
 	BurstAt time.Duration
 	// SettlesSuspended gives every suspended contract its proof after the steady phase, at the rate of the load phase.
 	SettlesSuspended bool
-	// Events are fault and feed events whose At counts from the start of the steady phase.
+	// Events are fault, feed and resize events whose At counts from the start of the steady phase.
 	Events []trace.Event
 }
 

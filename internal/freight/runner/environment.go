@@ -33,12 +33,12 @@ const (
 
 // Options describe an Environment.
 type Options struct {
-	// ClusterAddresses, if not empty, are nodes of a running cluster. FeedAddress must then be its feed.
+	// ClusterAddresses, if not empty, are nodes of a running cluster. FeedAddresses must then be its feeds.
 	ClusterAddresses []string
 	// Credentials apply to ClusterAddresses. The environment variables supply absent values.
 	Credentials credentials.ClientSource
-	// FeedAddress, if not empty, is a running feed.
-	FeedAddress string
+	// FeedAddresses, if not empty, are running feeds with one key and behavior. Each group must use only one of them.
+	FeedAddresses []string
 	// FeedArguments are passed to a feed that is started.
 	FeedArguments []string
 	// GroupCount, Settings, Secure, EnableProfiling and FetchConcurrency apply to a cluster that is started.
@@ -68,7 +68,7 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--groups is %d; expected 1 to %d", o.GroupCount, keyspace.ShardCount)
 	case o.FetchConcurrency < 0:
 		return fmt.Errorf("--fetch-concurrency is %d; the minimum is 0", o.FetchConcurrency)
-	case isClusterGiven && o.FeedAddress == "":
+	case isClusterGiven && len(o.FeedAddresses) == 0:
 		return errors.New("--cluster requires --feed, the feed that the cluster fetches its quotes from")
 	case isClusterGiven && o.Settings != topology.Settings{}:
 		return errors.New("--setting does not apply with --cluster; edit the cluster's topology file")
@@ -84,7 +84,9 @@ func (o *Options) Validate() error {
 		return errors.New("--ca, --token and --token-file require --cluster; --secure starts a cluster with credentials")
 	case o.Shard.Count > 1 && !isClusterGiven:
 		return errors.New("--shard requires --cluster and --feed")
-	case o.FeedAddress != "" && len(o.FeedArguments) > 0:
+	case !isClusterGiven && len(o.FeedAddresses) > 1:
+		return errors.New("several --feed addresses require --cluster")
+	case len(o.FeedAddresses) > 0 && len(o.FeedArguments) > 0:
 		return errors.New("the --feed-* flags do not apply with --feed; pass them to `freight feed`")
 	}
 	return nil
@@ -116,9 +118,11 @@ func (o *Options) ValidateFault(fault *trace.Fault, earlierEvents []trace.Event)
 type Environment struct {
 	Options
 	// directory holds all temporary data.
-	directory           string
-	client              *client.Client
+	directory string
+	client    *client.Client
+	// feed is the first of feeds. Its clock and barriers coordinate the players.
 	feed                *feed.Client
+	feeds               []*feed.Client
 	isFeedNonIdempotent bool
 	quoteTimeout        time.Duration
 	// cluster and feedProcess are nil unless they were started here.
@@ -205,8 +209,8 @@ func (e *Environment) startComponents(ctx context.Context) error {
 }
 
 func (e *Environment) connectFeed(ctx context.Context, executable string) (endpoint topology.Endpoint, err error) {
-	address := e.FeedAddress
-	if address == "" {
+	addresses := e.FeedAddresses
+	if len(addresses) == 0 {
 		arguments := e.FeedArguments
 		if e.Secure {
 			arguments = append([]string{"--listen-https", "127.0.0.1:0"}, arguments...)
@@ -215,10 +219,13 @@ func (e *Environment) connectFeed(ctx context.Context, executable string) (endpo
 		if err != nil {
 			return endpoint, err
 		}
-		e.cleanups, address = append(e.cleanups, e.feedProcess.stopProcess), e.feedProcess.address
+		e.cleanups, addresses = append(e.cleanups, e.feedProcess.stopProcess), []string{e.feedProcess.address}
 	}
-	e.feed = feed.NewClient(address)
-	e.cleanups = append(e.cleanups, e.feed.Close)
+	for _, address := range addresses {
+		feedClient := feed.NewClient(address)
+		e.feeds, e.cleanups = append(e.feeds, feedClient), append(e.cleanups, feedClient.Close)
+	}
+	e.feed = e.feeds[0]
 	status, err := e.feed.GetStatus(ctx)
 	e.isFeedNonIdempotent = status.Behavior.DisableDeduplication
 	if status.Behavior.ForgePercent+status.Behavior.ReplayPercent > 0 {

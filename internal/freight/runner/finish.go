@@ -69,10 +69,15 @@ func (r *Run) collectObservations(ctx context.Context, check *checker.Checker) e
 	// The feed's log comes last, so that it has the request of every outcome.
 	requests := newLineSink(r.OutputDirectory, observation.FeedFile, check.AddFeedRequest)
 	r.feedLogEnd = r.feedClock.GetTime()
-	feedErr := r.environment.feed.ReadLog(ctx, r.logQuery, func(lines []observation.FeedLine) error {
-		requests.addLines(lines)
-		return nil
-	})
+	var feedErr error
+	for index, feedClient := range r.environment.feeds {
+		query := r.logQuery
+		query.Since, query.Origin = query.Since+r.feedOffsets[index], query.Origin+r.feedOffsets[index]
+		feedErr = errors.Join(feedErr, feedClient.ReadLog(ctx, query, func(lines []observation.FeedLine) error {
+			requests.addLines(lines)
+			return nil
+		}))
+	}
 	return errors.Join(
 		barrierErr, feedErr, reads.closeFile(), outcomes.closeFile(), balances.closeFile(), requests.closeFile())
 }

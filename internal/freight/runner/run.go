@@ -63,6 +63,8 @@ type Run struct {
 	environment *Environment
 	player      *player.Player
 	logQuery    feed.LogQuery
+	// feedOffsets has, for each feed, its clock minus that of the first feed, on which logQuery has its times.
+	feedOffsets []trace.Time
 	// feedClock is at or behind the feed's own clock.
 	feedClock trace.Clock
 	// feedLogEnd is set by Finish: the feed's time up to which its requests were checked.
@@ -198,16 +200,24 @@ func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
 	if r.BeforeStart != nil {
 		r.BeforeStart(ctx)
 	}
-	epoch, uncertainty, err := e.feed.EstimateClock(ctx)
-	if err != nil {
-		return trace.Clock{}, err
+	var epoch time.Time
+	var uncertainty time.Duration
+	for index, feedClient := range e.feeds {
+		feedEpoch, feedUncertainty, err := feedClient.EstimateClock(ctx)
+		if err != nil {
+			return trace.Clock{}, err
+		}
+		if index == 0 {
+			epoch = feedEpoch
+		}
+		r.feedOffsets, uncertainty = append(r.feedOffsets, trace.NewTime(epoch.Sub(feedEpoch))), max(uncertainty, feedUncertainty)
 	}
 	readyAt, err := e.waitForShards(ctx, "created their accounts")
 	r.feedClock, r.clockUncertainty = trace.Clock{Origin: epoch.Add(uncertainty)}, uncertainty
 	r.logQuery = feed.LogQuery{
 		Since: cmp.Or(r.previousFeedLogEnd, readyAt), Origin: readyAt + startDelay, Shard: e.Shard, Prefix: r.Prefix,
 	}
-	if r.Prefix == "" && e.FeedAddress != "" {
+	if r.Prefix == "" && len(e.FeedAddresses) > 0 {
 		r.logQuery.Prefix = findCommonPrefix(r.Index)
 	}
 	newContractCount := r.Index.Contracts.Len() - r.Index.InheritedCount
@@ -224,8 +234,10 @@ func (r *Run) applyFeedChanges(ctx context.Context, clock trace.Clock) error {
 		if event.At > 0 && !clock.SleepUntil(ctx, event.At) {
 			return context.Cause(ctx)
 		}
-		if err := r.environment.feed.ChangeBehavior(ctx, *event.Feed); err != nil {
-			return err
+		for _, feedClient := range r.environment.feeds {
+			if err := feedClient.ChangeBehavior(ctx, *event.Feed); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

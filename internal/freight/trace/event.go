@@ -1,5 +1,3 @@
-// Package trace defines the JSON Lines format of a freight workload, and the compact index of a trace
-// that the player and the checker share.
 package trace
 
 import (

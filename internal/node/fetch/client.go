@@ -1,8 +1,3 @@
-// Package fetch implements platform.Fetcher over HTTP. Redirects are not followed, and a request is not resent after a
-// failure.
-//
-// HTTP/1.1 matches replies to requests by their position, so one surplus reply shifts all later ones. Such a
-// connection therefore serves several requests only if signatures reveal the shift, and the requests have no effects.
 package fetch
 
 import (
@@ -23,8 +18,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// socketLoopCount suffices for 100,000 requests per second with TLS. More loops would cause more wake-ups.
-const socketLoopCount = 4
+// socketLoopCount suffices for 50,000 requests per second with TLS, which is more than a group can log. More loops cause
+// more wake-ups.
+const socketLoopCount = 2
 
 // Config describes a Client.
 type Config struct {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"strconv"
 	"sync"
 	"unicode"
 )
@@ -16,21 +17,26 @@ const (
 	maxRecordedBytes = maxReplyHeaderBytes
 )
 
+var finalStatusPattern = regexp.MustCompile(`^HTTP/1\.[01] ([2-9]\d\d)\s`)
+
 var chunkedHTTP10Pattern = regexp.MustCompile(`^HTTP/1\.0.*\n(?:[^\r\n].*\n)*(?i:transfer-encoding\s*:.*chunked)`)
 
-// framingRecorder keeps the input of an HTTP/1.0 reply. net/http drops its Transfer-Encoding, so the sizes of chunks
-// would become part of the body (RFC 9112, section 6.1).
+// framingRecorder keeps the status of a reply, and all input of an HTTP/1.0 reply. net/http drops its Transfer-Encoding,
+// so the sizes of chunks would become part of the body (RFC 9112, section 6.1).
 type framingRecorder struct {
 	net.Conn
 	mutex sync.Mutex
 	input []byte
+	// byteCount covers the whole reply.
+	byteCount int
 }
 
 func (r *framingRecorder) Read(buffer []byte) (int, error) {
 	byteCount, err := r.Conn.Read(buffer)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.input) < len(versionHTTP10) || r.isHTTP10Locked() && len(r.input) < maxRecordedBytes {
+	r.byteCount += byteCount
+	if len(r.input) < len("HTTP/1.1 200 ") || r.isHTTP10Locked() && len(r.input) < maxRecordedBytes {
 		r.input = append(r.input, buffer[:byteCount]...)
 	}
 	return byteCount, err
@@ -41,7 +47,20 @@ func (r *framingRecorder) isHTTP10Locked() bool {
 }
 
 // beginReply must not be called during a read.
-func (r *framingRecorder) beginReply() { r.input = r.input[:0] }
+func (r *framingRecorder) beginReply() { r.input, r.byteCount = r.input[:0], 0 }
+
+// findOversizedStatus takes a reply whose headers could not be read. It returns the final status if they have reached
+// maxReplyHeaderBytes.
+func (r *framingRecorder) findOversizedStatus() (status int, isOversized bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	match := finalStatusPattern.FindSubmatch(r.input)
+	if match == nil || r.byteCount < maxReplyHeaderBytes {
+		return 0, false
+	}
+	status, _ = strconv.Atoi(string(match[1])) // The pattern admits only digits.
+	return status, true
+}
 
 // hasInvalidFraming reports whether the reply, whose headers have been read, is HTTP/1.0 and chunked.
 func (r *framingRecorder) hasInvalidFraming() bool {

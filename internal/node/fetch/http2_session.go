@@ -166,7 +166,7 @@ func (s *http2Session) handleFrame(frame http2.Frame, err error) {
 
 func (s *http2Session) continueStream(id uint32, err error, hasEnded bool) {
 	switch {
-	case err == errBodyTooLarge:
+	case err == errBodyTooLarge, err == errHeadersTooLarge:
 		s.endStream(id, nil, !hasEnded)
 	case err != nil || hasEnded:
 		s.endStream(id, err, !hasEnded)

@@ -46,6 +46,8 @@ type http2Stream struct {
 	status  int
 	headers http.Header
 	body    []byte
+
+	hasOversizedHeaders bool
 }
 
 // addHeaders ignores interim replies and trailers.
@@ -54,10 +56,14 @@ func (s *http2Stream) addHeaders(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case s.status != 0 && frame.StreamEnded(), s.status == 0 && status/100 == 1:
 		return nil
-	case s.status != 0 || err != nil || status == 0 || frame.Truncated:
+	case s.status != 0 || err != nil || status == 0:
 		return errHTTP2Protocol
 	}
 	s.status, s.headers = int(status), http.Header{}
+	if frame.Truncated {
+		s.hasOversizedHeaders = true
+		return errHeadersTooLarge
+	}
 	for _, field := range frame.RegularFields() {
 		s.headers.Add(field.Name, field.Value)
 	}
@@ -76,6 +82,9 @@ func (s *http2Stream) addData(data []byte) error {
 }
 
 func (s *http2Stream) classifyReply(e *endpoint) platform.FetchResult {
+	if s.hasOversizedHeaders {
+		return classifyOversizedHeaders(s.status)
+	}
 	length, err := strconv.Atoi(s.headers.Get("Content-Length"))
 	if err == nil && length != len(s.body) && len(s.body) <= limits.MaxPayloadBytes {
 		return e.classifyExchangeError(errHTTP2Protocol)

@@ -52,7 +52,7 @@ func (c *pooledConnection) exchangeRequest(call *inFlightRequest) (result platfo
 	_, writeErr := c.stream.Write(c.requestBuffer) // The read finds the cause, or a reply that has preceded the failure.
 	response, err := c.readResponse()
 	if err != nil {
-		result = c.endpoint.classifyExchangeError(err)
+		result = c.endpoint.classifyUnreadReply(&c.stream, err)
 	} else {
 		result = c.endpoint.classifyResponse(call, response, c.stream.hasInvalidFraming())
 	}

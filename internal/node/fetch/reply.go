@@ -83,6 +83,26 @@ func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Respon
 	return secrets.filterReply(result)
 }
 
+// classifyUnreadReply takes the error of reading the headers from stream.
+func (e *endpoint) classifyUnreadReply(stream *framingRecorder, err error) platform.FetchResult {
+	if status, isOversized := stream.findOversizedStatus(); isOversized {
+		return classifyOversizedHeaders(status)
+	}
+	return e.classifyExchangeError(err)
+}
+
+// classifyOversizedHeaders lets the status decide, as for a body above its limit. A retry would get the same reply.
+func classifyOversizedHeaders(status int) platform.FetchResult {
+	result := platform.FetchResult{
+		Status: platform.FetchReplied, HTTPStatus: status,
+		Detail: fmt.Sprintf("the headers of the reply exceed the limit of %d bytes", maxReplyHeaderBytes),
+	}
+	if httpstatus.IsSuccess(status) {
+		result.Status = platform.FetchReplyTooLarge
+	}
+	return result
+}
+
 // readBody takes the length of body, or a negative one if that is unknown. It returns nil with an error.
 func readBody(body io.Reader, length int64) (content []byte, err error) {
 	switch {

@@ -32,10 +32,23 @@ func TestUnusualFramingIsAccepted(t *testing.T) {
 		}
 		for name, reply := range map[string]string{
 			"different lengths": start + "Content-Length: 2\r\nContent-Length: 3\r\n\r\n{} ",
-			"oversized headers": start + formatPaddingHeader(maxReplyHeaderBytes) + "Content-Length: 2\r\n\r\n{}",
+			"truncated headers": start + formatPaddingHeader(1000),
 		} {
 			if result := fetchReply(t, settings, true, reply); result.Status != platform.FetchLost {
 				t.Errorf("%s: the result is %+v, expected FetchLost", name, result)
+			}
+		}
+	})
+}
+
+func TestStatusDecidesAboutReplyWithOversizedHeaders(t *testing.T) {
+	forEachTransport(t, func(t *testing.T, settings topology.Endpoint) {
+		for status, expected := range map[int]platform.FetchStatus{
+			200: platform.FetchReplyTooLarge, 404: platform.FetchReplied, 503: platform.FetchReplied,
+		} {
+			result := fetchReply(t, settings, true, formatReply(status, formatPaddingHeader(maxReplyHeaderBytes), "{}", "{}"))
+			if result.Status != expected || result.HTTPStatus != status || len(result.Body) > 0 {
+				t.Errorf("status %d: the result is %+v, expected the class %d without a body", status, result, expected)
 			}
 		}
 	})

@@ -75,7 +75,7 @@ func (c *singleUseConnection) exchangeRequest(ctx context.Context, call *inFligh
 	if !isWriteStarted.Load() && ctx.Err() == nil {
 		return e.classifyConnectError(err)
 	}
-	return e.classifyExchangeError(err)
+	return e.classifyUnreadReply(&c.stream, err)
 }
 
 // findCause returns the alert with which the server has refused the handshake of a closed connection, or else err.

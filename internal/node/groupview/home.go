@@ -92,6 +92,9 @@ func addAbortState(description *reprisev1.TransactionDescription, home *replica.
 	description.Protected = home.IsProtected && t.Phase != enginepb.Phase_PHASE_ABORTING
 	description.SentRequests = rpc.ToAPISentRequests(home.SentRequests)
 	description.FollowUpProgram, description.FollowUpId = t.FollowUp.GetProgram(), t.FollowUp.GetId()
+	if t.FollowUp == nil {
+		description.FollowUpProgram = engine.FindStageStart(t.Record).GetFollowUp().GetEndpoint()
+	}
 	if len(waits.UncheckedGroups) > 0 {
 		description.AbortWaits = append(description.AbortWaits, "the check for earlier inputs in "+programtext.FormatGroups(waits.UncheckedGroups))
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/replica"
@@ -66,6 +67,7 @@ func summarizeFinished(group int, outcome *historypb.Outcome, audit *historypb.A
 // Scan collects the response to one ScanTransactionsRequest from consecutive slices of a group's transactions.
 type Scan struct {
 	group    int
+	shardMap *keyspace.ShardMap
 	filter   *reprisev1.TransactionFilter
 	maxCount int
 	// rest is the position behind what has been added.
@@ -74,7 +76,7 @@ type Scan struct {
 }
 
 // NewScan returns the scan for a request with a valid filter and count.
-func NewScan(group int, request *reprisev1.ScanTransactionsRequest) (*Scan, *reprisev1.Error) {
+func NewScan(group int, shardMap *keyspace.ShardMap, request *reprisev1.ScanTransactionsRequest) (*Scan, *reprisev1.Error) {
 	expectedCount := openCoordinateCount
 	if request.Finished {
 		expectedCount = finishedCoordinateCount
@@ -82,7 +84,7 @@ func NewScan(group int, request *reprisev1.ScanTransactionsRequest) (*Scan, *rep
 	if count := len(request.Position.GetCoordinates()); count != 0 && count != expectedCount {
 		return nil, validation.NewError("cursor", "it has %d coordinates, expected %d", count, expectedCount)
 	}
-	return &Scan{group: group, filter: request.Filter, maxCount: int(request.MaxCount), rest: request.Position}, nil
+	return &Scan{group: group, shardMap: shardMap, filter: request.Filter, maxCount: int(request.MaxCount), rest: request.Position}, nil
 }
 
 // IsBeginning reports whether the scan has no position yet.
@@ -199,7 +201,7 @@ func (s *Scan) AddBlocks(blocks []*historypb.Block) error {
 			s.rest.Complete = true
 			break
 		}
-		for ; skipCount < uint64(len(block.Outcomes)); skipCount++ {
+		for ; skipCount < uint64(len(block.Outcomes)+len(block.Copies)); skipCount++ {
 			if s.isFull() {
 				s.rest = newBlockPosition(block.Time, block.Sequence, skipCount)
 				return nil
@@ -219,8 +221,18 @@ func newBlockPosition(time int64, sequence, skipCount uint64) *reprisev1.ScanPos
 
 func (s *Scan) addOutcome(block *historypb.Block, skipCount uint64) error {
 	s.response.ScannedCount++
-	index := len(block.Outcomes) - 1 - int(skipCount)
-	outcome := block.Outcomes[index]
+	index, endTime := len(block.Outcomes)+len(block.Copies)-1-int(skipCount), block.Time
+	var outcome *historypb.Outcome
+	if index < len(block.Outcomes) {
+		outcome = block.Outcomes[index]
+	} else {
+		// The group in which a transaction has ended lists it. Once that group is removed, the present home lists its copy.
+		outcome = block.Copies[index-len(block.Outcomes)]
+		endTime = outcome.OriginTime
+		if !s.shardMap.IsRemoved(int(outcome.OriginGroup)) || s.shardMap.GetHome(outcome.Id) != s.group {
+			return nil
+		}
+	}
 	if !s.matchesOutcome(outcome.Id, getOutcomeState(outcome), outcome.ErrorCode) {
 		return nil
 	}
@@ -230,7 +242,7 @@ func (s *Scan) addOutcome(block *historypb.Block, skipCount uint64) error {
 			return reprisev1.NewError(rpc.Internal, "the audit of transaction %q does not decode: %v", outcome.Id, err)
 		}
 	}
-	if summary := summarizeFinished(s.group, outcome, &audit, block.Time); s.matchesSummary(summary) {
+	if summary := summarizeFinished(s.group, outcome, &audit, endTime); s.matchesSummary(summary) {
 		s.addMatch(summary, newBlockPosition(block.Time, block.Sequence, skipCount))
 	}
 	return nil

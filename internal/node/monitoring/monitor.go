@@ -1,8 +1,3 @@
-// Package monitoring serves a node's Prometheus metrics, its health endpoints and the MonitoringService.
-// docs/monitoring.md describes them. No answer waits long for the replica's loop, the disk or another node.
-//
-// For the status of the cluster, the node that is asked calls every node, with at most one request in flight to each. A
-// silent node delays the first call by 0.8 s, and later ones by at most 20 ms as long as they are less than 3 s apart.
 package monitoring
 
 import (
@@ -54,7 +49,7 @@ func New(config Config) *Monitor {
 		Statistics: replica.NewStatistics(), config: config, version: buildinfo.GetVersion(), startTime: time.Now(),
 		instruments: newInstruments(),
 	}
-	m.loop.read, m.loop.last = config.ReadReport, NewStartingReport("")
+	m.loop.read, m.loop.last = config.ReadReport, NewStartingReport(consensus.RoleStarting, "")
 	m.loop.getWaitLimit = func(*reprisev1.NodeReport, time.Duration) (time.Duration, bool) { return loopWaitLimit, true }
 	m.disk.read = func() *reprisev1.DiskUsage { return measureDiskUsage(config.DataDirectory) }
 	m.disk.getWaitLimit = func(_ *reprisev1.DiskUsage, age time.Duration) (time.Duration, bool) {
@@ -64,9 +59,9 @@ func New(config Config) *Monitor {
 }
 
 // NewStartingReport returns the report of a node that has no replica instance at present.
-func NewStartingReport(reason string) *reprisev1.NodeReport {
+func NewStartingReport(role consensus.Role, reason string) *reprisev1.NodeReport {
 	return &reprisev1.NodeReport{State: &reprisev1.ReplicaState{
-		Role: consensus.RoleStarting.String(), Reason: reason, UnreadyCause: "the replica is starting",
+		Role: role.String(), Reason: reason, UnreadyCause: "the replica is starting",
 	}}
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -85,7 +86,7 @@ func (f *deferredFetcher) Fetch(_ platform.FetchRequest, done func(platform.Fetc
 }
 
 func TestFetchesAreCountedByResultAndReachTheirCallers(t *testing.T) {
-	m, next := New(Config{DataDirectory: t.TempDir(), ReadReport: func() *reprisev1.NodeReport { return NewStartingReport("") }}), &deferredFetcher{}
+	m, next := New(Config{DataDirectory: t.TempDir(), ReadReport: func() *reprisev1.NodeReport { return NewStartingReport(consensus.RoleStarting, "") }}), &deferredFetcher{}
 	fetcher := m.MeasureFetcher(next)
 	results := []platform.FetchResult{
 		{HTTPStatus: 204}, {HTTPStatus: 429}, {HTTPStatus: 503}, {HTTPStatus: 302}, {Status: platform.FetchNotSent}, {Status: platform.FetchLost},

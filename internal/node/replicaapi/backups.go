@@ -30,6 +30,9 @@ func GetCheckpoint(
 		return
 	}
 	response := &reprisev1.GetCheckpointResponse{HasStarted: status.HasStarted, IsInUse: status.IsInUse}
+	if status.HasStarted && !status.ShardMap.IsInitial() {
+		response.ShardMap = rpc.EncodeShardMap(status.ShardMap)
+	}
 	if status.Checkpoint != nil {
 		response.Checkpoint = convertCheckpoint(status.Checkpoint)
 	}

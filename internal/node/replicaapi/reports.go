@@ -38,7 +38,7 @@ func NewNodeReport(report *replica.Report) *reprisev1.NodeReport {
 		OldestOpenTransactionMinutes: report.OldestTransactionMinutes,
 		BufferedMessageBytes:         uint64(usage.MessageBytes), OutboxBytes: uint64(usage.OutboxBytes),
 		WriteBacklog: uint64(report.WriteBacklog), TransactionBacklog: uint64(report.TransactionBacklog),
-		SegmentBytes: uint64(report.Segments.FileBytes), CachedRowReadCount: report.Segments.CachedReadCount,
+		SegmentBytes: uint64(report.Segments.FileBytes), CachedRowReadCount: report.Segments.ReadAheadCount + report.Segments.CachedReadCount,
 		BlockingRowReadCount: report.Segments.BlockingReadCount,
 	}
 	for _, queue := range report.Queues {

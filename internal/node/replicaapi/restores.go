@@ -56,7 +56,7 @@ func UpdateRestore(r *replica.Replica, update *reprisev1.UpdateRestoreRequest, d
 // ConvertRestoreUpdate returns the log command for update.
 func ConvertRestoreUpdate(update *reprisev1.UpdateRestoreRequest) *enginepb.RestoreUpdate {
 	command := &enginepb.RestoreUpdate{
-		HeldIds: update.HeldIds, ReleasedEndpoint: update.ReleasedEndpoint,
+		HeldIds: update.HeldIds, ReleasedEndpoint: update.ReleasedEndpoint, SourceStopTime: update.SourceStopTimeMicros,
 		EndsReconciliation: update.EndsReconciliation, ResumesTimers: update.ResumesTimers,
 	}
 	for _, orphan := range update.Orphans {

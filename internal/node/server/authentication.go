@@ -79,6 +79,7 @@ type authenticator struct {
 	// credentials is nil on a cluster without credentials.
 	credentials *credentials.Node
 	registry    *registry.Registry
+	senders     *senderTable
 }
 
 func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -121,6 +122,12 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 			ctx, cancel = context.WithCancelCause(ctx)
 			defer cancel(nil)
 			go a.watchToken(ctx, claims, cancel)
+		}
+	}
+	if origin == trustedCaller {
+		if err := a.senders.checkRequest(request); err != nil {
+			refuseRequest(response, request, err, maxDeployRequestBytes)
+			return
 		}
 	}
 	authenticated := request.WithContext(context.WithValue(ctx, callerKey{}, origin))

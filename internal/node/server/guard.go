@@ -94,7 +94,7 @@ func (g *requestGuard) checkRequest(request *http.Request) error {
 	// The caller may repeat the request at another node, because this one may have the wrong topology.
 	if expected := request.Header.Get(rpc.GroupHeader); expected != "" && expected != g.group && !rpc.IsRelayedPath(request.URL.Path) {
 		return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable,
-			"the topologies differ: %s belongs to %s, not %.80q", request.Host, g.group, expected))
+			"%s: %s belongs to %s, not %.80q", rpc.GroupMismatchText, request.Host, g.group, expected))
 	}
 	if reason := *g.refusal.Load(); reason != "" {
 		return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "%s", reason))

@@ -1,19 +1,8 @@
-// Package server implements the client API on top of one node.
-//
-// # Memory limits
-//
-// A body counts as it arrives. Before a node refuses a request, it ends those of that class whose callers have sent or
-// received less than 64 KiB in a second. A stream for whose next batch the node has no memory gets empty batches until it
-// has.
-//
-// Decoding adds 512 bytes per write, 96 per attribute, 32 per key part, and 128 per ID of a Lookup or key of a Read. A
-// response counts as twice its size in protobuf, plus 512 bytes per transaction or 128 per value. Before a node loads an
-// answer, it reserves memory for a large one. It waits up to 2 s for that memory (4 s for a Read), and then answers
-// overloaded. Reads that wait for an unavailable group have a separate budget.
 package server
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -49,6 +38,8 @@ type Config struct {
 	RegistryStore *registry.Store
 	// OwnsSlot, unless nil, must return true before the server retires the earlier certificates of Self.
 	OwnsSlot func() bool
+	// WaitForArchive is that of registry.Config.
+	WaitForArchive func(context.Context, []*reprisev1.RegistryEntry) *reprisev1.Error
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// ForwardTimeout is how long a node retries a request for a group that has no leader. The default
@@ -62,6 +53,8 @@ type Config struct {
 
 // Server serves the client API of one node.
 type Server struct {
+	self      platform.NodeID
+	senders   senderTable
 	logger    *slog.Logger
 	transport *rpc.Transport
 	registry  *registry.Registry
@@ -83,7 +76,11 @@ func New(config Config) *Server {
 		nodeCredentials.TLS = config.Credentials.NewMutualTLSConfig()
 		relayCredentials.TLS = config.Credentials.NewAnonymousTLSConfig()
 	}
-	server := &Server{logger: cmp.Or(config.Logger, slog.Default()), transport: rpc.NewTransport(nodeCredentials), topology: convertTopology(config.Topology)}
+	server := &Server{
+		self: config.Self, senders: senderTable{store: config.RegistryStore}, logger: cmp.Or(config.Logger, slog.Default()),
+		transport: rpc.NewTransport(nodeCredentials), topology: convertTopology(config.Topology),
+	}
+	server.senders.setAddresses(config.Topology)
 	routes := routing.Config{
 		Topology:     convertTopology(config.Topology),
 		Transport:    server.transport,
@@ -119,7 +116,7 @@ func New(config Config) *Server {
 	table.addRoute(rpc.HopPathPrefix, accessRelay, server.relay)
 	if config.RegistryStore != nil {
 		registryConfig := registry.Config{
-			Store: config.RegistryStore, Self: config.Self, GetTopology: table.Router.GetTopology,
+			Store: config.RegistryStore, WaitForArchive: config.WaitForArchive, Self: config.Self, GetTopology: table.Router.GetTopology,
 			GetPeer: func(id platform.NodeID) registry.Peer {
 				return routing.GetNodeClient(table.Router, id, reprisev1connect.NewRegistryServiceClient)
 			},
@@ -144,7 +141,7 @@ func New(config Config) *Server {
 	}
 	server.routers = []*routing.Router{api.localRouter, api.forwardingRouter, table.Router}
 	server.guard = newRequestGuard(routes.Topology, config.Self.Group, &authenticator{
-		next: uploads.joinParts(newRequestLimiter(table)), routes: table, credentials: config.Credentials, registry: server.registry,
+		next: uploads.joinParts(newRequestLimiter(table)), routes: table, credentials: config.Credentials, registry: server.registry, senders: &server.senders,
 	})
 	server.handler = removeOwnPrefix(config.Self, server.guard)
 	return server
@@ -159,7 +156,13 @@ func (s *Server) SetAddresses(addresses *topology.Topology) {
 	defer s.topologyMutex.Unlock()
 	s.topology.Groups = convertTopology(addresses).Groups
 	s.guard.setAllowedHosts(s.topology)
+	s.senders.setAddresses(addresses)
 	s.updateRoutersLocked()
+}
+
+// SetOwnAddresses makes the server state in its calls that this process listens on addresses.
+func (s *Server) SetOwnAddresses(addresses topology.Node) {
+	s.transport.SetSenderHeader(formatSenderHeader(s.self, addresses))
 }
 
 // SetShardMap makes the server route by shardMap and announce it, as soon as it has the addresses of all its groups.

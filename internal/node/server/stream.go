@@ -27,7 +27,7 @@ func (s *service) StreamOutcomes(ctx context.Context, request *reprisev1.StreamO
 		err := s.selectRouter(ctx).StreamOutcomes(ctx, request, func(batch *reprisev1.OutcomeBatch) error {
 			err := sendBatch(ctx, stream, batch)
 			if err == nil {
-				request.Cursor, request.FromLatest, isEstablished = batch.Cursor, false, true
+				request.Cursor, request.FromLatest, request.FailsIfRetired, isEstablished = batch.Cursor, false, true, true
 			}
 			return err
 		})

@@ -31,6 +31,14 @@ func (t *Transport) SetAddresses(addresses *topology.Topology) {
 
 func (t *Transport) getNode(id platform.NodeID) topology.Node { return t.addresses.Load().GetNode(id) }
 
+// admitSender returns an error unless the sender of remote is the process that owns its slot.
+func (t *Transport) admitSender(remote hello) error {
+	if err := t.getNode(remote.from).CheckSender(remote.from, topology.Node{Client: remote.address, Generation: remote.generation}); err != nil {
+		return newProtocolError("%v", err)
+	}
+	return t.admitGeneration(remote.from, remote.generation)
+}
+
 // admitGeneration returns an error if peer has had a higher generation, and closes its connections with a lower one.
 func (t *Transport) admitGeneration(peer platform.NodeID, generation int64) error {
 	if highest := max(t.getLink(peer, false).raiseGeneration(generation), t.getLink(peer, true).raiseGeneration(generation)); highest > generation {

@@ -101,7 +101,7 @@ func (t *Transport) openConnection(
 		var remote hello
 		remote, err = exchangeHellos(c.stream)
 		if err == nil {
-			c.generation, err = remote.generation, t.admitGeneration(remote.from, remote.generation)
+			c.generation, err = remote.generation, t.admitSender(remote)
 		}
 	}
 	if err == nil {
@@ -131,9 +131,10 @@ func configureSocket(socket net.Conn) (syscall.RawConn, error) {
 }
 
 func (t *Transport) newHello(peer platform.NodeID, isBulk bool) hello {
+	self := t.getNode(t.config.Self)
 	return hello{
 		clusterID: t.config.Topology.ClusterID, groupCount: t.config.Topology.GetInitialGroupCount(),
-		from: t.config.Self, to: peer, isBulk: isBulk, generation: t.getNode(t.config.Self).Generation,
+		from: t.config.Self, to: peer, isBulk: isBulk, address: self.Client, generation: self.Generation,
 	}
 }
 

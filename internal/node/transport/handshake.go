@@ -7,7 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// A hello is: magic "RPRS" (4) | version (2) | fields of helloFields (10) | cluster ID | generation (8)
+// A hello is: magic "RPRS" (4) | version (2) | fields of helloFields (20) | cluster ID | address
 const (
 	protocolMagic = "RPRS"
 	// protocolVersion is lower in the releases of earlier format versions, which cannot share a cluster with this one.
@@ -21,7 +21,8 @@ type hello struct {
 	groupCount int
 	from, to   platform.NodeID
 	isBulk     bool
-	// generation is that of the sender's addresses.
+	// address is the sender's client address, and generation is that of its addresses.
+	address    string
 	generation int64
 }
 
@@ -36,10 +37,11 @@ type helloFields struct {
 	FromSlot, ToSlot               uint8
 	IsBulk                         bool
 	ClusterIDBytes                 uint8
+	AddressBytes                   uint16
+	Generation                     int64
 }
 
 func writeHello(writer io.Writer, h hello) error {
-	suffix := binary.BigEndian.AppendUint64([]byte(h.clusterID), uint64(h.generation))
 	buffer, err := binary.Append(nil, binary.BigEndian, struct {
 		Prefix helloPrefix
 		Fields helloFields
@@ -48,11 +50,11 @@ func writeHello(writer io.Writer, h hello) error {
 		helloFields{
 			GroupCount: uint16(h.groupCount), FromGroup: uint16(h.from.Group), ToGroup: uint16(h.to.Group),
 			FromSlot: uint8(h.from.Slot), ToSlot: uint8(h.to.Slot), IsBulk: h.isBulk,
-			ClusterIDBytes: uint8(len(h.clusterID)),
+			ClusterIDBytes: uint8(len(h.clusterID)), AddressBytes: uint16(len(h.address)), Generation: h.generation,
 		},
 	})
 	if err == nil {
-		_, err = writer.Write(append(buffer, suffix...))
+		_, err = writer.Write(append(buffer, h.clusterID+h.address...))
 	}
 	return err
 }
@@ -79,15 +81,12 @@ func readHello(reader io.Reader) (hello, error) {
 	if err := binary.Read(reader, binary.BigEndian, &fields); err != nil {
 		return hello{}, err
 	}
-	clusterID := make([]byte, fields.ClusterIDBytes)
-	_, err := io.ReadFull(reader, clusterID)
-	var generation int64
-	if err == nil {
-		err = binary.Read(reader, binary.BigEndian, &generation)
-	}
+	text := make([]byte, int(fields.ClusterIDBytes)+int(fields.AddressBytes))
+	_, err := io.ReadFull(reader, text)
 	return hello{
-		generation: generation,
-		clusterID:  string(clusterID),
+		generation: fields.Generation,
+		clusterID:  string(text[:fields.ClusterIDBytes]),
+		address:    string(text[fields.ClusterIDBytes:]),
 		groupCount: int(fields.GroupCount),
 		from:       platform.NodeID{Group: int(fields.FromGroup), Slot: int(fields.FromSlot)},
 		to:         platform.NodeID{Group: int(fields.ToGroup), Slot: int(fields.ToSlot)},

@@ -13,7 +13,7 @@ func FuzzReadHello(f *testing.F) {
 	self := platform.NodeID{Group: 1, Slot: 4}
 	for generation := range int64(2) {
 		var seed bytes.Buffer
-		testkit.RequireNoError(f, writeHello(&seed, hello{clusterID: "c", groupCount: 2, to: self, isBulk: true, generation: generation}))
+		testkit.RequireNoError(f, writeHello(&seed, hello{clusterID: "c", groupCount: 2, to: self, isBulk: true, address: "a:1", generation: generation}))
 		f.Add(seed.Bytes())
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {

@@ -235,7 +235,7 @@ func encodeFrame(text string) []byte {
 }
 
 func TestInvalidStreamsAreRefusedWithTheirCause(t *testing.T) {
-	const frameOffset = 24 + len("test")
+	const frameOffset = 26 + len("test")
 	for _, test := range []struct {
 		expected     string
 		changeHello  func(*hello)

@@ -1,9 +1,9 @@
 // Package eventloop implements platform.Stage with goroutines and the machine's clock.
 //
-// A loop has no goroutine of its own. Whoever gives work to an idle loop acquires it, and then either runs it or
-// passes it to a runner goroutine. Waking a thread costs more than a small batch, so a goroutine that has nothing else
-// to do runs the next stage itself, and the stages spread over threads only when they are busy at the same time
-// (journal/log-stage.md).
+// Whoever gives work to an idle loop acquires it, and then either runs it or passes it to a runner goroutine. Waking a
+// thread costs more than a small batch, so a goroutine that has nothing else to do runs the next stage itself
+// (journal/log-stage.md). The state stage is the exception. Its speed depends on the processor's cache, so it stays on
+// one thread, which runs no other stage (journal/latency-of-the-main-job.md).
 package eventloop
 
 import (
@@ -139,6 +139,8 @@ func (l *Loop) Submit(queue platform.Queue, run func() (completion func())) {
 // Restart implements platform.Loop. It makes Run return the first cause that it is given.
 func (l *Loop) Restart(cause error) { l.scheduler.stopStages(cause) }
 
+func (l *Loop) hasOwnRunner() bool { return l.id == platform.StageState }
+
 // runBatch requires that the caller has acquired l. It returns the loop that the caller holds afterwards, if any.
 func (l *Loop) runBatch() (next *Loop) {
 	l.batchMutex.Lock()
@@ -153,7 +155,7 @@ func (l *Loop) runBatch() (next *Loop) {
 		return nil
 	}
 	isBusy := l.setAlarm() || l.callbacks.hasWork()
-	next = l.releasePosts(!isBusy)
+	next = l.releasePosts(!isBusy && !l.hasOwnRunner())
 	l.flushNetwork()
 	if !isBusy && l.callbacks.releaseIfIdle() {
 		return next
@@ -195,13 +197,13 @@ func (l *Loop) setAlarm() (isDue bool) {
 }
 
 // releasePosts passes the callbacks of PostTo to their stages, and wakes the idle ones. With mayKeep, it returns the
-// first of those instead, which the caller has then acquired.
+// first of those without its own runner instead, which the caller has then acquired.
 func (l *Loop) releasePosts(mayKeep bool) (kept *Loop) {
 	for id, callbacks := range l.unreleasedPosts {
 		target := l.scheduler.loops[id]
 		switch {
 		case len(callbacks) == 0 || !target.callbacks.putItems(callbacks...):
-		case mayKeep && kept == nil:
+		case mayKeep && kept == nil && !target.hasOwnRunner():
 			kept = target
 		default:
 			l.scheduler.wakeRunner(target)

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,9 @@ type scheduler struct {
 	origin time.Time
 	loops  [platform.StageCount]*Loop
 	queues [platform.QueueCount]*jobQueue
-	// acquiredLoops passes loops to the runners. There is a runner and a buffer element for each loop, so no loop
-	// waits for another.
+	// stateRunner passes the state stage to runStateStage, and acquiredLoops the other loops to runLoops. There is a
+	// runner and a buffer element for each loop, so no loop waits for another.
+	stateRunner   *wakeSignal
 	acquiredLoops chan *Loop
 
 	isStopped atomic.Bool
@@ -28,7 +30,7 @@ type scheduler struct {
 // newScheduler acquires every loop, so that none runs before runUntilStopped.
 func newScheduler() *scheduler {
 	s := &scheduler{
-		origin: time.Now(), acquiredLoops: make(chan *Loop, platform.StageCount),
+		origin: time.Now(), stateRunner: newWakeSignal(), acquiredLoops: make(chan *Loop, platform.StageCount),
 		stopCauses: make(chan error, 1), done: make(chan struct{}),
 	}
 	for id := range platform.StageCount {
@@ -54,13 +56,18 @@ func (s *scheduler) runUntilStopped(ctx context.Context) error {
 		if err != nil {
 			s.stopStages(err)
 		}
-		goroutines.Go(s.runLoops)
+		if loop.hasOwnRunner() {
+			goroutines.Go(s.runStateStage)
+		} else {
+			goroutines.Go(s.runLoops)
+		}
 		s.wakeRunner(loop)
 	}
 	cause := <-s.stopCauses
 	for _, loop := range s.loops {
 		loop.closeLoop()
 	}
+	s.stateRunner.sendSignal()
 	close(s.done)
 	return cause
 }
@@ -72,7 +79,26 @@ func (s *scheduler) stopStages(cause error) {
 }
 
 // wakeRunner passes on a loop that the caller has acquired. It never blocks.
-func (s *scheduler) wakeRunner(acquired *Loop) { s.acquiredLoops <- acquired }
+func (s *scheduler) wakeRunner(acquired *Loop) {
+	if acquired.hasOwnRunner() {
+		s.stateRunner.sendSignal()
+	} else {
+		s.acquiredLoops <- acquired
+	}
+}
+
+// runStateStage returns at the first signal after the stages have stopped, at the latest.
+func (s *scheduler) runStateStage() {
+	// A preemption would otherwise move the goroutine to another thread.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for !s.isStopped.Load() {
+		s.stateRunner.waitForSignal()
+		for loop := s.loops[platform.StageState]; loop != nil && !s.isStopped.Load(); {
+			loop = loop.runBatch()
+		}
+	}
+}
 
 // runLoops is a runner. It outlives its batches, because a new goroutine would have to grow its stack each time.
 func (s *scheduler) runLoops() {

@@ -10,13 +10,21 @@ import (
 
 // Open returns the store at a URL of package storeurl, without contacting it. The end of ctx ends its network calls.
 func Open(ctx context.Context, url string) (platform.ObjectStore, error) {
-	location, err := storeurl.Parse(url)
-	switch {
-	case err != nil:
+	parsed, err := storeurl.Parse(url)
+	if err != nil {
 		return nil, err
-	case location.Bucket == "":
-		return directoryStore{location.Path}, nil
-	default:
-		return openBucket(ctx, location)
 	}
+	store, err := openLocation(ctx, parsed.Store)
+	if err != nil || parsed.Witness == (storeurl.Location{}) {
+		return store, err
+	}
+	witness, err := openLocation(ctx, parsed.Witness)
+	return WitnessedStore{store, witness}, err
+}
+
+func openLocation(ctx context.Context, location storeurl.Location) (platform.ObjectStore, error) {
+	if location.Bucket == "" {
+		return directoryStore{location.Path}, nil
+	}
+	return openBucket(ctx, location)
 }

@@ -42,6 +42,8 @@ type effectSet struct {
 	others        []*programpb.Effect
 	bufferedBytes int
 	lockedEntries map[string]*lockedEntry
+	// unlockedWrites has the elements of others from WriteWithoutLock, by address.
+	unlockedWrites map[string]*programpb.Effect
 }
 
 // CreditCounter adds amount, which is not negative, to the counter at address at commit.
@@ -91,6 +93,22 @@ func (e *Execution) getCounterChange(address []byte) *counterChange {
 		}
 	}
 	return &set.counters[len(set.counters)-1]
+}
+
+// WriteWithoutLock replaces the map entry at address at commit. An empty value deletes.
+func (e *Execution) WriteWithoutLock(address, value []byte) {
+	e.requireActive()
+	write := e.effects.unlockedWrites[string(address)]
+	if write == nil {
+		write = &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_WRITE, Address: address, Id: e.transactionID}
+		e.AddEffect(write)
+		if e.effects.unlockedWrites == nil {
+			e.effects.unlockedWrites = map[string]*programpb.Effect{}
+		}
+		e.effects.unlockedWrites[string(address)] = write
+	}
+	e.addBufferedBytes(len(value) - len(write.Value))
+	write.Value = value
 }
 
 // AddEffect adds a write, a message or a start. A message without an ID gets one at commit.

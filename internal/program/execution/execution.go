@@ -188,6 +188,12 @@ func (e *Execution) runProgram(program Program, input []byte) {
 			e.recordPanic(value)
 		}
 	}()
+	if e.patches.replay != nil {
+		if err := e.checkInheritedFollowUp(); err != nil {
+			e.state, e.errorMessage = stateRejected, truncateMessage("follow-up of an earlier stage: "+err.Error())
+			return
+		}
+	}
 	program.run(e, input)
 }
 

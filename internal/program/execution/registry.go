@@ -23,8 +23,10 @@ type declarationKey struct {
 // Declaration is a name together with one type of its values.
 type Declaration struct {
 	key declarationKey
-	// goType is nil for a counter or an endpoint.
+	// goType is nil for a counter, an endpoint or an unlocked map.
 	goType reflect.Type
+	// isUnlocked is set for a map that is written without locks.
+	isUnlocked bool
 	// validate is set for a channel or a topic.
 	validate func(data []byte, arena *payload.StringArena) error
 }
@@ -53,6 +55,11 @@ func DeclareMap[Value any](name string) *Declaration {
 	return processRegistry.addDeclaration(&Declaration{key: declarationKey{keyspace.Map, name}, goType: reflect.TypeFor[Value]()})
 }
 
+// DeclareUnlockedMap lists a map whose writes replace all fields unread. It panics if name is invalid.
+func DeclareUnlockedMap(name string) *Declaration {
+	return processRegistry.addDeclaration(&Declaration{key: declarationKey{keyspace.Map, name}, isUnlocked: true})
+}
+
 // DeclareMessageType lists a channel or topic in the manifest. If a name is declared with several
 // types, a payload must be valid as each of them. It panics if name is invalid.
 func DeclareMessageType[T any](kind keyspace.Kind, name string) *Declaration {
@@ -61,7 +68,7 @@ func DeclareMessageType[T any](kind keyspace.Kind, name string) *Declaration {
 		_, err := codec.DecodeMessage(data, arena)
 		return cmp.Or(codec.CheckNullNumbers(data), err)
 	}
-	return processRegistry.addDeclaration(&Declaration{declarationKey{kind, name}, reflect.TypeFor[T](), validate})
+	return processRegistry.addDeclaration(&Declaration{key: declarationKey{kind, name}, goType: reflect.TypeFor[T](), validate: validate})
 }
 
 func requireName(name string) {
@@ -106,6 +113,10 @@ func (r *registry) listNames(kind keyspace.Kind) (names []string) {
 func (r *registry) listMapSchemas() (schemas []*programpb.MapSchema) {
 	for _, name := range r.listNames(keyspace.Map) {
 		for _, declared := range r.getDeclarations(keyspace.Map, name) {
+			if declared.isUnlocked {
+				schemas = append(schemas, &programpb.MapSchema{Name: name, OpenPaths: []string{""}, IsUnlocked: true})
+				continue
+			}
 			paths, openPaths := payload.ListFieldPaths(declared.goType)
 			schemas = append(schemas, &programpb.MapSchema{Name: name, Paths: paths, OpenPaths: openPaths})
 		}

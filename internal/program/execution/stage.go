@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
 // stageState is what an execution has from the previous stage of its transaction, and leaves to the next.
@@ -19,6 +20,8 @@ type stageState struct {
 	inlineGrants [1]ReservedAmount
 	// continuation is nil until the program calls Continue.
 	continuation *programpb.Effect
+	// followUp is the START_ON_ABORT that the next stage inherits, or nil.
+	followUp *programpb.Operation
 }
 
 // ReservedAmount is an amount of the counter at Address.
@@ -30,6 +33,7 @@ type ReservedAmount struct {
 // beginStage precedes the program.
 func (e *Execution) beginStage(start *programpb.StageStart) {
 	e.stage.committedCount, e.stage.unclaimedAmounts = start.CommittedStageCount, map[string]int64{}
+	e.stage.followUp = start.FollowUp
 	for _, kept := range start.Reservations {
 		e.stage.unclaimedAmounts[string(kept.Address)] = kept.Delta
 		e.stage.grants = append(e.stage.grants, ReservedAmount{kept.Address, kept.Delta})
@@ -79,6 +83,17 @@ func (e *Execution) Continue(program string, input []byte) {
 	e.stage.continuation = &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_CONTINUE, Program: program, Value: input}
 }
 
+// SetFollowUp replaces the follow-up that the next stage inherits. request is a START_ON_ABORT, or nil for none.
+func (e *Execution) SetFollowUp(request *programpb.Operation) { e.stage.followUp = request }
+
+// checkInheritedFollowUp returns an error if a migration would move the transaction away from the program of its follow-up.
+func (e *Execution) checkInheritedFollowUp() error {
+	if e.stage.followUp == nil {
+		return nil
+	}
+	return e.checkProgramInput(e.stage.followUp.Endpoint, e.stage.followUp.Body)
+}
+
 // requireNoContinuation stops a program that takes Continue for an immediate commit.
 func (e *Execution) requireNoContinuation() {
 	if e.stage.continuation != nil {
@@ -99,7 +114,25 @@ func (e *Execution) appendStageEffects(effects []*programpb.Effect) []*programpb
 	for _, change := range e.effects.counters {
 		amounts = append(amounts, ReservedAmount{change.address, -change.debit})
 	}
-	return append(append(effects, NewKeepEffects(amounts)...), continuation)
+	kept := NewKeepEffects(amounts)
+	if followUp := e.stage.followUp; followUp != nil {
+		continuation.FollowUp = wire.Encode(&programpb.Operation{
+			Kind: followUp.Kind, Endpoint: followUp.Endpoint, Body: followUp.Body, Amount: followUp.Amount,
+			Reservations: limitKeepEffects(followUp.Reservations, kept),
+		})
+	}
+	return append(append(effects, kept...), continuation)
+}
+
+// limitKeepEffects returns effects with at most the amounts of upperBounds, which is in ascending order of address.
+func limitKeepEffects(effects, upperBounds []*programpb.Effect) []*programpb.Effect {
+	var amounts []ReservedAmount
+	for _, effect := range effects {
+		if index, exists := slices.BinarySearchFunc(upperBounds, effect, compareEffects); exists {
+			amounts = append(amounts, ReservedAmount{effect.Address, min(effect.Delta, upperBounds[index].Delta)})
+		}
+	}
+	return NewKeepEffects(amounts)
 }
 
 // NewKeepEffects returns one for each address whose amounts have a positive sum, in ascending order. It sorts amounts.

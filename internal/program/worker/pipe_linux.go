@@ -47,3 +47,22 @@ func (p requestPipe) Read(buffer []byte) (int, error) {
 		return p.file.Read(buffer) // It also reports the end of the pipe and errors.
 	}
 }
+
+// responsePipe writes with raw system calls. If the node's thread preempts an ordinary call, the runtime takes the P
+// away, and its monitor thread then polls every 20 µs. Keeping the P delays nobody: the watchdog needs the writer's mutex.
+type responsePipe struct{}
+
+func openResponsePipe() io.Writer { return responsePipe{} }
+
+func (responsePipe) Write(frame []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(frame) {
+		byteCount, _, errno := syscall.RawSyscall(unix.SYS_WRITE, protocol.ResponseDescriptor,
+			uintptr(unsafe.Pointer(&frame[writtenBytes])), uintptr(len(frame)-writtenBytes))
+		if errno == 0 {
+			writtenBytes += int(byteCount)
+		} else if errno != syscall.EINTR {
+			return writtenBytes, os.NewSyscallError("write responses", errno)
+		}
+	}
+	return writtenBytes, nil
+}

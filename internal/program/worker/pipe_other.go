@@ -10,3 +10,5 @@ import (
 )
 
 func openRequestPipe() io.Reader { return os.NewFile(protocol.RequestDescriptor, "requests") }
+
+func openResponsePipe() io.Writer { return os.NewFile(protocol.ResponseDescriptor, "responses") }

@@ -63,7 +63,7 @@ func Serve(programRuntime *execution.Runtime) int {
 		return exitUsage
 	}
 	runtime.GOMAXPROCS(1) // The watchdog tells a blocked task from a busy one by the run queue of one P.
-	w := &worker{runtime: programRuntime, responses: os.NewFile(protocol.ResponseDescriptor, "responses"), batchStarted: make(chan struct{}, 1)}
+	w := &worker{runtime: programRuntime, responses: openResponsePipe(), batchStarted: make(chan struct{}, 1)}
 	go newWatchdog(w, *settings).watchTasks()
 	// The caller may be locked to the main thread, where it cannot share coroutines.
 	ended := make(chan error)
@@ -92,7 +92,7 @@ type worker struct {
 
 	// mutex guards the fields below. User code never runs while it is held.
 	mutex     sync.Mutex
-	responses *os.File
+	responses io.Writer
 	// results is a KindResults frame with the results that have not been written.
 	results []byte
 	// pendingCount is the number of tasks of the current batch that have no result.

@@ -45,7 +45,7 @@ func TestFindCutEqualsAnExhaustiveSearch(t *testing.T) {
 				}
 			}
 		}
-		if cut := FindCut(points); !slices.Equal(cut, expected) {
+		if cut := FindCut(points); !slices.Equal(cut, Cut(expected)) {
 			t.Fatalf("seed %d: the cut is %v, expected %v", seed, cut, expected)
 		}
 	}
@@ -53,7 +53,10 @@ func TestFindCutEqualsAnExhaustiveSearch(t *testing.T) {
 
 func isConsistent(cut []*Point) bool {
 	for from, sender := range cut {
-		for to, sent := range sender.Streams {
+		for to, sent := range sender.GetStreams() {
+			if cut[to] == nil {
+				continue
+			}
 			if received := cut[to].Streams[from].LastReceived; received < sent.LastAcknowledged || received > sent.LastSent {
 				return false
 			}

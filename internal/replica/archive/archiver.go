@@ -52,14 +52,15 @@ type Host interface {
 
 // Config holds the dependencies of an Archiver.
 type Config struct {
-	Group      Group
-	URL        string
-	Slot       int
-	Host       Host
-	Loop       platform.Loop
-	Logger     *slog.Logger
-	FileSystem platform.FileSystem
-	ReadLog    LogReader
+	Group             Group
+	URL               string
+	Slot              int
+	InitialGroupCount int
+	Host              Host
+	Loop              platform.Loop
+	Logger            *slog.Logger
+	FileSystem        platform.FileSystem
+	ReadLog           LogReader
 	// Lease is renewed by each upload.
 	Lease *platform.Lease
 }
@@ -183,7 +184,7 @@ func (a *Archiver) startUpload(points []*Point) {
 	startTime, wallTime := a.Loop.Now(), a.Loop.WallTime()
 	request := appendRequest{
 		archivedIndex: a.archivedIndex, points: slices.Clone(points), executables: a.Host.ListExecutables(),
-		bypassesCut: a.cut.getStallDuration(startTime) >= bypassDelay, uploadTime: wallTime.UnixMicro(),
+		bypassesCut: a.cut.getStallDuration(startTime) >= bypassDelay, uploadTime: wallTime.UnixMicro(), storedIndexes: slices.Clone(a.cut.storedIndexes),
 	}
 	// Retention may have freed the sequence after an older tail.
 	if a.Lease.IsValid() {
@@ -224,7 +225,7 @@ func (a *Archiver) finishUpload(tail *Header, err error) {
 
 func (a *Archiver) pollSilentGroups() {
 	now := a.Loop.Now()
-	groups := a.cut.listSilentGroups(now - pollDelay)
+	groups := a.cut.listSilentGroups(a.latest, now-pollDelay)
 	if a.isPolling || a.cut.getStallDuration(now) < pollDelay || len(groups) == 0 {
 		return
 	}
@@ -232,7 +233,7 @@ func (a *Archiver) pollSilentGroups() {
 	a.Loop.Submit(platform.QueueArchiveRead, func() func() {
 		tails := make([]*Header, len(groups))
 		for position, group := range groups {
-			tails[position], _, _ = a.Group.GetGroup(group).ReadTail() // The next tick tries again.
+			tails[position], _, _ = a.Group.GetGroup(group).readConfirmedTail() // The next tick tries again.
 		}
 		return func() {
 			a.isPolling = false
@@ -283,7 +284,7 @@ func (a *Archiver) RequestDetachment() (mayDetach bool) {
 	if !detach.isMarking && !detach.isMarked {
 		detach.isMarking = true
 		a.Loop.Submit(platform.QueueArchiveRead, func() func() {
-			err := ignoreExisting(createObject(a.Group.Store, a.Group.getName(abandonedName), []byte{0}))
+			err := a.Group.markAbandoned()
 			// A restore that has sealed the log before the mark may have missed it.
 			_, successor, tailErr := a.Group.ReadTail()
 			return func() {

@@ -17,6 +17,8 @@ type cutTracker struct {
 	points [][]*Point
 	// updateTimes has the time at which each group's latest point became known.
 	updateTimes []time.Duration
+	// storedIndexes has the index of that point.
+	storedIndexes []uint64
 	// own is this group's point in the cut, or nil.
 	own *Point
 	// pending has this group's stored points after own.
@@ -30,7 +32,7 @@ type pendingPoint struct {
 
 func (t *cutTracker) addGroups(groupCount int) {
 	for len(t.points) < groupCount {
-		t.points, t.updateTimes = append(t.points, nil), append(t.updateTimes, 0)
+		t.points, t.updateTimes, t.storedIndexes = append(t.points, nil), append(t.updateTimes, 0), append(t.storedIndexes, 0)
 	}
 }
 
@@ -38,6 +40,7 @@ func (t *cutTracker) addGroups(groupCount int) {
 func (t *cutTracker) addPoints(group int, points []*Point, now time.Duration) {
 	for _, point := range points {
 		t.addGroups(max(group+1, len(point.Streams)))
+		t.storedIndexes[group] = max(t.storedIndexes[group], point.Index)
 		known := t.points[group]
 		position, isKnown := slices.BinarySearchFunc(known, point, func(a, b *Point) int { return cmp.Compare(a.Index, b.Index) })
 		if isKnown {
@@ -52,10 +55,18 @@ func (t *cutTracker) addPoints(group int, points []*Point, now time.Duration) {
 		t.points[group] = limitPoints(slices.Insert(known, position, point))
 	}
 	for group, point := range FindCut(t.points) {
+		if point == nil {
+			t.points[group] = nil
+			continue
+		}
 		t.points[group] = t.points[group][slices.Index(t.points[group], point):]
-		if group == t.self {
+		if group == t.self && point.Index > t.own.GetIndex() {
 			t.own = point
 		}
+	}
+	// No cut needs a group before its addition or after its removal, and it has no transaction then.
+	if last := getLast(points); group == t.self && last != nil && !HasGroup(last, group) && last.Index > t.own.GetIndex() {
+		t.own = last
 	}
 	for t.pending.Len() > 0 && t.pending.Peek().index <= t.own.GetIndex() {
 		t.pending.Pop()
@@ -78,10 +89,10 @@ func (t *cutTracker) getStallDuration(now time.Duration) time.Duration {
 	return now - t.pending.Peek().storeTime
 }
 
-// listSilentGroups returns the other groups of which no point has become known after startTime.
-func (t *cutTracker) listSilentGroups(startTime time.Duration) (groups []int) {
+// listSilentGroups returns the other groups of the map at latest of which no point has become known after startTime.
+func (t *cutTracker) listSilentGroups(latest *Point, startTime time.Duration) (groups []int) {
 	for group, updateTime := range t.updateTimes {
-		if group != t.self && updateTime <= startTime {
+		if group != t.self && HasGroup(latest, group) && updateTime <= startTime {
 			groups = append(groups, group)
 		}
 	}

@@ -42,6 +42,8 @@ type appendRequest struct {
 	tail *Header
 	// archivedIndex is an entry that some replica has seen in the archive.
 	archivedIndex uint64
+	// storedIndexes has a stored entry of each group, or zero.
+	storedIndexes []uint64
 	// points is not empty. The segment ends at the last one, or at maxSegmentBytes.
 	points      []*Point
 	executables []Executable
@@ -59,6 +61,9 @@ func (w *logWriter) appendSegment(request appendRequest) (tail *Header, isCreate
 		return tail, false, err
 	}
 	firstIndex, entries, err := w.readNextEntries(tail, lastIndex)
+	if err == nil && tail == nil {
+		err = w.checkTimelineIsUnsealed()
+	}
 	if err == nil {
 		err = w.uploadExecutables(request.executables)
 	}
@@ -68,6 +73,7 @@ func (w *logWriter) appendSegment(request appendRequest) (tail *Header, isCreate
 	header := &Header{
 		Sequence: tail.GetSequence() + 1, Release: buildinfo.GetVersion(), FormatVersion: formatversion.Latest, UploadTime: request.uploadTime,
 		Url: w.url, FirstIndex: firstIndex, LastIndex: firstIndex + uint64(len(entries)) - 1, BypassedPoint: tail.GetBypassedPoint(),
+		StoredIndexes: mergeIndexes(tail.GetStoredIndexes(), request.storedIndexes),
 	}
 	for _, point := range request.points {
 		if point.Index >= header.FirstIndex && point.Index <= header.LastIndex {
@@ -81,14 +87,29 @@ func (w *logWriter) appendSegment(request appendRequest) (tail *Header, isCreate
 	if err := w.createSegment(header, entries); err != nil {
 		return nil, false, err
 	}
+	if err := w.confirmSegment(header); err != nil {
+		return nil, false, err
+	}
 	return header, true, nil
+}
+
+// mergeIndexes returns the higher value of each element.
+func mergeIndexes(first, second []uint64) []uint64 {
+	merged := make([]uint64, max(len(first), len(second)))
+	copy(merged, first)
+	for group, index := range second {
+		merged[group] = max(merged[group], index)
+	}
+	return merged
 }
 
 // findTail returns an error unless this replica may continue the archived log.
 func (w *logWriter) findTail(request appendRequest) (*Header, error) {
-	tail, successor, err := w.ReadTail()
+	tail, successor, err := w.readConfirmedTail()
 	if successor != "" {
-		return nil, fmt.Errorf("%w for cluster %q, so this cluster has stopped for good", ErrSealed, successor)
+		return nil, newSealError(successor)
+	} else if isDamage(err) {
+		return nil, fmt.Errorf("%w; an archive that has lost objects needs a new url", err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -99,7 +120,7 @@ func (w *logWriter) findTail(request appendRequest) (*Header, error) {
 		return nil, fmt.Errorf("the archived log ends at entry %d, but has had entry %d; all nodes must share the store, "+
 			"and one that has lost objects needs a new url", tail.GetLastIndex(), request.archivedIndex)
 	}
-	if isAbandoned, err := hasObject(w.Store, w.getName(abandonedName)); err != nil || isAbandoned {
+	if isAbandoned, err := w.isAbandoned(); err != nil || isAbandoned {
 		return nil, cmp.Or(err, errors.New("the cluster has run without this archive in between, and needs a new url"))
 	}
 	if !w.isStoreChecked {
@@ -107,6 +128,20 @@ func (w *logWriter) findTail(request appendRequest) (*Header, error) {
 		w.isStoreChecked = err == nil
 	}
 	return tail, err
+}
+
+func newSealError(successor string) error {
+	return fmt.Errorf("%w for cluster %q, so this cluster has stopped for good", ErrSealed, successor)
+}
+
+// checkTimelineIsUnsealed follows a group's first snapshot. Seal lists the groups after it has sealed group 0, so it either
+// finds an added group, or that group finds the seal.
+func (w *logWriter) checkTimelineIsUnsealed() error {
+	_, successor, err := w.GetGroup(0).ReadTail()
+	if successor != "" {
+		return newSealError(successor)
+	}
+	return err
 }
 
 // isForeign reports whether tail ends another log than the one that has own. Time never decreases within a log.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -64,12 +65,13 @@ func ListTimelines(store platform.ObjectStore, origin string) (timelines []Timel
 // CountGroups returns the number that follows the highest group with an object.
 func (t Timeline) CountGroups() (groupCount int, err error) {
 	names, err := t.Store.List(t.getSharedName())
-	for _, name := range names {
+	confirmedNames, receiptErr := t.Store.List(t.getSharedName(receiptDirectory))
+	for _, name := range append(names, confirmedNames...) {
 		if group, err := strconv.ParseUint(strings.TrimPrefix(name, groupPrefix), 10, 16); err == nil {
 			groupCount = max(groupCount, int(group)+1)
 		}
 	}
-	return groupCount, err
+	return groupCount, cmp.Or(err, receiptErr)
 }
 
 // CheckStore returns an error unless the store accepts an object, and refuses to overwrite it.

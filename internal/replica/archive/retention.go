@@ -2,11 +2,18 @@ package archive
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 	"strings"
 )
 
+// maxDeletionCount bounds the objects of each kind that one run of the retention deletes, because snapshots wait for its end.
+const maxDeletionCount = 1000
+
+var errRetentionIncomplete = errors.New("further objects are obsolete")
+
 // deleteObsoleteObjects keeps the latest snapshot up to both cutIndex and expiryTime, and all that follows it. The order of the
-// deletions lets a repetition complete an interrupted call.
+// deletions lets a repetition complete a call that was interrupted, or has returned errRetentionIncomplete.
 func (g Group) deleteObsoleteObjects(cutIndex uint64, expiryTime int64) error {
 	oldest, err := g.FindSnapshot(func(point *Point) bool { return point.Index <= cutIndex && point.Time <= expiryTime })
 	if err != nil || oldest == nil {
@@ -26,10 +33,12 @@ func (g Group) deleteObsoleteObjects(cutIndex uint64, expiryTime int64) error {
 
 func (g Group) deleteListed(directory string, isObsolete func(name string) bool) error {
 	names, err := g.Store.List(g.getName(directory))
-	for _, name := range names {
-		if err == nil && isObsolete(name) {
-			err = g.Store.Delete(g.getName(directory, name))
+	names = slices.DeleteFunc(names, func(name string) bool { return !isObsolete(name) })
+	for position := 0; err == nil && position < len(names); position++ {
+		if position == maxDeletionCount {
+			return errRetentionIncomplete
 		}
+		err = g.Store.Delete(g.getName(directory, names[position]))
 	}
 	return err
 }
@@ -37,13 +46,19 @@ func (g Group) deleteListed(directory string, isObsolete func(name string) bool)
 // deleteSegmentsBefore keeps the segment that has the entry at index, and the last one.
 func (g Group) deleteSegmentsBefore(index uint64) error {
 	tail, _, tailErr := g.ReadTail()
-	sequence, err := g.findOuterSequence(false)
+	sequence, err := g.findFirstSequence()
 	if err != nil || tail == nil {
 		return cmp.Or(err, tailErr)
 	}
 	keptSequence, err := g.searchSegments(sequence, tail.Sequence, func(header *Header) bool { return header.LastIndex >= index })
-	for ; err == nil && sequence < min(keptSequence, tail.Sequence); sequence++ {
-		err = g.Store.Delete(g.getSegmentName(sequence))
+	for firstSequence := sequence; err == nil && sequence < min(keptSequence, tail.Sequence); sequence++ {
+		if sequence == firstSequence+maxDeletionCount {
+			return errRetentionIncomplete
+		}
+		err = g.Store.Delete(g.getSegmentReceiptName(sequence))
+		if err == nil {
+			err = g.Store.Delete(g.getSegmentName(sequence))
+		}
 	}
 	return err
 }

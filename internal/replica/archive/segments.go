@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 	"slices"
 	"sort"
 
@@ -27,20 +28,21 @@ const (
 	headerLengthBytes = 4
 	// segmentsPerDirectory lets one request list a directory.
 	segmentsPerDirectory = 1000
+	logDirectory         = "log"
 )
 
 // Header is nil for the end of a log without segments.
 type Header = archivepb.SegmentHeader
 
-func (g Group) getSegmentDirectory(number uint64) string {
-	return g.getName("log", fmt.Sprintf("%012d", number))
+func formatSequence(sequence uint64) string {
+	return fmt.Sprintf("%012d/%03d", sequence/segmentsPerDirectory, sequence%segmentsPerDirectory)
 }
 
 func (g Group) getSegmentName(sequence uint64) string {
-	return fmt.Sprintf("%s/%03d", g.getSegmentDirectory(sequence/segmentsPerDirectory), sequence%segmentsPerDirectory)
+	return g.getName(logDirectory, formatSequence(sequence))
 }
 
-// createSegment sets the checksums of header.
+// createSegment sets the checksums of header. The segment then needs confirmSegment.
 func (g Group) createSegment(header *Header, entries [][]byte) error {
 	byteCount := 0
 	for _, entry := range entries {
@@ -130,9 +132,14 @@ func splitItems(encoded []byte) (items [][]byte, err error) {
 	return items, nil
 }
 
-// findOuterSequence returns the highest or the lowest sequence, or zero if there is no segment.
-func (g Group) findOuterSequence(isHighest bool) (uint64, error) {
-	directories, err := listNumbers(g.Store, g.getName("log"))
+// findFirstSequence returns zero if there is no segment.
+func (g Group) findFirstSequence() (uint64, error) {
+	return findOuterSequence(g.Store, g.getName(logDirectory), false)
+}
+
+// findOuterSequence returns the highest or the lowest sequence below root, or zero if there is none.
+func findOuterSequence(store platform.ObjectStore, root string, isHighest bool) (uint64, error) {
+	directories, err := listNumbers(store, root)
 	if err != nil {
 		return 0, err
 	}
@@ -140,7 +147,7 @@ func (g Group) findOuterSequence(isHighest bool) (uint64, error) {
 		slices.Reverse(directories)
 	}
 	for _, directory := range directories {
-		offsets, err := listNumbers(g.Store, g.getSegmentDirectory(directory))
+		offsets, err := listNumbers(store, path.Join(root, path.Dir(formatSequence(directory*segmentsPerDirectory))))
 		switch {
 		case err != nil:
 			return 0, err
@@ -155,7 +162,7 @@ func (g Group) findOuterSequence(isHighest bool) (uint64, error) {
 
 // ReadTail returns the header of the last segment, and the ID of the cluster that has sealed the log, or "".
 func (g Group) ReadTail() (tail *Header, successor string, err error) {
-	sequence, err := g.findOuterSequence(true)
+	sequence, err := g.findLastSequence()
 	for ; err == nil && sequence > 0; sequence-- {
 		tail, err = g.readHeader(sequence)
 		if tail.GetSuccessor() == "" {
@@ -168,18 +175,22 @@ func (g Group) ReadTail() (tail *Header, successor string, err error) {
 
 // sealLog ends the log, unless it has a seal. It reads no segment while it competes with an uploader, so it may add a second seal.
 func (g Group) sealLog(successor string) error {
-	sequence, err := g.findOuterSequence(true)
+	sequence, err := g.findLastSequence()
 	if err != nil {
 		return err
 	}
 	if last, _ := g.readHeader(sequence); last.GetSuccessor() != "" {
-		return nil
+		return g.confirmSegment(last)
 	}
+	seal := &Header{Sequence: sequence, Successor: successor}
 	for err = fs.ErrExist; errors.Is(err, fs.ErrExist); {
-		sequence++
-		err = g.createSegment(&Header{Sequence: sequence, Successor: successor}, nil)
+		seal.Sequence++
+		err = g.createSegment(seal, nil)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return g.confirmSegment(seal)
 }
 
 // searchSegments returns the first sequence up to lastSequence whose header satisfies a monotonic condition, or the next

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -29,8 +30,10 @@ type Target struct {
 
 // Selection is the cut that a restore reads.
 type Selection struct {
-	SourceID string           `json:"source_id"`
-	Groups   []GroupSelection `json:"groups"`
+	SourceID string `json:"source_id"`
+	// Groups has no Point for a removed group.
+	Groups            []GroupSelection `json:"groups"`
+	InitialGroupCount int              `json:"initial_group_count"`
 	// LossCause says why the source may have sent requests that the cut lacks. It is empty if the restore is exact.
 	LossCause string `json:"loss_cause,omitempty"`
 	// HasAllRequests is set if the source's archived log has every request that may have been sent after the cut.
@@ -57,7 +60,9 @@ type GroupSelection struct {
 func (s *Selection) GetTimes() (earliestTime, latestTime int64) {
 	earliestTime = math.MaxInt64
 	for _, group := range s.Groups {
-		earliestTime, latestTime = min(earliestTime, group.Point.Time), max(latestTime, group.Point.Time)
+		if group.Point != nil {
+			earliestTime, latestTime = min(earliestTime, group.Point.Time), max(latestTime, group.Point.Time)
+		}
 	}
 	return earliestTime, latestTime
 }
@@ -68,8 +73,7 @@ func FormatTime(micros int64) string {
 }
 
 // Seal ends the log of each group in every possible source of a restore, so that none of them can release another claim.
-// groupCount is the least number of groups; one that has archived nothing could otherwise still begin.
-func Seal(store platform.ObjectStore, clusterID string, groupCount int) error {
+func Seal(store platform.ObjectStore, clusterID string) error {
 	// Of two concurrent restores, at least one finds the other's timeline.
 	if err := ignoreExisting(createObject(store, Timeline{store, clusterID}.getSharedName(reservationName), []byte{0})); err != nil {
 		return err
@@ -79,17 +83,22 @@ func Seal(store platform.ObjectStore, clusterID string, groupCount int) error {
 		return err
 	}
 	for _, timeline := range timelines {
-		count, err := timeline.CountGroups()
-		for group := 0; err == nil && timeline.ClusterID != clusterID && group < max(count, groupCount); group++ {
-			err = timeline.GetGroup(group).sealLog(clusterID)
-			tail, _, _ := timeline.GetGroup(group).ReadTail() // SelectCut reports a failure.
-			count = max(count, len(tail.GetLastPoint().GetStreams()))
-		}
-		if err != nil {
-			return err
+		if timeline.ClusterID != clusterID {
+			err = errors.Join(err, timeline.sealGroups(clusterID))
 		}
 	}
-	return nil
+	return err
+}
+
+func (t Timeline) sealGroups(successor string) error {
+	if err := t.GetGroup(0).sealLog(successor); err != nil {
+		return err
+	}
+	groupCount, err := t.CountGroups()
+	for group := 1; err == nil && group < groupCount; group++ {
+		err = t.GetGroup(group).sealLog(successor)
+	}
+	return err
 }
 
 // SelectCut returns the latest cut for target, and checks that its objects exist. It changes nothing. Only after Seal is the
@@ -100,23 +109,30 @@ func SelectCut(store platform.ObjectStore, target Target) (*Selection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(timelines) > 0 && target.SourceID != "" && !slices.ContainsFunc(timelines, func(t Timeline) bool { return t.ClusterID == target.SourceID }) {
+		return nil, fmt.Errorf("the archive's directory %s is missing; if that cluster has never run, give the topology of its source",
+			Timeline{store, target.SourceID}.getSharedName())
+	}
 	var scans []*timelineScan
 	var source *timelineScan
-	var cut []*Point
+	var cut Cut
 	for _, timeline := range slices.DeleteFunc(timelines, func(t Timeline) bool { return t.ClusterID == target.ClusterID }) {
 		scan, err := newTimelineScan(timeline)
 		if err != nil {
 			return nil, err
 		}
-		candidate, err := scan.findCut(cmp.Or(target.Time, math.MaxInt64))
+		candidate, err := scan.findLatestCut()
+		if err == nil && target.Time != 0 {
+			candidate, err = scan.findCut(target.Time)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if scan.damage != nil && target.Time == 0 && scan.ClusterID == target.SourceID {
-			return nil, fmt.Errorf("%w; an earlier --time may avoid it", scan.damage)
+		if damage := scan.findDamage(candidate); damage != nil && target.Time == 0 && scan.ClusterID == target.SourceID {
+			return nil, fmt.Errorf("%w; an earlier --time may avoid it", damage)
 		}
 		if candidate != nil && (cut == nil || scan.ClusterID == target.SourceID ||
-			source.ClusterID != target.SourceID && getLatestTime(candidate) > getLatestTime(cut)) {
+			source.ClusterID != target.SourceID && candidate.findMaximum((*Point).GetTime) > cut.findMaximum((*Point).GetTime)) {
 			source, cut = scan, candidate
 		}
 		scans = append(scans, scan)
@@ -126,17 +142,15 @@ func SelectCut(store platform.ObjectStore, target Target) (*Selection, error) {
 	} else if cut == nil {
 		return nil, fmt.Errorf("the archive has no cut of cluster %q", origin)
 	}
-	selection := &Selection{SourceID: source.ClusterID, URL: source.groups[0].tail.Url}
+	selection := &Selection{SourceID: source.ClusterID}
 	for group, point := range cut {
-		if err := source.groups[group].selectObjects(point, selection); err != nil {
+		if point == nil {
+			selection.Groups = append(selection.Groups, GroupSelection{})
+		} else if err := source.groups[group].selectObjects(point, selection); err != nil {
 			return nil, err
 		}
 	}
 	return selection, selection.findLossCause(scans, target)
-}
-
-func getLatestTime(cut []*Point) int64 {
-	return slices.MaxFunc(cut, func(a, b *Point) int { return cmp.Compare(a.Time, b.Time) }).Time
 }
 
 // findLossCause sets LossCause, HasAllRequests and LastUploadTime.
@@ -145,28 +159,32 @@ func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
 	var endTime int64
 	var hasOrphans bool
 	for _, scan := range scans {
-		latestCut, err := scan.findCut(math.MaxInt64)
-		if err != nil {
-			return err
-		}
+		latestCut := scan.latestCut
 		for number, group := range scan.groups {
 			lastTime := group.tail.GetLastPoint().GetTime()
 			s.LastUploadTime, endTime = max(s.LastUploadTime, group.tail.GetUploadTime()), max(endTime, lastTime)
-			if scan.ClusterID != s.SourceID && lastTime < earliestTime {
+			if scan.ClusterID != s.SourceID && lastTime < earliestTime && (group.tail != nil || group.damage == nil) {
 				continue // The source has inherited the holds for a predecessor.
 			}
+			if scan.ClusterID == s.SourceID && number < len(s.Groups) && s.Groups[number].Point == nil {
+				continue // Its transactions have moved before the cut.
+			}
 			claimIndex, restoredIndex := group.tail.GetBypassedPoint().GetLastClaimIndex(), uint64(0)
-			if number < len(latestCut) {
-				claimIndex = max(claimIndex, latestCut[number].LastClaimIndex)
+			claimIndex = max(claimIndex, latestCut.getPoint(number).GetLastClaimIndex())
+			if latestCut.isRemoved(number) {
+				claimIndex = group.tail.GetLastPoint().GetLastClaimIndex()
 			}
 			if scan.ClusterID == s.SourceID && number < len(s.Groups) {
 				restoredIndex, s.Groups[number].LastClaimIndex = s.Groups[number].Point.Index, claimIndex
 			}
-			switch isAbandoned, err := hasObject(group.Store, group.getName(abandonedName)); {
-			case err != nil:
-				return err
-			case scan.damage != nil:
-				s.LossCause = scan.damage.Error()
+			hasReceipts, receiptErr := group.hasCurrentReceipts(group.tail)
+			switch isAbandoned, err := group.isAbandoned(); {
+			case err != nil || receiptErr != nil:
+				return cmp.Or(err, receiptErr)
+			case group.damage != nil:
+				s.LossCause = group.damage.Error()
+			case !hasReceipts:
+				s.LossCause = fmt.Sprintf("the receipt %s is missing, so later segments may be lost unnoticed", group.getSegmentReceiptName(group.tail.Sequence))
 			case isAbandoned:
 				s.LossCause = fmt.Sprintf("cluster %q has continued without this archive", scan.ClusterID)
 			case claimIndex > restoredIndex && (scan.ClusterID != s.SourceID || number >= len(s.Groups)):
@@ -200,6 +218,7 @@ func (g *groupScan) selectObjects(point *Point, selection *Selection) error {
 	firstSequence, firstErr := g.searchSegments(g.firstSequence, g.lastSequence, func(h *Header) bool { return h.LastIndex > snapshot.Point.Index })
 	lastSequence, lastErr := g.searchSegments(g.firstSequence, g.lastSequence, func(h *Header) bool { return h.LastIndex >= point.Index })
 	selection.Groups = append(selection.Groups, GroupSelection{Point: point, SnapshotNumber: snapshot.Number, FirstSequence: firstSequence, LastSequence: lastSequence})
+	selection.URL, selection.InitialGroupCount = g.tail.Url, int(snapshot.InitialGroupCount)
 	selection.ResultRetention = max(selection.ResultRetention, snapshot.ResultRetention)
 	_, historyErr := g.selectHistory(snapshot.Point.HistorySequence)
 	return cmp.Or(firstErr, lastErr, historyErr, g.checkFiles(snapshot), g.checkSegments(firstSequence, lastSequence))
@@ -219,7 +238,7 @@ func (g Group) checkSegments(firstSequence, lastSequence uint64) (err error) {
 	var offsets []uint64
 	for sequence := firstSequence; err == nil && sequence <= lastSequence; sequence++ {
 		if sequence == firstSequence || sequence%segmentsPerDirectory == 0 {
-			offsets, err = listNumbers(g.Store, g.getSegmentDirectory(sequence/segmentsPerDirectory))
+			offsets, err = listNumbers(g.Store, path.Dir(g.getSegmentName(sequence)))
 		}
 		if _, exists := slices.BinarySearch(offsets, sequence%segmentsPerDirectory); err == nil && !exists {
 			err = newMissingError(g.getSegmentName(sequence))
@@ -230,7 +249,7 @@ func (g Group) checkSegments(firstSequence, lastSequence uint64) (err error) {
 
 // CheckUnused returns an error if a group of the timeline has a segment or a seal.
 func (g Group) CheckUnused() error {
-	sequence, err := g.findOuterSequence(true)
+	sequence, err := g.findLastSequence()
 	if err == nil && sequence != 0 {
 		return ErrUsed
 	}

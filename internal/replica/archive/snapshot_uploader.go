@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -26,7 +27,7 @@ var errStopped = errors.New("the replica no longer leads, or uses another archiv
 // snapshotUploader uploads each snapshot of a leader, and applies the retention. It runs one such task at a time.
 type snapshotUploader struct {
 	Config
-	isStopped, isBusy bool
+	isStopped, isBusy, wasLastTaskRetention bool
 	// archivedIndex is that of the last local snapshot that needs no upload.
 	archivedIndex uint64
 	// historySequence is a block up to which the history is archived.
@@ -42,25 +43,34 @@ type snapshotUploader struct {
 func (u *snapshotUploader) handleTick(sequence uint64, cut *Point, logTime int64, needsSnapshot bool) {
 	now, local := u.Loop.Now(), u.Host.GetSnapshot()
 	retention, resultRetention := u.Host.GetRetentions()
+	isUploadDue := now >= u.retryTime && local.Point.GetIndex() > u.archivedIndex
+	isRetentionDue := cut != nil && (u.lastRetentionTime == 0 || now-u.lastRetentionTime >= max(retention/retentionRunCount, minRetryDelay))
+	if now >= max(u.retryTime, u.nextRequestTime) && !isUploadDue && !u.isBusy {
+		u.requestDueSnapshot(sequence, needsSnapshot)
+	}
+	// The tasks alternate if both are due: the retention frees a full store, but can delete only up to an uploaded snapshot.
 	switch {
 	case u.isBusy:
-	case cut != nil && (u.lastRetentionTime == 0 || now-u.lastRetentionTime >= retention/retentionRunCount): // It comes first, because it frees a full store.
-		u.isBusy, u.lastRetentionTime = true, now
+	case isUploadDue && (!isRetentionDue || u.wasLastTaskRetention):
+		u.isBusy, u.lastSequence, u.wasLastTaskRetention = true, sequence, false
+		u.uploadSnapshot(local, resultRetention, func(err error) { u.finishUpload(local.Point.Index, err) })
+	case isRetentionDue:
+		u.isBusy, u.lastRetentionTime, u.wasLastTaskRetention = true, now, true
 		u.applyRetention(cut.Index, logTime-(retention+min(retention, retentionMargin)).Microseconds(), resultRetention, func(err error) {
 			u.isBusy = false
-			if err != nil && !errors.Is(err, errStopped) {
+			if errors.Is(err, errRetentionIncomplete) {
+				u.lastRetentionTime = 0
+			} else if err != nil && !errors.Is(err, errStopped) {
 				u.Logger.Warn("cannot apply the archive's retention", "error", err)
 			}
 		})
-	case now < u.retryTime:
-	case local.Point.GetIndex() > u.archivedIndex:
-		u.isBusy, u.lastSequence = true, sequence
-		u.uploadSnapshot(local, resultRetention, func(err error) { u.finishUpload(local.Point.Index, err) })
-	case u.lastSequence == 0 && !needsSnapshot:
-		u.lastSequence = sequence
-	case now < u.nextRequestTime:
-	case needsSnapshot || sequence >= u.lastSequence+maxSegmentsPerSnapshot:
-		u.lastSequence, u.nextRequestTime = sequence, now+snapshotRequestInterval
+	}
+}
+
+func (u *snapshotUploader) requestDueSnapshot(sequence uint64, needsSnapshot bool) {
+	u.lastSequence = cmp.Or(u.lastSequence, sequence)
+	if needsSnapshot || sequence >= u.lastSequence+maxSegmentsPerSnapshot {
+		u.lastSequence, u.nextRequestTime = sequence, u.Loop.Now()+snapshotRequestInterval
 		u.Host.RequestSnapshot()
 	}
 }
@@ -111,7 +121,7 @@ func (u *snapshotUploader) uploadSnapshot(local LocalSnapshot, resultRetention t
 			done(nil)
 			return
 		}
-		next.ResultRetention = resultRetention.Microseconds()
+		next.ResultRetention, next.InitialGroupCount = resultRetention.Microseconds(), uint32(u.InitialGroupCount)
 		firstSequence := max(previous.GetPoint().GetHistorySequence(), u.historySequence) + 1
 		u.uploadHistory(historyPart{firstSequence, local.Point.HistorySequence, local.Point.Time}, done, func() {
 			u.runStep(done, func() error { return u.Group.createSnapshot(next) }, func() {
@@ -160,8 +170,11 @@ func (u *snapshotUploader) uploadHistory(whole historyPart, done func(error), ne
 func (u *snapshotUploader) applyRetention(cutIndex uint64, expiryTime int64, resultRetention time.Duration, done func(error)) {
 	var expired []historyPart
 	u.runStep(done, func() (err error) {
-		expired, err = u.Group.listExpiredHistory(expiryTime - resultRetention.Microseconds())
-		return errors.Join(err, u.Group.deleteObsoleteObjects(cutIndex, expiryTime))
+		err = u.Group.deleteObsoleteObjects(cutIndex, expiryTime)
+		if err == nil {
+			expired, err = u.Group.listExpiredHistory(expiryTime - resultRetention.Microseconds())
+		}
+		return err
 	}, func() {
 		if len(expired) == 0 {
 			done(nil)

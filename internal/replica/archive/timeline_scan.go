@@ -1,13 +1,18 @@
 package archive
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // timelineScan reads as few headers of a timeline as its cuts need.
 type timelineScan struct {
 	Timeline
 	groups []*groupScan
-	// damage, unless nil, names a segment that may hide a later cut than findCut has returned.
-	damage error
+	// storedIndexes merges the StoredIndexes of segments that were read before the tail of any group.
+	storedIndexes []uint64
+	// latestCut is the result of findLatestCut.
+	latestCut Cut
 }
 
 type groupScan struct {
@@ -15,9 +20,54 @@ type groupScan struct {
 	// tail is the last intact segment, which has lastSequence. Without one, firstSequence is above lastSequence.
 	tail                        *Header
 	firstSequence, lastSequence uint64
+	// damage, unless nil, names a segment that may hide a later cut than findCut has returned.
+	damage error
 }
 
+// findDamage ignores the groups that were removed before cut.
+func (s *timelineScan) findDamage(cut Cut) error {
+	for number, group := range s.groups {
+		if group.damage != nil && !cut.isRemoved(number) {
+			return group.damage
+		}
+	}
+	return nil
+}
+
+// findLatestCut sets the damage of a group whose log ends before an entry that another group has recorded. That reveals segments
+// which are lost together with their receipts.
+func (s *timelineScan) findLatestCut() (Cut, error) {
+	cut, err := s.findCut(math.MaxInt64)
+	s.latestCut = cut
+	for number, storedIndex := range s.storedIndexes {
+		if storedIndex == 0 || cut.isRemoved(number) {
+			continue
+		}
+		for len(s.groups) <= number {
+			s.groups = append(s.groups, &groupScan{Group: s.GetGroup(len(s.groups)), firstSequence: 1})
+		}
+		if group := s.groups[number]; group.damage == nil && group.tail.GetLastIndex() < storedIndex {
+			group.damage = newDamageError("the archive's directory %s lacks its latest segments: it ends at entry %d, but has had entry %d",
+				group.getName(logDirectory), group.tail.GetLastIndex(), storedIndex)
+		}
+	}
+	return cut, err
+}
+
+// newTimelineScan reads the tails twice, because a running source can record an entry that follows a tail of the same pass.
 func newTimelineScan(timeline Timeline) (*timelineScan, error) {
+	earlier, err := scanTails(timeline)
+	if err != nil {
+		return nil, err
+	}
+	scan, err := scanTails(timeline)
+	for _, group := range earlier.groups {
+		scan.storedIndexes = mergeIndexes(scan.storedIndexes, group.tail.GetStoredIndexes())
+	}
+	return scan, err
+}
+
+func scanTails(timeline Timeline) (*timelineScan, error) {
 	groupCount, err := timeline.CountGroups()
 	scan := &timelineScan{Timeline: timeline}
 	for number := 0; err == nil && number < groupCount; number++ {
@@ -27,17 +77,21 @@ func newTimelineScan(timeline Timeline) (*timelineScan, error) {
 }
 
 func (s *timelineScan) addGroup(group Group) error {
-	firstSequence, err := group.findOuterSequence(false)
+	firstSequence, err := group.findFirstSequence()
 	if err != nil {
 		return err
 	}
-	scan := &groupScan{Group: group, firstSequence: max(firstSequence, 1)}
+	scan := &groupScan{Group: group, firstSequence: firstSequence}
 	s.groups = append(s.groups, scan)
-	for scan.lastSequence, err = group.findOuterSequence(true); err == nil && scan.lastSequence >= scan.firstSequence; scan.lastSequence-- {
+	scan.lastSequence, err = group.findLastSequence()
+	if firstSequence == 0 {
+		scan.firstSequence = max(scan.lastSequence, 1) // One missing segment shows the loss of all.
+	}
+	for ; err == nil && scan.lastSequence >= scan.firstSequence; scan.lastSequence-- {
 		var header *Header
 		header, err = group.readHeader(scan.lastSequence)
 		if isDamage(err) {
-			s.damage, err = err, nil
+			scan.damage, err = err, nil
 		} else if err == nil && header.Successor == "" {
 			scan.tail = header
 			break
@@ -47,7 +101,7 @@ func (s *timelineScan) addGroup(group Group) error {
 }
 
 // findCut returns the latest cut whose points are not after maxTime, or nil. It reads backward, twice as far in each round.
-func (s *timelineScan) findCut(maxTime int64) ([]*Point, error) {
+func (s *timelineScan) findCut(maxTime int64) (Cut, error) {
 	points, nextSequences := make([][]*Point, len(s.groups)), make([]uint64, len(s.groups))
 	for number, group := range s.groups {
 		nextSequences[number] = group.lastSequence
@@ -67,7 +121,7 @@ func (s *timelineScan) findCut(maxTime int64) ([]*Point, error) {
 			for count := 0; count < segmentCount && nextSequences[number] >= group.firstSequence; count++ {
 				header, err := group.readHeader(nextSequences[number])
 				if isDamage(err) {
-					s.damage = err
+					group.damage = err
 				} else if err != nil {
 					return nil, err
 				}
@@ -84,7 +138,9 @@ func (s *timelineScan) findCut(maxTime int64) ([]*Point, error) {
 		cut := FindCut(points)
 		isFinal := cut != nil
 		for number := len(cut); number < len(s.groups); number++ {
-			isFinal = isFinal && nextSequences[number] < s.groups[number].firstSequence
+			// A later cut can have only those points of an added group that have a later map.
+			hasEarlierMap := len(points[number]) > 0 && getShardMapEpoch(points[number][0]) <= cut.findMaximum(getShardMapEpoch)
+			isFinal = isFinal && (hasEarlierMap || nextSequences[number] < s.groups[number].firstSequence)
 		}
 		if isFinal {
 			return cut, nil
@@ -96,6 +152,8 @@ func (s *timelineScan) findCut(maxTime int64) ([]*Point, error) {
 	return nil, nil
 }
 
+func getShardMapEpoch(point *Point) int64 { return int64(point.GetShardMapEpoch()) }
+
 // skipDependentSegments passes over the segments that need more of another group than its latest point has. They can span
 // days if that group was lost.
 func (s *timelineScan) skipDependentSegments(points [][]*Point, nextSequences []uint64) error {
@@ -106,9 +164,10 @@ func (s *timelineScan) skipDependentSegments(points [][]*Point, nextSequences []
 				latest[peer] = []*Point{point}
 			}
 		}
+		// The condition is monotonic only within one shard map, because a later one may lack the other group.
 		isDependent := func(point *Point) bool {
 			latest[number] = []*Point{point}
-			return point != nil && hasMissingDependency(latest, number)
+			return point != nil && point.ShardMapEpoch >= points[number][0].ShardMapEpoch && hasMissingDependency(latest, number)
 		}
 		if len(points[number]) == 0 || !isDependent(points[number][0]) {
 			continue

@@ -22,10 +22,12 @@ const (
 	maxSlowdown        = 4
 	maxLastingSlowdown = 2
 	slowdownTimeout    = 500 * time.Millisecond
-	// An overdue replica is skipped until it has had no lag beyond its timeout for a backoff. The backoff doubles if
-	// the replica is overdue again within maxBackoff, so periodic stalls do not each delay the commits in progress.
-	minBackoff = 200 * time.Millisecond
-	maxBackoff = 2 * time.Second
+	// A replica is overdue until it has had no lag beyond its timeout for a backoff, which doubles if it is overdue again
+	// within maxBackoff. Meanwhile it is awaited only for 1/overdueTimeoutDivisor of the attestation timeout, and only while it
+	// answers within that time. So periodic stalls delay the commits in progress little, and those between stalls are attested.
+	minBackoff            = 200 * time.Millisecond
+	maxBackoff            = 2 * time.Second
+	overdueTimeoutDivisor = 5
 	// minLagInterval is the length of each interval in attester.minLags, and noLag its value without a sample.
 	minLagInterval = 500 * time.Millisecond
 	noLag          = time.Hour
@@ -83,21 +85,23 @@ type attester struct {
 	// minLags holds the least lag in the present and in the previous interval.
 	minLags [2]time.Duration
 	// isOverdue is set from a timeout until an attestation arrives with a normal lag after backoffEndTime.
-	isOverdue               bool
+	// keepsUp is set while it answers within getOverdueTimeout.
+	isOverdue, keepsUp      bool
 	backoff, backoffEndTime time.Duration
 }
 
 // slowdownPeriod has the times of the first and the last attestation in a series beyond maxLastingSlowdown.
 type slowdownPeriod struct{ firstTime, lastTime time.Duration }
 
-// recordSlowdown takes the whole lag of an attestation. A round that the majority has answered quickly ends no series.
-func (s *attesterSet) recordSlowdown(slot int, lag, loadAllowance, now time.Duration) {
-	period, lastingAllowance := &s.slowdowns[slot], loadAllowance*(maxLastingSlowdown-1)/(maxSlowdown-1)
+// recordSlowdown takes the whole lag of an attestation in a round that the majority has answered after majorityDuration.
+// Only a round under load extends a series, but any round can end it, so separate stalls never add up to a slowdown.
+func (s *attesterSet) recordSlowdown(slot int, lag, majorityDuration, now time.Duration) {
+	period, loadAllowance := &s.slowdowns[slot], s.getLoadAllowance(majorityDuration)
+	isLoaded := loadAllowance >= s.attestationTimeout
 	switch {
-	case loadAllowance < s.attestationTimeout:
-	case lag > lastingAllowance+s.getMaxNormalLag(slot):
+	case isLoaded && lag > loadAllowance*(maxLastingSlowdown-1)/(maxSlowdown-1)+s.getMaxNormalLag(slot):
 		*period = slowdownPeriod{cmp.Or(period.firstTime, now), now}
-	default:
+	case isLoaded || lag <= (maxLastingSlowdown-1)*majorityDuration+s.attesters[slot].RoundTrip:
 		*period = slowdownPeriod{}
 	}
 }
@@ -113,6 +117,18 @@ func (s *attesterSet) limitAllowance(slot int, loadAllowance time.Duration) time
 // getTimeout returns the lag at which a decision stops waiting for a replica.
 func (s *attesterSet) getTimeout(slot int) time.Duration {
 	return s.attestationTimeout + allowedRoundTrips*s.attesters[slot].RoundTrip
+}
+
+// getOverdueTimeout returns the lag at which decisions stop waiting for an overdue replica.
+func (s *attesterSet) getOverdueTimeout(slot int) time.Duration {
+	return s.attestationTimeout/overdueTimeoutDivisor + allowedRoundTrips*s.attesters[slot].RoundTrip
+}
+
+// recordPendingLag gets the lag of an attestation that has not arrived.
+func (s *attesterSet) recordPendingLag(slot int, lag time.Duration) {
+	if lag >= s.getOverdueTimeout(slot) {
+		s.attesters[slot].keepsUp = false
+	}
 }
 
 // getLoadAllowance returns the lag that counts as none if the majority has answered after majorityDuration. It is zero
@@ -171,7 +187,7 @@ func (s *attesterSet) recordAttestation(slot int, lag, now time.Duration, hasTim
 func (s *attesterSet) recordLag(slot int, lag, now time.Duration) {
 	a := &s.attesters[slot]
 	a.averageLag += (min(lag, s.getTimeout(slot)) - a.averageLag) / lagSmoothing
-	a.sampleTime = now
+	a.sampleTime, a.keepsUp = now, lag < s.getOverdueTimeout(slot)
 	if a.isOverdue && lag >= s.getTimeout(slot) {
 		a.backoffEndTime = now + a.backoff
 	} else if lag <= s.getMaxNormalLag(slot) && now >= a.backoffEndTime {
@@ -191,7 +207,7 @@ func (s *attesterSet) recordTimeout(slot int, now time.Duration) {
 
 func (s *attesterSet) getAwaited() (awaited slotSet) {
 	for slot := range s.attesters {
-		if a := &s.attesters[slot]; a.isHealthy() && !a.isOverdue && a.averageLag <= s.getMaxNormalLag(slot) {
+		if a := &s.attesters[slot]; a.isHealthy() && (!a.isOverdue || a.keepsUp) && a.averageLag <= s.getMaxNormalLag(slot) {
 			awaited |= 1 << slot
 		}
 	}

@@ -28,12 +28,44 @@ func TestBackoffDoublesAfterARepeatedTimeoutAndIsThenReset(t *testing.T) {
 		now += test.healthyTime
 		s.recordTimeout(1, now)
 		timeoutTime := now
-		for !s.getAwaited().containsSlot(1) && now < time.Minute {
+		for s.attesters[1].isOverdue && now < time.Minute {
 			now += time.Millisecond
 			s.recordAttestation(1, 0, now, false)
 		}
 		if backoff := now - timeoutTime; backoff != test.expectedBackoff {
 			t.Errorf("after %v the backoff is %v, expected %v", test.healthyTime, backoff, test.expectedBackoff)
+		}
+	}
+}
+
+func TestSeparateStallsAreNoLastingSlowdown(t *testing.T) {
+	const quickDuration, loadedDuration = testTimeout / 20, testTimeout
+	for _, test := range []struct{ quickLag, expectedAllowance time.Duration }{{quickDuration, time.Second}, {2 * quickDuration, 0}} {
+		s := attesterSet{attestationTimeout: testTimeout}
+		s.recordSlowdown(1, 2*loadedDuration, loadedDuration, time.Second)
+		s.recordSlowdown(1, test.quickLag, quickDuration, 2*time.Second)
+		s.recordSlowdown(1, 2*loadedDuration, loadedDuration, 3*time.Second)
+		if allowance := s.limitAllowance(1, time.Second); allowance != test.expectedAllowance {
+			t.Errorf("after a lag of %v between the stalls the allowance is %v, expected %v", test.quickLag, allowance, test.expectedAllowance)
+		}
+	}
+}
+
+func TestOverdueReplicaIsAwaitedOnlyWhileItKeepsUp(t *testing.T) {
+	s, shortTimeout := attesterSet{attestationTimeout: testTimeout}, testTimeout/overdueTimeoutDivisor
+	for index, step := range []struct {
+		record    func()
+		isAwaited bool
+	}{
+		{func() { s.recordTimeout(1, time.Second) }, false},
+		{func() { s.recordAttestation(1, shortTimeout, time.Second, false) }, false},
+		{func() { s.recordAttestation(1, shortTimeout-1, time.Second, false) }, true},
+		{func() { s.recordPendingLag(1, shortTimeout-1) }, true},
+		{func() { s.recordPendingLag(1, shortTimeout) }, false},
+	} {
+		step.record()
+		if isAwaited := s.getAwaited().containsSlot(1); isAwaited != step.isAwaited {
+			t.Errorf("after step %d isAwaited is %v, expected %v", index, isAwaited, step.isAwaited)
 		}
 	}
 }

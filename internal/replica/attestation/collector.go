@@ -198,7 +198,7 @@ func (c *Collector) ReceiveAttestation(slot int, attestation *peerpb.Attestation
 	now, hadMajority := c.config.Loop.Now(), r.hasMajority()
 	r.answered |= 1 << slot
 	if hadMajority {
-		c.attesters.recordSlowdown(slot, now-r.waitStartTime, r.loadAllowance, now)
+		c.attesters.recordSlowdown(slot, now-r.waitStartTime, r.majorityDuration, now)
 		lag := max(0, now-r.waitStartTime-c.attesters.limitAllowance(slot, r.loadAllowance))
 		c.attesters.recordAttestation(slot, lag, now, r.timedOut.containsSlot(slot))
 	} else {
@@ -232,10 +232,10 @@ func (c *Collector) beginWait(r *attestationRound, now time.Duration) {
 		for _, attestation := range r.attestations {
 			duration = max(duration, time.Duration(attestation.GetReusedReplayDuration()))
 		}
-		r.loadAllowance = c.attesters.getLoadAllowance(duration)
+		r.majorityDuration, r.loadAllowance = duration, c.attesters.getLoadAllowance(duration)
 		for slot := range platform.GroupSize {
 			if r.answered.containsSlot(slot) {
-				c.attesters.recordSlowdown(slot, 0, r.loadAllowance, now)
+				c.attesters.recordSlowdown(slot, 0, duration, now)
 			}
 		}
 	}
@@ -255,7 +255,11 @@ func (c *Collector) getAwaited(r *attestationRound) slotSet {
 func (c *Collector) checkTimeouts(r *attestationRound, expiryTime time.Duration) bool {
 	lag := expiryTime - r.waitStartTime
 	for slot := range platform.GroupSize {
-		if (r.answered | r.timedOut).containsSlot(slot) || lag < c.attesters.getTimeout(slot) {
+		if (r.answered | r.timedOut).containsSlot(slot) {
+			continue
+		}
+		c.attesters.recordPendingLag(slot, lag)
+		if lag < c.attesters.getTimeout(slot) {
 			continue
 		}
 		if lag < c.attesters.getTimeout(slot)+c.attesters.limitAllowance(slot, r.loadAllowance) && c.isResponsive(slot, expiryTime) {

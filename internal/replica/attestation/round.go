@@ -32,8 +32,8 @@ type attestationRound struct {
 	retryCount int
 	// startTime is the earliest startTime of the candidates.
 	startTime time.Duration
-	// loadAllowance is the lag that the load of the group explains. It is set with the majority.
-	loadAllowance time.Duration
+	// loadAllowance is the lag that the load of the group explains. It is set with the majority, as is majorityDuration.
+	loadAllowance, majorityDuration time.Duration
 	// dueTime is when the round leaves its queue in the Collector.
 	dueTime time.Duration
 	// waitStartTime is when a majority had answered. Until then it is when one replica had mismatched.

@@ -99,10 +99,7 @@ func (p *Pin) startJob(queue platform.Queue, addresses [][]byte, maxBytes int) {
 func (p *Pin) finishJob(items []Item, err error) {
 	s := p.store
 	p.jobCount, p.err = p.jobCount-1, cmp.Or(p.err, err)
-	s.loadJobCount--
-	if s.loadJobCount == 0 && s.onLoadsFinished != nil {
-		s.onLoadsFinished()
-	}
+	s.endLoadJob()
 	if isReleased := p.addresses == nil; isReleased {
 		return
 	}
@@ -114,6 +111,13 @@ func (p *Pin) finishJob(items []Item, err error) {
 	}
 	if p.IsLoaded() {
 		p.onLoaded()
+	}
+}
+
+func (s *Store) endLoadJob() {
+	s.loadJobCount--
+	if s.loadJobCount == 0 && s.onLoadsFinished != nil {
+		s.onLoadsFinished()
 	}
 }
 

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -184,4 +186,40 @@ func TestStoreWithoutLoopWritesACheckpoint(t *testing.T) {
 	loaded := f.loadStore(f.root + "/checkpoint")
 	f.checkContents(loaded, f.model, store.GetHash())
 	f.checkError(errors.Join(store.Shutdown(), loaded.Shutdown()))
+}
+
+func TestPinnedShardsNeedNoRead(t *testing.T) {
+	const roundCount = 100
+	f := newFixture(t, 1, false)
+	for range roundCount {
+		count, shards, isLoaded := 1+f.world.Random().IntN(addressCount), &keyspace.ShardSet{}, false
+		for _, address := range listAddresses(count) {
+			shards.Add(keyspace.GetShard(address))
+		}
+		f.machine.Call(func() { isLoaded = f.store.PinShards(shards, func() { isLoaded = true }) })
+		f.putValues(f.world.Random().IntN(60))
+		f.world.RunFor(time.Second)
+		f.putValues(f.world.Random().IntN(200))
+		f.machine.Call(func() {
+			var expected [][]byte
+			for number, address := range listAddresses(addressCount) {
+				if f.model[number] != "" && shards.Contains(keyspace.GetShard(address)) {
+					expected = append(expected, address)
+				}
+			}
+			slices.SortFunc(expected, bytes.Compare)
+			f.checkCached(f.store, count)
+			if actual := f.store.ListAddresses(shards); !isLoaded || !slices.EqualFunc(actual, expected, bytes.Equal) {
+				t.Fatalf("the shards have isLoaded=%t and the addresses %q, expected %q", isLoaded, actual, expected)
+			}
+			f.store.PinShards(nil, nil)
+			f.store.PinShards(shards, func() { t.Fatal("a released pin calls onLoaded") })
+			f.store.PinShards(nil, nil)
+		})
+		f.putValues(f.world.Random().IntN(200))
+	}
+	f.verifyCheckpoint(f.startCheckpoint("checkpoint"))
+	if size := f.store.cache.items.GetSizeBytes(); size > f.config.CacheBytes+maxExcessBytes {
+		t.Fatalf("the cache has %d bytes after all releases, expected at most %d", size, f.config.CacheBytes)
+	}
 }

@@ -63,6 +63,8 @@ type Store struct {
 	// loadJobCount is the number of unfinished jobs of Pins. onLoadsFinished is set if Close waits for them.
 	loadJobCount    int
 	onLoadsFinished func()
+	// shardPin may be nil.
+	shardPin *shardPin
 
 	shutdownOnce  sync.Once
 	shutdownError error
@@ -81,7 +83,7 @@ func (s *Store) ViewHashed(address memory.HashedKey) []byte {
 	switch {
 	case exists && len(cached.Value) > 0:
 		return cached.Value
-	case exists && !cached.Metadata.isLoading.isSet(), s.cache.isComplete.isSet(), s.err != nil:
+	case exists && !cached.Metadata.isLoading.isSet(), s.cache.isComplete.isSet(), s.err != nil, s.isShardCached(address.Bytes):
 		return nil
 	}
 	value, err := s.database.Get(appendKey(nil, address.Bytes))
@@ -122,6 +124,9 @@ func (s *Store) Replace(address memory.HashedKey, previous, value []byte) {
 		s.cache.addItem(address, value, &cached)
 	}
 	s.markDirty(&cached)
+	if s.shardPin != nil {
+		s.pinWrittenAddress(address.Bytes)
+	}
 }
 
 // Prefetch loads the cached values of addresses into the processor's cache. It affects no result.

@@ -31,6 +31,8 @@ type Config struct {
 	State         Group
 	Loop          platform.Loop
 	GetGroupCount func() int
+	// IsEmptyGroup, unless nil, selects the groups without shards. They get no query, and may be stopped.
+	IsEmptyGroup func(group int) bool
 	// SendQuery encodes query for the presumed leader of group, which may be Self. It may lose it.
 	SendQuery func(group int, query *peerpb.DeadlockQuery)
 	// FindLeader starts a search for the leader of a group that does not reply.
@@ -99,12 +101,18 @@ func (d *Detector) startRound(now time.Duration) {
 	groupCount := d.config.GetGroupCount()
 	d.groups = append(d.groups, make([]groupStatus, max(0, groupCount-len(d.groups)))...)[:groupCount]
 	for group, status := range d.groups {
-		if status.isSilent && now >= status.timeoutTime {
+		if d.isEmptyGroup(group) {
+			d.groups[group] = groupStatus{}
+		} else if status.isSilent && now >= status.timeoutTime {
 			d.pingGroup(group)
 		}
 	}
 	d.isInRound, d.roundStartTime = true, now
 	d.startPhase(newRound(groupCount, d.config.Loop.Random().Uint64()))
+}
+
+func (d *Detector) isEmptyGroup(group int) bool {
+	return d.config.IsEmptyGroup != nil && d.config.IsEmptyGroup(group)
 }
 
 // pingGroup sends a query that only a leader with a majority answers.
@@ -116,7 +124,7 @@ func (d *Detector) pingGroup(group int) {
 func (d *Detector) startPhase(r *round) {
 	d.round = r
 	for group, status := range d.groups {
-		if status.isSilent {
+		if status.isSilent || d.isEmptyGroup(group) {
 			r.queries[group] = nil
 		} else if query := r.getQuery(group); query != nil {
 			d.sendQuery(group, query)

@@ -9,7 +9,8 @@
 // A deadlock is a cycle whose waits and holds have all existed at one instant, both at their owners and at their homes.
 // The rank of a transaction is the earliest timeout among its waits that are on a cycle, then its home and its number. The
 // victim of each cycle is its transaction with the lowest rank, and each wait of a victim that is on a cycle fails.
-// That ends every cycle, and the highest rank of each strongly connected component continues.
+// That ends every cycle, and the highest rank of each strongly connected component continues. Its program may still
+// abort, also for an error from an earlier round that it has not yet read.
 //
 // # Rounds
 //

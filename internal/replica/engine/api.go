@@ -59,8 +59,10 @@ const (
 	CancelProtected    = home.CancelProtected
 	CancelPending      = home.CancelPending
 	CancelJoined       = home.CancelJoined
+	CancelFrozen       = home.CancelFrozen
 	ResolutionAccepted = home.ResolutionAccepted
 	ResolutionNotOpen  = home.ResolutionNotOpen
+	ResolutionFrozen   = home.ResolutionFrozen
 )
 
 // GetOperationID is [progress.GetOperationID].
@@ -69,6 +71,14 @@ func GetOperationID(requestID uint32) uint32 { return progress.GetOperationID(re
 // ListInvolvedGroups is [progress.ListInvolvedGroups].
 func ListInvolvedGroups(shardMap *keyspace.ShardMap, encoded []byte) (groups []int) {
 	return progress.ListInvolvedGroups(shardMap, encoded)
+}
+
+// IsCompletion is [progress.IsCompletion].
+func IsCompletion(encoded []byte) bool { return progress.IsCompletion(encoded) }
+
+// MeasureStep is [progress.MeasureStep].
+func MeasureStep(encoded []byte) (itemCount int, startsChildren bool) {
+	return progress.MeasureStep(encoded)
 }
 
 // AppendChoice is [progress.AppendChoice].

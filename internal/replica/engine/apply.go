@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/zeebo/xxh3"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
@@ -23,6 +24,8 @@ type Result struct {
 	EncodedBlock []byte
 	// DeploymentsChanged is set if a deployment was registered, changed or removed.
 	DeploymentsChanged bool
+	// PreviousShardMap is the map before the entry.
+	PreviousShardMap *keyspace.ShardMap
 	// OwnershipError describes the first command that contradicts the shard map, or is nil.
 	// Such commands are void.
 	OwnershipError error
@@ -56,7 +59,6 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// Deployment changes precede starts and steps, so that a pause applies to those of its own entry.
 	revision := s.catalog.GetDeploymentRevision()
 	applyEach(s, entry.DeploymentChanges, s.catalog.ChangeDeployment)
-	s.result.DeploymentsChanged = s.catalog.GetDeploymentRevision() != revision
 	if entry.Exclusion != nil {
 		s.catalog.SetExclusion(entry.Exclusion)
 	}
@@ -76,7 +78,9 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.Chunks, s.receiveChunk)
 	s.runBacklog(int(entry.BacklogAllowance))
 	applyEach(s, entry.FetchResolutions, s.home.ApplyResolution)
-	applyPrefetched(s, entry.FetchReplies, s.home.PrefetchFetchReplies, s.home.RecordFetchReply)
+	// The chunks may have ended a move, and no transaction is frozen before the end of the entry.
+	results := s.deferFrozenCommands(entry)
+	applyPrefetched(s, results.FetchReplies, s.home.PrefetchFetchReplies, s.home.RecordFetchReply)
 	s.home.ApplySteps(entry.Steps)
 	// A victim before the steps would void the step of another branch.
 	applyEach(s, entry.DeadlockVictims, s.home.FailDeadlockVictim)
@@ -84,11 +88,11 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.Migrations, s.home.ApplyMigration)
 	applyEach(s, entry.DeadlineChanges, s.home.ApplyDeadlineChange)
 	// An update can release a claim, and a claim is void while the previous one exists.
-	applyEach(s, entry.FetchUpdates, s.home.ApplyFetchUpdate)
+	applyEach(s, results.FetchUpdates, s.home.ApplyFetchUpdate)
 	applyEach(s, entry.FetchClaims, s.home.ClaimFetch)
 	// Decisions follow terminations, so a termination wins against a decision in the same entry. Replay requests
 	// follow decisions, so a decided transaction is not replayed again.
-	applyPrefetched(s, entry.Decisions, s.home.PrefetchDecisions, s.home.ApplyDecision)
+	applyPrefetched(s, results.Decisions, s.home.PrefetchDecisions, s.home.ApplyDecision)
 	applyEach(s, entry.ReplayRequests, s.home.RequestReplay)
 	applyEach(s, entry.BarrierGroups, s.exchange.RequestBarrier)
 	applyEach(s, entry.MessageDeletions, s.channel.DeleteBufferedMessage)
@@ -101,7 +105,9 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
 	// and each grant compares its time with the timeout.
 	s.runControl(int(entry.ControlAllowance))
+	s.advanceMoves(entry)
 	s.advanceUpgrade(entry)
+	s.result.DeploymentsChanged = s.catalog.GetDeploymentRevision() != revision
 
 	// The output hash is last, because a full audit hashes the sealed chunks and the new history position.
 	s.endEntry()
@@ -140,7 +146,7 @@ func (s *State) beginEntry() {
 	s.channel.BeginEntry()
 	r := &s.result
 	r.ScheduledStarts, r.StartChecks, r.Changes = r.ScheduledStarts[:0], r.StartChecks[:0], tables.TruncateSlice(r.Changes)
-	r.EncodedBlock, r.DeploymentsChanged = nil, false
+	r.EncodedBlock, r.DeploymentsChanged, r.PreviousShardMap = nil, false, s.shared.ShardMap
 }
 
 func (s *State) endEntry() {

@@ -42,6 +42,8 @@ func (d *tableData) Replace(address memory.HashedKey, _, value []byte) { d.Put(a
 
 func (d *tableData) Err() error { return nil }
 
+func (d *tableData) ListAddresses(*keyspace.ShardSet) [][]byte { panic("the benchmark moves no shard") }
+
 func (d *tableData) Prefetch(addresses []memory.HashedKey) {
 	for _, address := range addresses {
 		d.AddPrefetch(address.Bytes)
@@ -68,13 +70,13 @@ type standardWorkload struct {
 	voyageCount int
 }
 
-func newStandardWorkload(b *testing.B, groupCount int) *standardWorkload {
-	c, random := newCluster(b, groupCount), rand.New(rand.NewPCG(1, 2))
+func newStandardWorkload(tb testing.TB, groupCount, suspendedCount int) *standardWorkload {
+	c, random := newCluster(tb, groupCount), rand.New(rand.NewPCG(1, 2))
 	for _, state := range c.states {
 		state.AttachData(&tableData{})
 	}
 	c.declareReadOnlyFeed()
-	fundedCount := min(shipperCount, *benchmarkSuspendedCount*3/10)
+	fundedCount := min(shipperCount, suspendedCount*3/10)
 	w := &standardWorkload{
 		cluster: c, random: random,
 		shippers: rand.NewZipf(random, zipfExponent, 1, uint64(fundedCount-1)),
@@ -84,7 +86,7 @@ func newStandardWorkload(b *testing.B, groupCount int) *standardWorkload {
 		deposit := settlement.Deposit{Account: fmt.Sprint("shipper-", index), Amount: 1 << 50}
 		c.startTransaction(deposit.Account, settlement.DepositProgram, deposit, 0)
 	})
-	w.runRounds(*benchmarkSuspendedCount, func(int) {
+	w.runRounds(suspendedCount, func(int) {
 		w.suspended = append(w.suspended, w.startContract(w.drawContract(), "", 2*time.Hour))
 	})
 	c.runUntilIdle()
@@ -153,10 +155,14 @@ func (w *standardWorkload) addVoyageContract(contract benchmarkContract) {
 	w.voyageCount++
 	contract.carrier = w.voyage.carrier
 	w.startContract(contract, w.voyage.getID(), 2*time.Hour)
-	if carrier := contract.getCarrier(); w.voyageCount%contractsPerVoyage == 0 {
-		address := keyspace.NewAddress(keyspace.Topic, settlement.ArrivalsTopic, carrier, w.voyage.getID())
-		w.cluster.sendMessage(address, carrier, 0)
+	if w.voyageCount%contractsPerVoyage == 0 {
+		w.sendArrival(w.voyage)
 	}
+}
+
+func (w *standardWorkload) sendArrival(voyage benchmarkContract) {
+	address := keyspace.NewAddress(keyspace.Topic, settlement.ArrivalsTopic, voyage.getCarrier(), voyage.getID())
+	w.cluster.sendMessage(address, voyage.getCarrier(), 0)
 }
 
 // applyMeter measures the decoding, Apply and the attested hash of each entry.
@@ -202,7 +208,7 @@ func (m *applyMeter) applyEntry(state *State, encoded []byte) *Result {
 func BenchmarkApply(b *testing.B) {
 	for _, groupCount := range []int{1, 3} {
 		b.Run(fmt.Sprint("groups=", groupCount), func(b *testing.B) {
-			w := newStandardWorkload(b, groupCount)
+			w := newStandardWorkload(b, groupCount, *benchmarkSuspendedCount)
 			for _, hasFullAudits := range []bool{false, true} {
 				b.Run(fmt.Sprint("audits=", hasFullAudits), func(b *testing.B) {
 					meter := &applyMeter{hasFullAudits: hasFullAudits, evictionBuffer: make([]byte, 4<<20)}
@@ -219,7 +225,7 @@ func BenchmarkApply(b *testing.B) {
 
 // BenchmarkSnapshot reports the pause for a snapshot, and the times to write and to load it.
 func BenchmarkSnapshot(b *testing.B) {
-	state := newStandardWorkload(b, 1).cluster.states[0]
+	state := newStandardWorkload(b, 1, *benchmarkSuspendedCount).cluster.states[0]
 	measurePhase := func(unit string, runPhase func()) {
 		startTime := time.Now()
 		runPhase()

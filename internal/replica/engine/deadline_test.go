@@ -130,6 +130,18 @@ func TestMarginDoesNotChangeTheDefaultDeadline(t *testing.T) {
 	}
 }
 
+// Each extension stays in the state until the transaction ends, so a wait that the deadline already covers must add none.
+func TestWaitsWithEqualTimeoutsExtendTheDefaultDeadlineOnce(t *testing.T) {
+	for _, margin := range []time.Duration{0, 192 * time.Hour, 10_000 * time.Hour} {
+		c := startParallelSleeps(t, 200, 200, 200)
+		c.advanceHours(0, margin)
+		number, _ := c.states[0].home.FindTransactionNumber("sleeping")
+		if extensions := c.states[0].home.FindTransaction(number).DeadlineExtensions; len(extensions) != 1 {
+			t.Errorf("with the margin %v, the transaction has %d deadline extensions, expected 1", margin, len(extensions))
+		}
+	}
+}
+
 func TestShortWaitWithMarginKeepsAnExtendedDeadline(t *testing.T) {
 	const margin = 10_000 * time.Hour
 	c := startParallelSleeps(t, 300, 1)

@@ -19,7 +19,7 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 func (s *State) handleGroupMessages(source int, messages []*exchange.Message) {
 	s.prefetchGroupMessages(source, messages)
 	for _, message := range messages {
-		if s.recordViolation(s.checkGroupMessage(source, message)) {
+		if s.recordViolation(s.checkGroupMessage(source, message)) || s.isObsoleteSubscription(source, message) {
 			continue
 		}
 		s.handleGroupMessage(source, message)
@@ -93,6 +93,8 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 		}
 	case exchange.KindExpired:
 		s.handleExpired(source, message)
+	case exchange.KindHandover:
+		s.handover.HandleMessage(source, message.Handover)
 	case exchange.KindResume:
 		s.handleResume(message)
 	default:
@@ -102,6 +104,9 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 
 // handleTimer passes a timer that has fired to the role of its subject.
 func (s *State) handleTimer(timer timers.Timer) {
+	if s.postponeFrozenTimer(timer) {
+		return
+	}
 	switch subject, operationID := timer.Subject, timer.GetOperationID(); timer.GetKind() {
 	case timers.Deadline:
 		s.home.ExpireDeadline(subject)
@@ -202,6 +207,8 @@ func (s *State) runTurn(turn tasks.Turn) (waiterCount int) {
 	case tasks.RemoteOutcome:
 		c := s.tasks.TakeContinuation(turn)
 		s.participant.HandleOutcome(int(c.Group), s.exchange.DecodeStoredMessage(c.Address))
+	case tasks.Prepare:
+		s.participant.ContinuePrepare(subject)
 	case tasks.Positions:
 		s.participant.UpdatePositions(subject, uint32(turn.Argument))
 	case tasks.Prepares:

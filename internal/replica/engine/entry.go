@@ -113,7 +113,7 @@ func (s *State) AppendAddresses(addresses [][]byte, encodedEntry []byte) [][]byt
 func (s *State) appendAddressesAt(addresses [][]byte, encoded []byte, paths []addressPath) [][]byte {
 	if paths == nil {
 		kind := keyspace.GetKind(encoded)
-		if (kind == keyspace.Counter || kind == keyspace.Map) && s.shared.GetOwner(encoded) == s.shared.Group {
+		if (kind == keyspace.Counter || kind == keyspace.Map) && s.mayOwnAddress(encoded) {
 			return append(addresses, encoded)
 		}
 		return addresses

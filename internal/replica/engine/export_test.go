@@ -163,6 +163,7 @@ func TestRestoreInProgressSurvivesExportAndImport(t *testing.T) {
 	state, random := c.states[0], rand.New(rand.NewPCG(1, 1))
 	state.MarkRestored(RestoreOptions{BackupID: "backup", BackupTime: c.time, OriginClusterID: "origin"})
 	state.shared.Root.Restoration.HeldEndpoints = []*enginepb.HeldEndpoint{{Name: "bank", BackupTime: 1}}
+	state.shared.Root.Restoration.SourceStopTime = 2
 	for kind := range uint32(3) {
 		state.restoration.ImportRestoreItem(&exportpb.RestoreItem{Kind: kind, HighHash: random.Uint64(), LowHash: random.Uint64(), BodyHash: random.Uint64()})
 	}
@@ -207,7 +208,9 @@ func TestRowsCoverEveryField(t *testing.T) {
 	}{
 		{&enginepb.Root{}, &exportpb.Header{}, "backup_cut restoration upgrade output_hash first_awaited_mark next_timer_queue " +
 			"monotonic_timer_count overdue_transaction_count cancellation_count " +
-			"placement"}, // Apply never sets placement.
+			"placement handover"}, // Like a restore, an export ends an unfinished resize.
+		// TestSealAwaitsEachPartOfAMove shows that progress and precopy are absent. The next resize repeats the rest.
+		{&enginepb.Handover{}, &exportpb.Header{}, "progress precopy move_number history_copy required_digests deployment_source stored_digests"},
 		{&enginepb.Deployment{}, &exportpb.Deployment{}, "paused open_transaction_count held_transaction_count"},
 		{&enginepb.Restoration{}, &exportpb.Restoration{}, "predecessors"},
 		{&enginepb.HeldEndpoint{}, &exportpb.HeldEndpoint{}, ""},

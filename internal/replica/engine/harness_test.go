@@ -29,6 +29,8 @@ type mapData map[string][]byte
 
 func (d mapData) Get(address []byte) []byte { return d[string(address)] }
 
+func (d mapData) ListAddresses(shards *keyspace.ShardSet) [][]byte { return shards.SelectAddresses(d) }
+
 func (d mapData) Put(address, value []byte) { d[string(address)] = slices.Clone(value) }
 
 func (d mapData) GetHash() (hash uint64) {
@@ -57,6 +59,8 @@ type cluster struct {
 	// executeStep returns the next encoded step of a transaction.
 	executeStep func(*home.Transaction) []byte
 	applyEntry  func(state *State, encoded []byte) *Result
+	// observeResult may be nil.
+	observeResult func(*Result)
 }
 
 func newCluster(t testing.TB, groupCount int) *cluster {
@@ -89,7 +93,7 @@ func (c *cluster) startTransaction(id, program string, input any, duration int64
 		c.Fatal(err)
 	}
 	result := c.runtime.Execute(&programpb.Task{TransactionId: id, Name: program, Input: encoded})
-	entry := c.next[keyspace.GetHome(id, len(c.states))]
+	entry := c.next[c.getShardMap().GetHome(id)]
 	entry.Starts = append(entry.Starts, &enginepb.Start{
 		Id: id, Program: program, Input: encoded, Duration: duration, Deployment: 1,
 		Step: &enginepb.Step{Progress: result.Step},
@@ -110,7 +114,7 @@ func (c *cluster) startContract(id, shipper, voyage string, duration int64) {
 }
 
 func (c *cluster) sendMessage(address []byte, sender string, ttl int64) {
-	entry := c.next[keyspace.GetOwner(address, len(c.states))]
+	entry := c.next[c.getShardMap().GetOwner(address)]
 	entry.Messages = append(entry.Messages, &enginepb.Message{
 		Content: &enginepb.MessageContent{Address: address, Id: "message", Sender: sender}, Ttl: ttl,
 		Digest: make([]byte, 16),
@@ -171,14 +175,20 @@ func (c *cluster) newStep(t *home.Transaction) *enginepb.Step {
 
 func (c *cluster) applyNext(group int) {
 	entry, next := c.next[group], &enginepb.Entry{}
+	if c.states[group].HasSeenMove() {
+		c.prepareMoveEntry(group, entry, next)
+	}
 	entry.Time = c.time
 	entry.ControlAllowance, entry.BacklogAllowance = c.drawAllowances()
 	c.next[group], c.logs[group] = next, append(c.logs[group], wire.Encode(entry))
 	result := c.applyEntry(c.states[group], c.logs[group][len(c.logs[group])-1])
+	if c.observeResult != nil {
+		c.observeResult(result)
+	}
 	for _, t := range result.Runnable {
 		next.Steps = append(next.Steps, c.newStep(t))
 	}
-	for _, fetch := range result.Fetches {
+	for _, fetch := range slices.Concat(result.Fetches, result.ResumedFetches) {
 		next.FetchReplies = append(next.FetchReplies, &enginepb.FetchReply{
 			Transaction: fetch.Transaction.Number,
 			Choice: &programpb.Choice{Operation: fetch.Operation.Id, Number: 200, Value: []byte(`{"price":10}`),
@@ -210,7 +220,13 @@ func (c *cluster) applyNext(group int) {
 // checkBlock compares the work of blockBuilder with that of the functions for a whole block.
 func (c *cluster) checkBlock(result *Result, historyHash uint64) {
 	block := &result.Block
-	if result.EncodedBlock != nil && (!slices.Equal(result.EncodedBlock, wire.Encode(block)) ||
+	encoded := result.EncodedBlock
+	if len(block.Copies) > 0 { // They precede the audits, unlike in the output of the generated encoder.
+		var decoded historypb.Block
+		tables.DecodeMessage(encoded, &decoded)
+		encoded = wire.Encode(&decoded)
+	}
+	if encoded != nil && (!slices.Equal(encoded, wire.Encode(block)) ||
 		block.DetailsHash != historyhash.HashDetails(block) || historyHash != historyhash.HashBlock(block)) {
 		c.Fatalf("the encoding or a hash of block %d does not match its fields", block.Sequence)
 	}
@@ -250,9 +266,9 @@ func (c *cluster) requireNoLeak() {
 	for group, state := range c.states {
 		state.registry.FlushRecords()
 		getTransactions(state).ScanRecords(func(t *home.Transaction) { c.Errorf("group %d has the open transaction %v", group, t) })
-		for index, container := range state.registry.ListStored() {
-			if container.GetHash() != 0 {
-				c.Errorf("group %d: container %d is not empty", group, index)
+		for _, container := range state.registry.ListStored() {
+			if container.GetHash() != 0 && container.Name != "handover.copiedHistories" {
+				c.Errorf("group %d: container %s is not empty", group, container.Name)
 			}
 		}
 		testkit.RequireNoError(c, state.CheckInvariants())

@@ -51,6 +51,15 @@ func (s *State) importHeader(header *exportpb.Header) error {
 	if header.FormatVersion > formatversion.Latest {
 		return formatversion.CheckSupported(header.FormatVersion)
 	}
+	if row := header.ShardMap; row != nil {
+		s.shared.Root.ShardMap = proto.CloneOf(&enginepb.ShardMap{Epoch: row.Epoch, GroupCount: header.GroupCount, Groups: row.Groups, RemovedGroups: row.RemovedGroups})
+	}
+	if err := s.adoptChangedShardMap(); err != nil {
+		return err
+	}
+	if !s.shared.ShardMap.IsInitial() {
+		s.shared.Root.Handover = &enginepb.Handover{}
+	}
 	if int(header.Group) != s.shared.Group || len(header.Streams) != s.shared.GroupCount {
 		return fmt.Errorf("the rows are from group %d of %d, expected group %d of %d",
 			header.Group, len(header.Streams), s.shared.Group, s.shared.GroupCount)
@@ -65,9 +74,6 @@ func (s *State) importHeader(header *exportpb.Header) error {
 	}
 	if header.BackupEpoch != 0 {
 		root.BackupCut = &enginepb.BackupCut{Epoch: header.BackupEpoch}
-	}
-	if row := header.ShardMap; row != nil {
-		root.ShardMap = &enginepb.ShardMap{Epoch: row.Epoch, GroupCount: header.GroupCount, Groups: row.Groups}
 	}
 	if err := s.catalog.ImportHeader(header); err != nil {
 		return err

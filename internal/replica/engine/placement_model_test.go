@@ -17,17 +17,27 @@ type delayedCluster struct {
 	placementCluster
 	random *rand.Rand
 	round  int
+	// movedKeys, unless nil, makes the shards of these keys and of the open transactions move all the time.
+	movedKeys []string
 	// startRounds and endRounds are keyed by transaction ID.
 	startRounds, endRounds map[string]int
+	// victimRounds has the last round in which each transaction was a victim. lastVictimRound is the highest.
+	victimRounds    map[string]int
+	lastVictimRound int
 }
 
 func runWithRandomDelays(t *testing.T, test func(*delayedCluster)) {
-	for seed := range 60 {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	for index := range 81 {
+		seed, groupCount, hasMoves := index, 1+index%4, index > 60
+		if hasMoves {
+			seed--
+			groupCount = 2 + seed%3
+		}
+		t.Run(fmt.Sprint("seed ", seed, " with ", groupCount, " groups"), func(t *testing.T) {
 			t.Parallel()
 			c := &delayedCluster{
-				placementCluster: newPlacementCluster(t, 1+seed%4), random: rand.New(rand.NewPCG(uint64(seed), 0)),
-				startRounds: map[string]int{}, endRounds: map[string]int{},
+				placementCluster: newPlacementCluster(t, groupCount), random: rand.New(rand.NewPCG(uint64(seed), 0)),
+				startRounds: map[string]int{}, endRounds: map[string]int{}, victimRounds: map[string]int{},
 			}
 			for _, state := range c.states {
 				if seed%3 == 0 {
@@ -40,9 +50,19 @@ func runWithRandomDelays(t *testing.T, test func(*delayedCluster)) {
 			if seed%2 == 0 {
 				c.randomizeAllowances(uint64(seed))
 			}
+			if hasMoves {
+				c.movedKeys = []string{}
+			}
 			test(c)
+			c.finishMoves()
 			c.requireNoLeak()
 		})
+	}
+}
+
+func (c *delayedCluster) addMovedKey(key string) {
+	if c.movedKeys != nil {
+		c.movedKeys = append(c.movedKeys, key)
 	}
 }
 
@@ -57,7 +77,10 @@ func (c *delayedCluster) runDelayedRound() {
 		c.isCutOff[group] = c.random.IntN(4) == 0
 	}
 	c.time += 100 * time.Millisecond.Microseconds()
-	c.queueDeadlockVictims()
+	c.queueAndRecordVictims()
+	if c.movedKeys != nil {
+		c.requestRandomMoves(c.random, c.movedKeys)
+	}
 	c.runRound()
 	// A reduced work budget needs several entries per round.
 	for group, state := range c.states {
@@ -69,6 +92,17 @@ func (c *delayedCluster) runDelayedRound() {
 	for id := range c.outcomes {
 		if c.endRounds[id] == 0 {
 			c.endRounds[id] = c.round
+		}
+	}
+}
+
+func (c *delayedCluster) queueAndRecordVictims() {
+	c.queueDeadlockVictims()
+	for group, state := range c.states {
+		for _, victim := range c.next[group].DeadlockVictims {
+			if transaction := state.FindTransaction(victim.Transaction); transaction != nil {
+				c.victimRounds[strings.Clone(transaction.Id)], c.lastVictimRound = c.round, c.round
+			}
 		}
 	}
 }
@@ -105,7 +139,7 @@ func (c *delayedCluster) sendNextMessage(k *modelKey) {
 		return
 	}
 	sender := fmt.Sprint("client-", c.round)
-	if c.random.IntN(2) == 0 {
+	if c.random.IntN(2) == 0 && c.isServed(keyspace.GetTransactionShard(k.key)) {
 		c.sendOrder(k.kind, k.key, sender)
 		c.endRounds[sender] = c.round + 1
 	} else {
@@ -139,6 +173,7 @@ func TestRandomSelectsAgreeWithASequentialModel(t *testing.T) {
 			kind := []keyspace.Kind{keyspace.Channel, keyspace.Topic}[index/3]
 			keys = append(keys,
 				&modelKey{kind: kind, key: c.findKey(index, index%len(c.states)), consumers: map[string]string{}})
+			c.addMovedKey(keys[index].key)
 		}
 		selectedKeys, receipts := map[string][]*modelKey{}, map[string][]modelReceipt{}
 		receiveMessages := func(tx *reprise.Tx, sources []*modelKey) error {
@@ -181,10 +216,16 @@ func TestRandomSelectsAgreeWithASequentialModel(t *testing.T) {
 }
 
 // Each branch reads or increments map entries. Every deadlock must end, and the commits must be serializable.
+//
+// Only victims abort, and the last deadlock has a survivor. That need not commit: until the program of an earlier victim has
+// returned its error, the waits of its other branches can form a further cycle, as with seed 60 and one group.
 func TestRandomLocksOfBranchesAgreeWithASequentialModel(t *testing.T) {
 	const keyCount = 4
 	runWithRandomDelays(t, func(c *delayedCluster) {
 		locks, increments := orderLocks.WithLockTimeout(time.Hour), map[string]int{}
+		for key := range keyCount {
+			c.addMovedKey(fmt.Sprint(key))
+		}
 		for range 6 {
 			branches, incrementCount := make([][2]int, 1+c.random.IntN(3)), 0
 			for i := range branches {
@@ -214,15 +255,21 @@ func TestRandomLocksOfBranchesAgreeWithASequentialModel(t *testing.T) {
 			c.runDelayedRound()
 		}
 		c.finishTransactions()
-		expectedSum, commitCount := 0, 0
+		expectedSum, hasSurvivor := 0, false
 		for id, incrementCount := range increments {
+			victimRound, isVictim := c.victimRounds[id]
 			if c.outcomes[id] == "committed" {
-				expectedSum, commitCount = expectedSum+incrementCount, commitCount+1
+				expectedSum, hasSurvivor = expectedSum+incrementCount, true
+			} else if !isVictim {
+				c.Errorf("%s has the outcome %s, but was no victim", id, c.outcomes[id])
+			} else if victimRound < c.lastVictimRound && c.endRounds[id] > c.lastVictimRound {
+				hasSurvivor = true
 			}
 		}
-		if commitCount == 0 {
-			c.Errorf("the outcomes are %v, expected a commit", c.outcomes)
+		if !hasSurvivor {
+			c.Errorf("the outcomes are %v, expected a commit or an earlier victim that survives the last deadlock", c.outcomes)
 		}
+		c.finishMoves()
 		c.requireOutcome(c.runBody(0, func(tx *reprise.Tx) error {
 			sum := 0
 			for key := range keyCount {

@@ -27,6 +27,8 @@ func (s *State) GetQuarantineCounts() (keyCount, transactionCount int) {
 // CheckRelease returns the reason why release is void, or nil. It may read the disk.
 func (s *State) CheckRelease(release *enginepb.QuarantineRelease) error {
 	switch id := release.TransactionId; {
+	case id != "" && s.home.IsIDFrozen(id), id == "" && s.HasSeenMove() && !s.shared.ServesShard(keyspace.GetShard(release.Address)):
+		return errors.New("its shard is moving; repeat the call")
 	case id != "" && !s.home.IsTransactionQuarantined(id):
 		return fmt.Errorf("transaction %q %w", id, ErrNotQuarantined)
 	case id == "" && !s.participant.IsKeyQuarantined(release.Address):

@@ -267,6 +267,11 @@ func (s *State) FindTransactionNumber(id string) (number uint64, isOpen bool) {
 	return s.home.FindTransactionNumber(id)
 }
 
+// ExtendsDeadline is [home.State.ExtendsDeadline].
+func (s *State) ExtendsDeadline(t *home.Transaction, deadline int64) bool {
+	return s.home.ExtendsDeadline(t, deadline)
+}
+
 // HasContinued is [home.State.HasContinued].
 func (s *State) HasContinued(number uint64) bool { return s.home.HasContinued(number) }
 

@@ -27,6 +27,8 @@ type stepGenerator struct {
 	// breaksRules adds output that decodes, but that the SDK never produces: repeated operation IDs, addresses of the
 	// wrong kind, and numbers out of range.
 	breaksRules bool
+	// timeUnit multiplies the durations, unless it is zero.
+	timeUnit int64
 }
 
 func (g stepGenerator) drawViolation() bool { return g.breaksRules && g.IntN(8) == 0 }
@@ -42,7 +44,9 @@ func (g stepGenerator) drawNumber(limit int64) int64 {
 	return g.Int64N(limit)
 }
 
-func (g stepGenerator) drawDuration() int64 { return g.drawNumber(40) * int64(g.IntN(2)) }
+func (g stepGenerator) drawDuration() int64 {
+	return g.drawNumber(40) * int64(g.IntN(2)) * max(1, g.timeUnit)
+}
 
 func (g stepGenerator) drawAddress(kinds ...keyspace.Kind) []byte {
 	if g.drawViolation() {
@@ -51,9 +55,10 @@ func (g stepGenerator) drawAddress(kinds ...keyspace.Kind) []byte {
 	if g.drawViolation() {
 		return nil
 	}
-	return keyspace.NewAddress(kinds[g.IntN(len(kinds))], "name",
-		strings.Repeat("k", []int{1, 2, 3, 50, 51, 130, 300}[g.IntN(7)]))
+	return keyspace.NewAddress(kinds[g.IntN(len(kinds))], "name", strings.Repeat("k", randomKeyLengths[g.IntN(len(randomKeyLengths))]))
 }
+
+var randomKeyLengths = []int{1, 2, 3, 50, 51, 130, 300}
 
 func (g stepGenerator) drawAttributes() (attributes []*programpb.Attribute) {
 	for range g.IntN(5) - 2 {
@@ -196,6 +201,12 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 		c.runRound()
 		finishRound(c)
 	}
+	c.endRandomSteps(generator)
+	return c
+}
+
+// endRandomSteps lets every transaction end within the time of requireNoLeak.
+func (c *cluster) endRandomSteps(generator stepGenerator) {
 	clear(c.isCutOff)
 	// After a request with effects, no deadline ends the wait for a start check.
 	c.applyEntry = func(state *State, encoded []byte) *Result {
@@ -225,7 +236,6 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 	for group, entry := range c.next {
 		_, entry.ResolvedScheduledStarts = c.states[group].ListLeaderWork()
 	}
-	return c
 }
 
 func reloadState(t *testing.T, state *State) *State {
@@ -256,6 +266,9 @@ func (c *cluster) requireCacheIndependence(t *testing.T, random *rand.Rand) {
 			}
 			if random.IntN(4) == 0 {
 				reloaded = reloadState(t, reloaded)
+				if index%4 == 0 {
+					requireValidLoadFromSummaries(t, reloaded)
+				}
 			}
 		}
 		if expected := c.states[group].GetHash(); cached.GetHash() != expected || reloaded.GetHash() != expected {

@@ -57,6 +57,7 @@ func (s *State) MarkRestored(options RestoreOptions) {
 		BackupId: options.BackupID, OriginClusterId: options.OriginClusterID, BackupTime: s.shared.GetTimerTime(),
 		HistorySequence: options.HistorySequence, Predecessors: s.restoration.ListRestorations(),
 		HeldEndpoints: s.shared.Root.Restoration.GetHeldEndpoints(), IsExact: options.IsExact,
+		SourceStopTime: s.shared.Root.Restoration.GetSourceStopTime(),
 	}
 	s.restoration.HoldNewEndpoints(nil, s.shared.Root.Configuration)
 	if s.IsSealed() {
@@ -64,6 +65,9 @@ func (s *State) MarkRestored(options RestoreOptions) {
 	}
 	// The new cluster must not fetch from the source's URLs or expire results by its retention.
 	s.shared.Root.BackupCut, s.shared.Root.Exclusion, s.shared.Root.Configuration = nil, nil, nil
+	if placement := s.shared.Root.Placement; placement != nil {
+		placement.Target, placement.StartTime = nil, 0 // It may name groups that the new cluster lacks.
+	}
 	if options.IsExact {
 		s.home.HoldUnrepeatableRequests()
 		return

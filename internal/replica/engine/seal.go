@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -75,6 +76,8 @@ func (s *State) DescribeUnsettledWork() string {
 	switch {
 	case s.HasDueTimer(s.shared.Root.Time) || s.timers.GetMonotonicTimerDelay() <= 0 || len(s.listSweepTimers()) > 0:
 		return "due timers"
+	case s.shared.GetMove() != nil || s.GetHandover().GetPrecopy() != nil:
+		return "a move of shards"
 	case s.HasBacklog() || s.holds.GetDeferredAnswerCount() > 0:
 		return "undelivered messages"
 	case len(s.children.ListStartChecks()) > 0:
@@ -92,7 +95,7 @@ func (s *State) DescribeUnsettledWork() string {
 func SealCut(states []*State, handleResult func(group int, result *Result) error) error {
 	change := &enginepb.PhaseChange{Phase: core.PhaseDraining, Attempt: math.MaxUint64, Timeout: 1}
 	revertedNumbers := make([][]uint64, len(states))
-	for group, s := range states {
+	for group, s := range iterateStates(states) {
 		revertedNumbers[group] = s.home.ListFinishedTransactions()
 		if err := handleResult(group, s.modifyOutsideLog(revertedNumbers[group], s.home.RevertFinishedTransaction)); err != nil {
 			return err
@@ -102,19 +105,30 @@ func SealCut(states []*State, handleResult func(group int, result *Result) error
 		if round == maxSettlingRounds {
 			return fmt.Errorf("the groups have not settled after %d rounds", round)
 		}
-		for group, s := range states {
+		for group, s := range iterateStates(states) {
 			if err := handleResult(group, s.Apply(s.newSettlingEntry(states, change))); err != nil {
 				return err
 			}
 		}
 	}
-	for group, s := range states {
+	for group, s := range iterateStates(states) {
 		if err := handleResult(group, s.modifyOutsideLog(revertedNumbers[group], s.home.ResumeRevertedTransaction)); err != nil {
 			return err
 		}
 		s.ApplyPhaseChange(&enginepb.Entry{PhaseChange: &enginepb.PhaseChange{Phase: core.PhaseSealed, Attempt: change.Attempt}})
 	}
 	return nil
+}
+
+// iterateStates skips the removed groups, whose states are nil.
+func iterateStates(states []*State) iter.Seq2[int, *State] {
+	return func(yield func(int, *State) bool) {
+		for group, s := range states {
+			if s != nil && !yield(group, s) {
+				return
+			}
+		}
+	}
 }
 
 // modifyOutsideLog calls modify for each transaction number, as in one entry.
@@ -128,7 +142,10 @@ func (s *State) modifyOutsideLog(numbers []uint64, modify func(number uint64)) *
 // newSettlingEntry returns an entry with all chunks and acknowledgments that are in flight to this group.
 func (s *State) newSettlingEntry(states []*State, change *enginepb.PhaseChange) *enginepb.Entry {
 	entry := &enginepb.Entry{PhaseChange: change, ControlAllowance: settlingAllowance, BacklogAllowance: settlingAllowance}
-	for source, sender := range states {
+	for source, sender := range iterateStates(states) {
+		if source >= s.shared.GroupCount {
+			continue // This group has yet to learn of the sender.
+		}
 		stream := sender.exchange.GetStream(s.shared.Group)
 		entry.Acknowledgments = append(entry.Acknowledgments, &enginepb.Acknowledgment{Group: uint32(source), Sequence: stream.LastReceived})
 		for sequence := s.exchange.GetStream(source).LastReceived + 1; sequence <= stream.LastSent; sequence++ {
@@ -140,8 +157,8 @@ func (s *State) newSettlingEntry(states []*State, change *enginepb.PhaseChange) 
 }
 
 func areSettled(states []*State) bool {
-	for group, s := range states {
-		for source, sender := range states {
+	for group, s := range iterateStates(states) {
+		for source, sender := range iterateStates(states) {
 			if sender.exchange.GetStream(group).LastSent != s.exchange.GetStream(source).LastReceived {
 				return false
 			}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -19,21 +20,26 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func newShardScanner(state *State, shard int) ValueScanner {
-	return func(visit func(address, stored []byte)) error {
-		for address, stored := range state.shared.Data.(mapData) {
-			if shard == tables.AllShards || keyspace.GetShard([]byte(address)) == shard {
-				visit([]byte(address), stored)
-			}
-		}
-		return nil
-	}
+// removeShard gives the remaining holds of its transactions the home target.
+func removeShard(state *State, shard, target int) {
+	state.beginEntry()
+	state.removeShards(keyspace.NewShardSet(shard), func(transaction core.Reference) core.Reference {
+		_, number := core.SplitReference(transaction)
+		return core.NewReference(target, number)
+	})
+	state.endEntry()
 }
 
-// describeShards returns, by shard, a sorted line for each row and for each case of a SELECT that ExportShard exports.
+// describeShards returns, by shard, a sorted line for each row and for each case of a SELECT that exportShards exports.
 func describeShards(t *testing.T, state *State, exportedShard int) map[int][]string {
 	rows, lines := &exportpb.Batch{}, map[int][]string{}
-	testkit.RequireNoError(t, state.ExportShard(exportedShard, newShardScanner(state, exportedShard),
+	var shards *keyspace.ShardSet
+	scanValues := state.newShardScanner((*keyspace.ShardSet)(bytes.Repeat([]byte{0xff}, len(shards))))
+	if exportedShard != tables.AllShards {
+		shards = keyspace.NewShardSet(exportedShard)
+		scanValues = state.newShardScanner(shards)
+	}
+	testkit.RequireNoError(t, state.exportShards(state.exportHeader(), shards, scanValues,
 		func(batch *exportpb.Batch) error { return rows.UnmarshalVT(wire.Encode(batch)) }))
 	addLine := func(shard int, values ...any) {
 		lines[shard] = append(lines[shard], fmt.Sprintln(values...))
@@ -95,7 +101,7 @@ func requireSeparableShards(t *testing.T, state *State, rowCounts map[string]int
 		for _, line := range expected[shard] {
 			rowCounts[strings.Fields(line)[0]]++
 		}
-		testkit.RequireNoError(t, state.RemoveShard(shard, state.shared.GroupCount, newShardScanner(state, shard)))
+		removeShard(state, shard, state.shared.GroupCount)
 		testkit.RequireNoError(t, state.CheckInvariants())
 		delete(expected, shard)
 		if actual := describeShards(t, state, tables.AllShards); !maps.EqualFunc(actual, expected, slices.Equal) {
@@ -185,7 +191,7 @@ func TestExportAndRemovalOfShardReadNoOtherRecord(t *testing.T) {
 	if lines := describeShards(t, state, shard)[shard]; len(lines) != 3 {
 		t.Errorf("shard %d has the rows %q, expected a transaction, its case and a message", shard, lines)
 	}
-	testkit.RequireNoError(t, state.RemoveShard(shard, 1, newShardScanner(state, shard)))
+	removeShard(state, shard, 1)
 	if lines := describeShards(t, state, shard); len(lines) != 0 || countRows(state, "holds.participations") != 1 {
 		t.Errorf("the rows %v and %d participations remain, expected only the reservation", lines, countRows(state, "holds.participations"))
 	}

@@ -22,9 +22,21 @@ func (s *State) GetShardMap() *keyspace.ShardMap { return s.shared.ShardMap }
 func (s *State) IsShardMapReplicated() bool { return s.shared.Root.ShardMap != nil }
 
 // EncodeShardMap returns the map in the form that entries and snapshots have.
-func (s *State) EncodeShardMap() *enginepb.ShardMap {
-	m := s.shared.ShardMap
-	return &enginepb.ShardMap{Epoch: m.GetEpoch(), GroupCount: uint32(m.GetGroupCount()), Groups: m.EncodeGroups()}
+func (s *State) EncodeShardMap() *enginepb.ShardMap { return s.shared.EncodeShardMap() }
+
+// adoptChangedShardMap follows the loading of the root. The topology has only the initial map, so it cannot contradict a later one.
+func (s *State) adoptChangedShardMap() error {
+	s.handover.BuildIndexes()
+	s.handover.HidePrecopiedTransactions()
+	if s.shared.Root.ShardMap.GetEpoch() <= s.shared.ShardMap.GetEpoch() {
+		return nil
+	}
+	shardMap, err := keyspace.DecodeShardMap(s.shared.Root.ShardMap)
+	if err == nil {
+		s.shared.SetShardMap(shardMap)
+		s.exchange.UpdateStreams()
+	}
+	return err
 }
 
 // checkShardMap returns an error unless stored is nil or the state's map.
@@ -59,17 +71,21 @@ func (s *State) recordViolation(err error) bool {
 }
 
 func (s *State) removeForeignCommands(entry *enginepb.Entry) {
-	entry.Starts = slices.DeleteFunc(entry.Starts, func(start *enginepb.Start) bool {
-		return s.recordViolation(s.shared.ShardMap.CheckHome(start.Id, s.shared.Group))
-	})
-	entry.Messages = slices.DeleteFunc(entry.Messages, func(message *enginepb.Message) bool {
-		return s.recordViolation(s.shared.ShardMap.CheckOwner(message.Content.GetAddress(), s.shared.Group))
-	})
 	entry.Chunks = slices.DeleteFunc(entry.Chunks, func(chunk *enginepb.Chunk) bool {
 		return s.recordViolation(s.checkGroupExists(chunk.Group))
 	})
 	entry.Acknowledgments = slices.DeleteFunc(entry.Acknowledgments, func(a *enginepb.Acknowledgment) bool {
 		return s.recordViolation(s.checkGroupExists(a.Group))
+	})
+	if s.HasSeenMove() {
+		s.removeFrozenWrites(entry)
+		return
+	}
+	entry.Starts = slices.DeleteFunc(entry.Starts, func(start *enginepb.Start) bool {
+		return s.recordViolation(s.shared.ShardMap.CheckHome(start.Id, s.shared.Group))
+	})
+	entry.Messages = slices.DeleteFunc(entry.Messages, func(message *enginepb.Message) bool {
+		return s.recordViolation(s.shared.ShardMap.CheckOwner(message.Content.GetAddress(), s.shared.Group))
 	})
 	// A cancellation stays, because each one has a status in the result. It finds no open transaction.
 	for _, id := range slices.Concat(entry.Cancellations, entry.Terminations) {
@@ -84,9 +100,18 @@ func (s *State) checkGroupExists(group uint32) error {
 	return nil
 }
 
+// isObsoleteSubscription reports whether message changes a subscription of a removed group. The removal has ended all of them,
+// and that group does not learn of later moves.
+func (s *State) isObsoleteSubscription(source int, message *exchange.Message) bool {
+	return (message.Kind == exchange.KindSubscribe || message.Kind == exchange.KindUnsubscribe) && s.shared.ShardMap.IsRemoved(source)
+}
+
 // checkGroupMessage returns an error if a message from source names a key or an ID of the wrong group. The other kinds
 // of messages refer only to state that these have created.
 func (s *State) checkGroupMessage(source int, message *exchange.Message) (err error) {
+	if s.isObsoleteSubscription(source, message) {
+		return nil
+	}
 	switch message.Kind {
 	case exchange.KindRequest:
 		if message.Request.Kind != progress.OperationSelect {

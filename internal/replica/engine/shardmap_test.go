@@ -81,12 +81,14 @@ func TestCommandsOfAnotherGroupAreVoid(t *testing.T) {
 
 func TestSnapshotWithAnotherShardMapIsRefused(t *testing.T) {
 	state, loaded := newShardedState(), New(0, 3)
-	state.shared.Root.ShardMap.Epoch++
+	// A later epoch is the result of a move, but the initial one follows from the topology.
+	groups := state.shared.Root.ShardMap.Groups
+	groups[0], groups[2] = groups[2], groups[0]
 	var dump bytes.Buffer
 	testkit.RequireNoError(t, state.Freeze().Dump(&dump))
 	loaded.AttachData(mapData{})
 	err := loaded.Load(&dump)
-	if !strings.Contains(fmt.Sprint(err), "shard map of 3 groups (epoch 2)") {
-		t.Fatalf("Load returns %v, expected a refusal that names epoch 2", err)
+	if !strings.Contains(fmt.Sprint(err), "shard map of 3 groups (epoch 1)") {
+		t.Fatalf("Load returns %v, expected a refusal that names epoch 1", err)
 	}
 }

@@ -148,11 +148,15 @@ func (s *State) loadDump(source io.Reader, maxDiskCount int) error {
 	if diskCount, _ := s.cells.GetDiskUsage(); diskCount > maxDiskCount {
 		return nil
 	}
+	s.channel.ReserveWaiters(s.home.GetStoredTransactionCount())
 	s.home.BuildIndexes()
 	s.participant.BuildIndexes()
 	if stateHash := s.GetHash(); stateHash != header.StateHash {
 		return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
 			platform.ErrCorrupt, stateHash, header.StateHash)
+	}
+	if err := s.adoptChangedShardMap(); err != nil {
+		return fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
 	}
 	if len(s.shared.Root.Streams) != s.shared.GroupCount {
 		return fmt.Errorf("%w: the snapshot is from a cluster of %d groups, but the topology has %d",

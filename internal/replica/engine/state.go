@@ -6,7 +6,7 @@
 //
 //	home      participant
 //	          counter  lock  channel  children
-//	holds
+//	holds     handover
 //	exchange  restoration
 //	timers    tasks  catalog  accounts
 //	core
@@ -30,6 +30,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/counter"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/handover"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 	"github.com/gendry-freight/reprise/internal/replica/engine/lock"
@@ -63,6 +64,11 @@ type State struct {
 	children    *children.State
 	participant *participant.State
 	home        *home.State
+	handover    *handover.State
+
+	// deferredCommands has encoded entries that wait for the decision of a move, under the keys from 0 on.
+	deferredCommands tables.NumberMap
+	movePreload      movePreload
 }
 
 // New returns the initial state of a group. The order in which it creates the roles is part of the snapshot format.
@@ -74,6 +80,7 @@ func New(group, groupCount int) *State {
 	registry.AddStored("accounts", s.accounts)
 	s.timers = timers.NewState(timers.Config{
 		Shared: shared, HandleTimer: s.handleTimer, RemoveMargin: s.removeTimerMargin, AddPrefetch: s.addTimerPrefetch,
+		IsFrozen: movedRows{s}.IsFrozen,
 	}, registry)
 	s.tasks = tasks.NewQueue(shared, registry)
 	s.exchange = exchange.NewState(exchange.Config{Shared: shared, Timers: s.timers, Tasks: s.tasks}, registry)
@@ -97,6 +104,11 @@ func New(group, groupCount int) *State {
 		Participant: s.participant, Report: &s.result.TransactionReport,
 	}, registry)
 	s.holds.SetHome(s.home)
+	s.handover = handover.NewState(handover.Config{
+		Shared: shared, Timers: s.timers, Exchange: s.exchange, Catalog: s.catalog, Restoration: s.restoration, Rows: movedRows{s},
+	}, registry)
+	shared.BeforeModify = s.handover.ResolvePrecopy
+	registry.AddStored("engine.deferredCommands", &s.deferredCommands)
 	return s
 }
 
@@ -111,6 +123,7 @@ func (s *State) AttachData(data core.Data) {
 func (s *State) AttachCellStore(store *memory.CellStore) {
 	s.cells = store
 	s.registry.AttachCellStore(store)
+	s.channel.AttachCellStore(store)
 }
 
 // GetHash returns the hash of the whole state: the memory, the committed data and, through the root's
@@ -141,7 +154,7 @@ func (s *State) CheckInvariants() error {
 	s.registry.FlushRecords()
 	c := &core.Checker{Group: s.shared.Group}
 	participations := append(s.home.CheckInvariants(c, s.children.CountReservedStarts()), s.holds.CheckInvariants(c)...)
-	s.participant.CheckInvariants(c, participations)
+	s.participant.CheckInvariants(c, participations, s.checkPrecopies(c))
 	s.exchange.CheckInvariants(c)
 	return c.GetError()
 }

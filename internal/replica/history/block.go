@@ -24,6 +24,7 @@ const (
 	receiptField
 	detailsHashField
 	auditField
+	copyField
 )
 
 // The seeds of the hashes in the index. They also make those independent of the hash that assigns
@@ -69,7 +70,7 @@ func (h *blockHeader) checkHash(expectedHash uint64) error {
 
 // blockVisitor receives the items of a block. Their memory is reused and aliases the encoded block.
 type blockVisitor struct {
-	// If visitOutcome returns false, the visit ends.
+	// visitOutcome also gets the copies, which follow the outcomes. If it returns false, the visit ends.
 	visitOutcome func(index int, outcome *historypb.Outcome) bool
 	visitReceipt func(receipt *historypb.MessageReceipt)
 	visitAudit   func(index int, audit []byte)
@@ -89,8 +90,8 @@ func parseBlock(sequence uint64, encoded []byte, visitor blockVisitor) (blockHea
 }
 
 // visitBlock checks that encoded is the block with the given sequence. It decodes without an allocation per item, and
-// skips the items for which visitor has no function. The header has no hash. A block is encoded in field order, so its
-// audits are a suffix, which follows the first summaryBytes.
+// skips the items for which visitor has no function. The header has no hash. A block's
+// audits are a suffix of its encoding, which follows the first summaryBytes.
 func visitBlock(
 	sequence uint64, encoded []byte, visitor blockVisitor,
 ) (header blockHeader, summaryBytes int, err error) {
@@ -111,7 +112,7 @@ func visitBlock(
 		var content []byte
 		value := remaining[tagSize:]
 		switch {
-		case number == outcomeField && wireType == protowire.BytesType:
+		case (number == outcomeField || number == copyField) && wireType == protowire.BytesType:
 			content, size = protowire.ConsumeBytes(value)
 			if size >= 0 && visitor.visitOutcome != nil {
 				outcome = historypb.Outcome{}

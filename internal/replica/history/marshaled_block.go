@@ -69,7 +69,7 @@ func cloneOutcome(outcome *historypb.Outcome) *historypb.Outcome {
 		Id: strings.Clone(outcome.Id), ErrorCode: strings.Clone(outcome.ErrorCode), Timestamp: outcome.Timestamp,
 		ErrorMessage: strings.Clone(outcome.ErrorMessage), Result: slices.Clone(outcome.Result),
 		ReleasePending: outcome.ReleasePending, StartDigest: outcome.StartDigest, SideEffects: slices.Clone(outcome.SideEffects),
-		Annotations: slices.Clone(outcome.Annotations),
+		Annotations: slices.Clone(outcome.Annotations), OriginTime: outcome.OriginTime, OriginGroup: outcome.OriginGroup,
 	}
 }
 

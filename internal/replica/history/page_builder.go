@@ -70,8 +70,12 @@ func (b *pageBuilder) addOutcome(_ int, outcome *historypb.Outcome) bool {
 	row.AddField(id, columnar.Text)
 	row.AddField(aliasBytes(outcome.ErrorCode), columnar.Text)
 	row.AddNumber(encodeTimestamp(outcome.Timestamp, row.GetRowCount()))
-	if outcome.StartDigest != 0 {
+	if outcome.StartDigest != 0 || outcome.OriginTime != 0 {
 		row.AddNumber(outcome.StartDigest)
+	}
+	if outcome.OriginTime != 0 {
+		row.AddNumber(uint64(outcome.OriginTime))
+		row.AddNumber(uint64(outcome.OriginGroup))
 	}
 	row.EndRow()
 
@@ -100,6 +104,9 @@ func (b *pageBuilder) addReceipt(receipt *historypb.MessageReceipt) {
 	row.AddField(receipt.Digest, columnar.Random)
 	row.AddNumber(uint64(receipt.ExpiryTime))
 	row.AddNumber(receipt.ContentDigest)
+	if receipt.ShardNumber != 0 {
+		row.AddNumber(uint64(receipt.ShardNumber))
+	}
 	row.EndRow()
 }
 

@@ -62,6 +62,10 @@ func (b pagedBlock) visitReceipts(visit func(*historypb.MessageReceipt)) error {
 		receipts.seekItem(&row, index)
 		receipt.Digest = b.readField(&row)
 		receipt.ExpiryTime, receipt.ContentDigest = int64(row.ReadNumber()), row.ReadNumber()
+		receipt.ShardNumber = 0
+		if row.HasField() {
+			receipt.ShardNumber = uint32(row.ReadNumber())
+		}
 		if b.sequence > b.expiry.RetentionSequence || receipt.ExpiryTime > b.expiry.ReceiptCutoff {
 			visit(&receipt)
 		}
@@ -103,9 +107,12 @@ func (b pagedBlock) readTombstone(tombstones *itemRange, index int, outcome *his
 	outcome.Id = string(b.readField(&row))
 	outcome.ErrorCode = string(b.readField(&row))
 	outcome.Timestamp = decodeTimestamp(row.ReadNumber(), tombstones.start+index)
-	outcome.StartDigest = 0
+	outcome.StartDigest, outcome.OriginTime, outcome.OriginGroup = 0, 0, 0
 	if row.HasField() {
 		outcome.StartDigest = row.ReadNumber()
+	}
+	if row.HasField() {
+		outcome.OriginTime, outcome.OriginGroup = int64(row.ReadNumber()), uint32(row.ReadNumber())
 	}
 }
 
@@ -162,14 +169,18 @@ func (b pagedBlock) copyBlock(includeAudit bool) (*historypb.Block, error) {
 	}
 	for index := range outcomes {
 		b.readOutcome(&ranges, index, &outcomes[index])
-		block.Outcomes = append(block.Outcomes, &outcomes[index])
+		if outcomes[index].OriginTime == 0 {
+			block.Outcomes = append(block.Outcomes, &outcomes[index])
+		} else {
+			block.Copies = append(block.Copies, &outcomes[index])
+		}
 		if index < ranges.audits.getCount() {
 			block.Audits = append(block.Audits, b.readAudit(&ranges, index, &outcomes[index]))
 		}
 	}
 	err = b.visitReceipts(func(receipt *historypb.MessageReceipt) {
 		block.Messages = append(block.Messages, &historypb.MessageReceipt{
-			Digest: slices.Clone(receipt.Digest), ExpiryTime: receipt.ExpiryTime, ContentDigest: receipt.ContentDigest,
+			Digest: slices.Clone(receipt.Digest), ExpiryTime: receipt.ExpiryTime, ContentDigest: receipt.ContentDigest, ShardNumber: receipt.ShardNumber,
 		})
 	})
 	return block, cmp.Or(err, ranges.checkReads())

@@ -127,7 +127,7 @@ func (s *Store) ReadBlocks(
 				}
 				result = append(result, block)
 				maxBytes -= block.SizeVT()
-				outcomeCount += len(block.Outcomes)
+				outcomeCount += len(block.Outcomes) + len(block.Copies)
 				if maxBytes <= 0 || outcomeCount >= maxOutcomesPerRead {
 					break
 				}

@@ -61,11 +61,14 @@ func (c candidateKeys) visitMatchingIDs(
 	if candidateCount == 0 {
 		return nil
 	}
+	// A block can have several copies of one outcome.
+	isFound := map[int]bool{}
 	return block.visitIDs(func(outcomeIndex int, id []byte) bool {
 		for _, match := range c.findHash(hashTransactionID(id)) {
-			if match.QueryIndex < len(ids) && ids[match.QueryIndex] == string(id) {
+			if match.QueryIndex < len(ids) && ids[match.QueryIndex] == string(id) && !isFound[match.QueryIndex] {
 				visit(match.QueryIndex, outcomeIndex)
 				candidateCount--
+				isFound[match.QueryIndex] = true
 			}
 		}
 		return candidateCount > 0
@@ -133,7 +136,9 @@ func (r *searcher) findOutcomes(
 			return nil
 		}
 		return block.readEntries(slices.Compact(outcomeIndexes), includeAudit, func(outcomeIndex int, entry Entry) {
-			if entry.Time <= blocks.resultCutoff {
+			entry.Time = cmp.Or(entry.Outcome.OriginTime, entry.Time)
+			// The copy of an expired outcome has an empty audit.
+			if entry.Time <= blocks.resultCutoff || includeAudit && entry.Outcome.OriginTime != 0 && entry.Audit.GetProgram() == "" {
 				entry.Audit = nil
 				removeDetails(entry.Outcome)
 			}

@@ -128,7 +128,7 @@ func (s *Store) SetPosition(sequence, hash uint64) {
 	s.requestBlocks()
 }
 
-// Append adds the state machine's next block, encoded in field order, and takes ownership of encoded.
+// Append adds the state machine's next block, encoded with its audits last, and takes ownership of encoded.
 // It skips a sequence that the store already has, but compares the last of those: an earlier process may have
 // written them from a damaged state.
 func (s *Store) Append(sequence uint64, encoded []byte) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -81,7 +82,7 @@ func (v blockView) copyRetainedBlock(sequence uint64, includeAudit bool) (*histo
 	block, err := v.copyBlock(sequence, includeAudit)
 	if err == nil && block.Time <= v.resultCutoff {
 		block.Audits = nil
-		for _, outcome := range block.Outcomes {
+		for _, outcome := range slices.Concat(block.Outcomes, block.Copies) {
 			removeDetails(outcome)
 		}
 	}
@@ -94,7 +95,10 @@ func (v blockView) encodeBlock(sequence uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return block.MarshalVT()
+	audits := &historypb.Block{Audits: block.Audits}
+	encoded := make([]byte, 0, block.SizeVT())
+	block.Audits = nil
+	return wire.Append(wire.Append(encoded, block), audits), nil
 }
 
 func (v blockView) verifyBlock(sequence uint64) (header blockHeader, readBytes int, err error) {

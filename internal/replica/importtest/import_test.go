@@ -26,7 +26,9 @@ const groupCount = 2
 
 type mapData map[string][]byte
 
-func (d mapData) Get(address []byte) []byte { return d[string(address)] }
+func (d mapData) Get(address []byte) []byte                        { return d[string(address)] }
+func (d mapData) ListAddresses(shards *keyspace.ShardSet) [][]byte { return shards.SelectAddresses(d) }
+
 func (d mapData) Put(address, value []byte) { d[string(address)] = slices.Clone(value) }
 func (d mapData) GetHash() (hash uint64) {
 	for address, value := range d {

@@ -14,7 +14,8 @@ func (l *Leader) newDeadlockDetector() *deadlock.Detector {
 	c := &l.config
 	return deadlock.NewDetector(deadlock.Config{
 		Self: c.Self.Group, State: c.State, Loop: c.Stage, FindLeader: c.Peers.ProbeGroup, ProposeVictims: l.proposeVictims,
-		GetGroupCount: func() int { return c.GroupCount },
+		GetGroupCount: c.State.GetStreamCount,
+		IsEmptyGroup:  func(group int) bool { return c.State.GetShardMap().CountShards(group) == 0 },
 		SendQuery: func(group int, query *peerpb.DeadlockQuery) {
 			c.Peers.SendToLeader(group, &peerpb.Frame{DeadlockQueries: []*peerpb.DeadlockQuery{query}})
 		},

@@ -71,7 +71,7 @@ func (l *Leader) removeExpiredDeployments() {
 	}
 	l.nextExpiryCheckTime = now + expiryCheckInterval
 	expired := l.config.State.ListExpiredDeployments()
-	if len(expired) == 0 || l.config.GroupCount == 1 || l.config.ListUnusedDeployments == nil {
+	if len(expired) == 0 || l.config.State.GetStreamCount() == 1 || l.config.ListUnusedDeployments == nil {
 		l.removeDeployments(expired)
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -38,7 +37,6 @@ type initialState struct {
 	history        admission.HistoryReader
 	confirmOutputs func(index, stateHash uint64)
 
-	shardMap *keyspace.ShardMap
 	// unloggedShardMap is nil if the log has the shard map.
 	unloggedShardMap *enginepb.ShardMap
 	summary          stateview.Summary
@@ -107,7 +105,7 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 		proposals: proposals.NewQueue(stage, time.Duration(c.Settings.BatchInterval)),
 	}
 	d.tasks = taskqueue.New(taskqueue.Config{
-		Loop: stage, Executor: c.Executor, Interval: c.Settings.GetWorkerBatchInterval(),
+		Loop: stage, Executor: c.Executor, Interval: c.Settings.GetWorkerBatchInterval(), GetLoad: d.scheduler.GetLoad,
 		IsRemoved: func(deployment uint32) bool { return d.state.GetDeployment(deployment).Number == 0 },
 		FindExecutable: func(deployment uint32) (string, bool) {
 			path, isStored := d.status.ExecutablePaths[deployment]
@@ -121,8 +119,8 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	d.configuration = proposals.NewConfigurationWriter(d.state, d.proposals, initial.unloggedShardMap)
 	d.backups = proposals.NewBackupManager(d.proposals, d.state.BackupEpoch, func() int { return d.status.BackupSlot })
 	d.archiveEpochs = proposals.NewArchiveEpochs(d.proposals, c.ArchiveEpoch, d.publishArchiveEpoch)
-	d.congestion = streams.NewCongestionControl(d.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
-	d.inspector = engine.NewStepInspector(initial.shardMap, c.Self.Group)
+	d.congestion = streams.NewCongestionControl(d.state, c.Self.Group, c.Settings.MaxOutboxBytes)
+	d.inspector = engine.NewStepInspector(d.state.ShardMap, c.Self.Group)
 	d.lookahead = steps.NewLookahead(d.link, d.inspector)
 	d.createExecutionComponents(c, initial.archive)
 	d.createEntryComponents(c, &initial)
@@ -143,6 +141,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 	d.steps = steps.New(steps.Config{
 		State: d.state, Link: d.link, Tasks: d.tasks, Proposals: d.proposals, Congestion: d.congestion,
 		Lookahead: d.lookahead, MaxBacklog: c.Settings.MaxBacklog, Scheduler: d.scheduler,
+		CountStartChecks: func() int { return d.admission.CountStartChecks() },
 	})
 	d.collector = attestation.NewCollector(attestation.CollectorConfig{
 		Self: c.Self, Loop: d.stage, Logger: c.Logger, State: d.state, RequestReplay: d.requestReplay,
@@ -169,7 +168,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 	})
 	d.chunks = streams.NewInbox(d.proposals, d.scheduler, d.steps.PredictAnswers)
 	d.streams = streams.New(streams.Config{
-		GroupCount: c.GroupCount, Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
+		Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
 		Chunks: d.chunks,
 	})
 }
@@ -264,6 +263,7 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 		d.resumer.restartScan()
 	}
 	*d.state = applied.Summary
+	d.inspector.SetShardMap(d.state.ShardMap)
 	d.clock.ObserveEntry(d.state.Time)
 	// The fetches are revoked before any answer can tell that they have ended.
 	d.fetches.EndOperations(applied)
@@ -330,6 +330,7 @@ func (d *dispatcher) handleTick() {
 	d.failures.HandleTick(now)
 	d.fetches.HandleTick(now)
 	d.streams.HandleTick(now)
+	d.congestion.UpdateLags(d.streams.GetLag, 2*d.scheduler.GetMaxWait(scheduler.ClassMessage))
 	d.steps.HandleTick()
 	d.admission.HandleTick()
 	for _, monitor := range d.monitors {

@@ -63,10 +63,9 @@ type Config struct {
 
 // DispatcherConfig holds the dependencies that are constant, or confined to the scheduling stage.
 type DispatcherConfig struct {
-	ClusterID  string
-	Self       platform.NodeID
-	GroupCount int
-	Term       uint64
+	ClusterID string
+	Self      platform.NodeID
+	Term      uint64
 	// Settings has its defaults applied.
 	Settings     topology.Settings
 	MemoryLimits admission.MemoryLimits
@@ -109,15 +108,16 @@ type Leader struct {
 	nextHoldLogTime, nextExpiryCheckTime time.Duration
 	// removalCount counts the removals of expired deployments that are in progress.
 	removalCount int
+	moves        moveWork
 }
 
 // New starts leading, and resumes whatever the previous leader left unfinished.
 func New(c Config) *Leader {
-	l := &Leader{config: c, copier: stateview.NewCopier(c.State, c.GroupCount)}
+	l := &Leader{config: c, copier: stateview.NewCopier(c.State)}
 	l.link = l.newLink()
 	l.outputs = attestation.NewOutputGate(proposals.MaxUnappliedEntries, c.Data.GetHash)
 	l.reads = read.NewServer(read.ServerConfig{
-		Self: c.Self, GroupCount: c.GroupCount, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers,
+		Self: c.Self, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers,
 		ReadIndex: c.ReadIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
 	})
 	l.migrator = migration.New(migration.Config{
@@ -146,7 +146,7 @@ func (l *Leader) newLink() term.StateLink {
 func (l *Leader) startScheduler() {
 	c := &l.config
 	initial := initialState{
-		link: l.link, archive: c.Scheduling.archive, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
+		link: l.link, archive: c.Scheduling.archive, history: c.History, summary: l.copier.GetSummary(),
 		firstSlice: l.copier.CopyBacklog(0, firstSliceLength), refusals: &c.Scheduling.refusals,
 		startChecks: c.State.ListStartChecks(), scheduledStarts: c.State.ListScheduledStarts(),
 		status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
@@ -207,6 +207,7 @@ func (l *Leader) HandleApplied(
 	l.reads.HandleApplied(result.Changes)
 	l.deadlocks.HandleApplied()
 	l.logHeldTransaction(result)
+	l.copyHistory()
 }
 
 func (l *Leader) getStoreBacklog() int {
@@ -245,6 +246,8 @@ func (l *Leader) HandleTick() {
 	l.UpdateGroupStatus()
 	l.reads.HandleTick(l.config.Stage.Now())
 	l.removeExpiredDeployments()
+	l.copyRequiredDeployments()
+	l.copyHistory()
 }
 
 // Flush must be called after each batch of events of the state stage.

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -20,9 +21,10 @@ const bytesPerSlot = 8 << 10
 func (d *dispatcher) countActiveItems() int {
 	undecidedCount, undecidedBytes := d.collector.MeasureFirstRounds()
 	_, taskBytes := d.tasks.GetBacklog()
-	return max(0, d.admission.GetActiveCount()+d.steps.GetActiveCount()-d.tasks.GetSlowCount()) +
+	return max(0, d.admission.GetActiveCount()+d.steps.GetActiveCount()-d.tasks.GetSlowCount()-d.steps.GetDeferredCount()) +
 		undecidedCount + (undecidedBytes+taskBytes)/bytesPerSlot + min(d.fetches.GetGate().GetHeldCount(), d.scheduler.GetWindow()/2) +
-		d.recentFetchCount + d.allowances.GetActiveCount() + d.resumer.slots.GetActiveCount() + d.chunks.GetActiveCount()
+		d.recentFetchCount + d.allowances.GetActiveCount() + d.resumer.slots.GetActiveCount() + d.chunks.GetActiveCount() +
+		d.steps.GetLargeSlotCount()
 }
 
 func (d *dispatcher) beginWaitingWork() {
@@ -41,8 +43,9 @@ func (d *dispatcher) adaptWindow(entry *enginepb.Entry, chunkSlotCount int, comm
 		}
 	}
 	itemCount := len(entry.Starts) + len(entry.Messages) + len(entry.Cancellations) + len(entry.Steps) +
-		len(entry.FetchReplies) + len(entry.Decisions) + chunkSlotCount
-	d.scheduler.RecordEntry(d.stage.Now(), itemCount, commitDelay, roundTrip)
+		len(entry.FetchReplies) + len(entry.Decisions) + chunkSlotCount + d.steps.TakeEndedSlotCount()
+	// A delay that includes the wait for Apply would grow with the window, and so enlarge it further.
+	d.scheduler.RecordEntry(d.stage.Now(), itemCount, cmp.Or(d.proposals.GetReplicationDelay(), commitDelay), roundTrip)
 }
 
 // startWork passes all of work except the fetches to the components. The steps that a backlog of chunks enables are a

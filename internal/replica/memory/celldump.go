@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"github.com/gendry-freight/reprise/internal/replica/rowstore"
 )
 
 // The dump of a CellTable is a count and the cells in memory, and then a count and the files. A file is the length of its
@@ -76,14 +78,15 @@ func (t *CellTable) Load(reader *bufio.Reader) error {
 	if fileCount > maxFileCount || fileCount > 0 && t.disk.store == nil {
 		return fmt.Errorf("%w: it refers to %d segments", ErrMalformed, fileCount)
 	}
+	var hashes rowstore.Hashes
 	for ; err == nil && fileCount > 0; fileCount-- {
-		err = t.loadFile(reader)
+		err = t.loadFile(reader, &hashes)
 	}
 	return err
 }
 
 // loadFile takes the hash of each live row from the file, so the table's hash proves that the bitmaps select the right rows.
-func (t *CellTable) loadFile(reader *bufio.Reader) error {
+func (t *CellTable) loadFile(reader *bufio.Reader, hashes *rowstore.Hashes) error {
 	nameLength, err := readUvarint(reader)
 	if err != nil {
 		return err
@@ -96,19 +99,24 @@ func (t *CellTable) loadFile(reader *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	file, live := t.disk.addFile(opened), newBitmap(opened.GetRowCount())
-	if err := binary.Read(reader, binary.LittleEndian, []uint64(live)); err != nil {
+	file := t.disk.addFile(opened)
+	if err := binary.Read(reader, binary.LittleEndian, []uint64(file.live)); err != nil {
 		return err
 	}
-	hashes, err := opened.ReadHashes()
-	for rowIndex, hash := range hashes {
-		if live.isSet(rowIndex) {
-			t.disk.setLive(newLocation(file.slot, rowIndex), true)
-			t.hash += hash
+	if usedBitCount := opened.GetRowCount() % 64; usedBitCount > 0 && file.live[len(file.live)-1]>>usedBitCount != 0 {
+		return fmt.Errorf("%w: the bitmap of segment %s selects more than its %d rows", ErrMalformed, opened.GetName(), opened.GetRowCount())
+	}
+	if err := opened.ReadHashes(hashes); err != nil {
+		return err
+	}
+	for rowIndex := range opened.GetRowCount() {
+		if file.live.isSet(rowIndex) {
+			file.liveCount, file.liveBytes, t.hash = file.liveCount+1, file.liveBytes+file.GetRowSize(rowIndex), t.hash+hashes.Get(rowIndex)
 		}
 	}
+	t.disk.count, t.disk.liveBytes = t.disk.count+file.liveCount, t.disk.liveBytes+file.liveBytes
 	t.count, t.liveBytes = t.count+file.liveCount, t.liveBytes+file.liveBytes
-	return err
+	return nil
 }
 
 func (t *CellTable) loadMemoryCells(reader *bufio.Reader) error {

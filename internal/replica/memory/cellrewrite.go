@@ -145,6 +145,7 @@ func (r *rewrite) writeCell(cell []byte, hash uint64) (err error) {
 		if err != nil {
 			return err
 		}
+		r.writer.KeepsAllSummaries = r.config.KeepsAllSummaries
 	}
 	var bodies rowstore.Bodies
 	if r.table.FindBodies != nil {

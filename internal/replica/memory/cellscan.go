@@ -60,37 +60,80 @@ func (t *CellTable) BuildIndexes(indexers ...func(Cells)) {
 	t.disk.index.reserveEntries(t.disk.count)
 	wait := startIndexers(t.visitMemoryCells)
 	defer func() { wait() }()
-	// One batch is read while the indexers work on the other.
-	batch, otherBatch := new(rowstore.Batch), new(rowstore.Batch)
+	// One step is read while the indexers work on the other.
+	step, otherStep := new(indexingStep), new(indexingStep)
+	finishStep := func() {
+		wait()
+		started := step
+		wait = startIndexers(started.visitCells, func() {
+			for i := range started.batchCount {
+				started.batches[i].addToIndex(&t.disk.index)
+			}
+		})
+		step, otherStep = otherStep, step
+		step.batchCount = 0
+	}
 	for file := range t.disk.visitLiveFiles {
 		for batchIndex := range file.GetBatchCount() {
-			t.disk.store.requireRead(file.ReadSummary(batchIndex, batch))
-			wait()
-			rows := liveRows{file, batch}
-			wait = startIndexers(rows.visitCells, func() { rows.addToIndex(&t.disk.index) })
-			batch, otherBatch = otherBatch, batch
+			rows := &step.batches[step.batchCount]
+			rows.file = file
+			t.disk.store.requireRead(file.ReadSummary(batchIndex, &rows.batch))
+			step.batchCount++
+			if step.batchCount == len(step.batches) {
+				finishStep()
+			}
 		}
 	}
+	if step.batchCount > 0 {
+		finishStep()
+	}
+}
+
+// batchesPerIndexingStep gives each indexer about 20 ms of work. A step waits for the slowest one, which on a busy machine
+// includes its delay in the operating system's scheduler.
+const batchesPerIndexingStep = 8
+
+// indexingStep has the rows of one call of each indexer.
+type indexingStep struct {
+	batches    [batchesPerIndexingStep]liveRows
+	batchCount int
 }
 
 // liveRows is a batch without its dead rows.
 type liveRows struct {
 	file  *cellFile
-	batch *rowstore.Batch
+	batch rowstore.Batch
 }
 
-func (r liveRows) visitCells(yield func(key uint64, content []byte) bool) {
-	for rowIndex, row := range r.batch.VisitRows {
-		if r.file.live.isSet(rowIndex) && !yield(getCellKey(row), row[cellHeaderBytes:]) {
-			return
+func (s *indexingStep) visitCells(yield func(key uint64, content []byte) bool) {
+	for i := range s.batchCount {
+		rows := &s.batches[i]
+		for rowIndex, row := range rows.batch.VisitRows {
+			if rows.file.live.isSet(rowIndex) && !yield(getCellKey(row), row[cellHeaderBytes:]) {
+				return
+			}
 		}
 	}
 }
 
-func (r liveRows) addToIndex(index *diskIndex) {
+func (r *liveRows) addToIndex(index *diskIndex) {
+	var queue PrefetchQueue
+	pending := make([]move, 0, loadBatchSize)
+	insertPending := func() {
+		queue.Flush()
+		for _, m := range pending {
+			index.insertEntry(m.key, location(m.source))
+		}
+		pending = pending[:0]
+	}
 	for rowIndex, row := range r.batch.VisitRows {
 		if r.file.live.isSet(rowIndex) {
-			index.insertEntry(getCellKey(row), newLocation(r.file.slot, rowIndex))
+			queue.Add(index.getRegion(getCellKey(row)))
+			pending = append(pending, move{getCellKey(row), uint32(newLocation(r.file.slot, rowIndex))})
+		}
+		if len(pending) == cap(pending) {
+			insertPending()
 		}
 	}
+	insertPending()
 }

@@ -16,6 +16,8 @@ const (
 	defaultFileBytes      = 32 << 20
 	// A compaction reads up to maxCompactedFiles. A file is small if that many fit into one.
 	maxCompactedFiles = 8
+	// RequestSpill leaves a table in memory if it has at most this fraction of CacheBytes there.
+	requestedSpillDivisor = 16
 )
 
 // CellStoreConfig has the parameters of a CellStore. A size of zero selects the default.
@@ -25,9 +27,13 @@ type CellStoreConfig struct {
 	CacheBytes int
 	// FileBytes and BatchBytes are the sizes at which a segment and a batch end.
 	FileBytes, BatchBytes int
+	// KeepsAllSummaries is that of each rowstore.Writer.
+	KeepsAllSummaries bool
 	// HandleReadFailure, unless it is nil, precedes the panic for a cell that cannot be read. That panic has an error which
 	// matches platform.ErrDamagedMemory: the caller has changed its state in part, and a failed read never means an absent key.
 	HandleReadFailure func(error)
+	// SubmitReads, unless it is nil, runs a read-ahead job on any goroutine. The job blocks, and may outlast the store.
+	SubmitReads func(job func())
 }
 
 // CellStore moves the cells of its tables to immutable segments, and compacts those. Like the tables, it is not safe for
@@ -38,16 +44,20 @@ type CellStore struct {
 	statistics CellStatistics
 	// hasSpilled is set if the last job was no compaction. Under load, the two kinds alternate.
 	hasSpilled bool
+	// requestedSpills lists the tables that RequestSpill has selected, until their jobs start.
+	requestedSpills []*CellTable
 	// scrubbedName is that of the last segment that StartScrub has selected.
 	scrubbedName string
+	readAhead    readAhead
 }
 
 // CellStatistics differs between replicas, and must not affect replicated state.
 type CellStatistics struct {
 	// DiskCount and DiskBytes describe the live cells on disk, and FileCount and FileBytes their segments.
 	DiskCount, DiskBytes, FileCount, FileBytes int
-	// CachedReadCount counts the cells that a prefetch has found in the page cache, and BlockingReadCount the other reads.
-	CachedReadCount, BlockingReadCount uint64
+	// ReadAheadCount counts the cells that a job has read in time, CachedReadCount those that a prefetch has found in the page
+	// cache, and BlockingReadCount the other reads.
+	ReadAheadCount, CachedReadCount, BlockingReadCount uint64
 }
 
 // NewCellStore returns a store without tables.
@@ -130,8 +140,24 @@ func (s *CellStore) IsSpillDue() bool {
 	return byteCount > s.config.CacheBytes
 }
 
+// RequestSpill makes the next jobs spill each table with many cells in memory once. A snapshot that follows them links
+// those cells, which it would otherwise dump and load again shortly before their spill.
+func (s *CellStore) RequestSpill() {
+	s.requestedSpills = slices.DeleteFunc(slices.Clone(s.tables), func(table *CellTable) bool {
+		return table.indexedBytes <= s.config.CacheBytes/requestedSpillDivisor
+	})
+}
+
+// HasRequestedSpill reports whether a job of RequestSpill has yet to start.
+func (s *CellStore) HasRequestedSpill() bool { return len(s.requestedSpills) > 0 }
+
 // StartJob returns the next due removal of files, spill or compaction, or nil.
 func (s *CellStore) StartJob() Job {
+	if s.HasRequestedSpill() {
+		table := s.requestedSpills[0]
+		s.requestedSpills, s.hasSpilled = s.requestedSpills[1:], true
+		return startSpill(table)
+	}
 	if unused := s.takeUnusedFiles(); len(unused) > 0 {
 		return &removal{s.config.Files, unused}
 	}

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -35,6 +36,8 @@ type storeModel struct {
 	// snapshots has the content of each snapshot that was begun. The last complete one is durableSnapshot, or none if that is -1.
 	snapshots       []map[uint64][]byte
 	durableSnapshot int
+	// readJobs has the read-ahead jobs that have not run. They outlast a restart.
+	readJobs []func()
 }
 
 func newStoreModel(t *testing.T, seed uint64, config CellStoreConfig) *storeModel {
@@ -55,8 +58,9 @@ func getSnapshotDirectory(number int) string { return fmt.Sprint("/snapshots/", 
 func (m *storeModel) restart() (err error) {
 	defer RecoverReadFailure(&err)
 	m.fileSystem = m.disk.Mount()
-	testkit.RequireNoError(m, m.fileSystem.RemoveAll("/work"))
-	m.config.Files = rowstore.New(m.fileSystem, "/work")
+	testkit.RequireNoError(m, m.fileSystem.RemoveAll("/segments"))
+	m.config.Files = rowstore.New(m.fileSystem, "/segments")
+	m.config.SubmitReads = func(job func()) { m.readJobs = append(m.readJobs, job) }
 	m.store, m.table = NewCellStore(m.config), &CellTable{FindBodies: findTestBodies}
 	m.store.AddTable(m.table)
 	m.expected, m.taken = map[uint64][]byte{}, map[uint64]Cell{}
@@ -134,6 +138,21 @@ func (m *storeModel) deleteCell(key uint64) {
 	delete(m.expected, key)
 }
 
+// readAhead announces keyCount keys from firstKey on.
+func (m *storeModel) readAhead(firstKey, keyCount uint64) {
+	if m.store.CanReadAhead() {
+		for key := range keyCount {
+			m.table.AddReadAhead(firstKey + key)
+		}
+		m.store.StartReadAhead()
+	}
+}
+
+func (m *storeModel) runReadJob(index int) {
+	m.readJobs[index]()
+	m.readJobs = slices.Delete(m.readJobs, index, index+1)
+}
+
 // beginSnapshot freezes the table. finish writes the snapshot.
 func (m *storeModel) beginSnapshot() (finish func() error) {
 	number, view := len(m.snapshots), m.table.FreezeContent().(FileView)
@@ -179,7 +198,7 @@ func (m *storeModel) requireDurableContent() {
 }
 
 func (m *storeModel) listWorkingFiles() []simulation.FileInfo {
-	return slices.DeleteFunc(m.disk.ListFiles(), func(file simulation.FileInfo) bool { return !strings.HasPrefix(file.Path, "/work/") })
+	return slices.DeleteFunc(m.disk.ListFiles(), func(file simulation.FileInfo) bool { return !strings.HasPrefix(file.Path, "/segments/") })
 }
 
 // TestCellStoreMatchesModel interleaves writes with each phase of the jobs and snapshots, on a disk that fails.
@@ -208,6 +227,12 @@ func TestCellStoreMatchesModel(t *testing.T) {
 				m.deleteCell(key)
 			case choice < 700:
 				m.table.PrefetchCells([]uint64{key, key + 1})
+			case choice < 705:
+				m.store.RequestSpill()
+			case choice < 720:
+				m.readAhead(key/2, 200)
+			case choice < 740 && len(m.readJobs) > 0:
+				m.runReadJob(m.random.IntN(len(m.readJobs)))
 			case choice < 800:
 				m.table.ReclaimRecords()
 			case choice < 960 && job == nil:
@@ -245,9 +270,24 @@ func TestCellStoreMatchesModel(t *testing.T) {
 			}
 		}
 		m.requireEqualContent()
+		counts["row of a read-ahead job"] += int(m.store.GetStatistics().ReadAheadCount)
 	}
-	if len(counts) != 5 || slices.Min(slices.Collect(maps.Values(counts))) < 100 {
-		t.Errorf("the counts of events are %v, expected at least 100 of each of five kinds", counts)
+	if len(counts) != 6 || slices.Min(slices.Collect(maps.Values(counts))) < 100 {
+		t.Errorf("the counts of events are %v, expected at least 100 of each of six kinds", counts)
+	}
+}
+
+func TestRequestedSpillMovesOnlyALargeShareOfTheCache(t *testing.T) {
+	t.Parallel()
+	const cellBytes = 1000
+	m := newStoreModel(t, 1, CellStoreConfig{CacheBytes: requestedSpillDivisor * cellBytes})
+	for key, expectedCount := range []int{0, 2, 2} {
+		m.writeCell(uint64(key), cellBytes-cellHeaderBytes)
+		m.store.RequestSpill()
+		m.requireDurableContent()
+		if diskCount, _ := m.store.GetDiskUsage(); diskCount != expectedCount {
+			t.Fatalf("%d of %d cells are on disk, expected %d", diskCount, key+1, expectedCount)
+		}
 	}
 }
 
@@ -349,6 +389,11 @@ func TestEveryDamagedByteOfASegmentIsDetected(t *testing.T) {
 		if err := m.restart(); err != nil {
 			return err
 		}
+		for key := range uint64(minReadAheadRows) {
+			m.table.AddReadAhead(key % 3) // The table reads the other rows itself.
+		}
+		m.store.StartReadAhead()
+		m.runReadJob(0)
 		m.requireEqualContent()
 		job, _ := m.store.StartScrub()
 		return job.Run()
@@ -427,7 +472,9 @@ func TestMemoryAndFilesStayLevelUnderChurn(t *testing.T) {
 func TestJobsRunConcurrentlyWithWrites(t *testing.T) {
 	t.Parallel()
 	m := newStoreModel(t, 8, CellStoreConfig{})
-	m.store = NewCellStore(CellStoreConfig{Files: rowstore.New(disk.OS{}, t.TempDir()), CacheBytes: 1})
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	m.store = NewCellStore(CellStoreConfig{Files: rowstore.New(disk.OS{}, t.TempDir()), CacheBytes: 1, SubmitReads: readers.Go})
 	m.store.AddTable(m.table)
 	defer m.store.GetFiles().Close()
 	for range 30 {
@@ -435,8 +482,11 @@ func TestJobsRunConcurrentlyWithWrites(t *testing.T) {
 		if job != nil {
 			go func() { result <- job.Run() }()
 		}
-		for range 1000 {
+		for i := range 1000 {
 			key := m.random.Uint64N(3000)
+			if i%50 == 0 {
+				m.readAhead(key/2, 1500)
+			}
 			m.table.PrefetchCells([]uint64{key})
 			m.writeCell(key, m.random.IntN(300))
 			m.table.ReclaimRecords()

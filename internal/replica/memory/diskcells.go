@@ -84,6 +84,7 @@ type diskCells struct {
 	index            diskIndex
 	count, liveBytes int
 	recentRows       *[1 << recentRowBits]recentRow
+	pendingReads     pendingReads
 	buffers          allocator.Bytes
 }
 
@@ -117,7 +118,8 @@ func (d *diskCells) addFile(opened *rowstore.Segment) *cellFile {
 	if slot < 0 {
 		slot, d.files = len(d.files), append(d.files, nil)
 	}
-	// The recent rows may be those of the slot's previous file.
+	// The recent rows and those of the jobs may be from the slot's previous file.
+	d.pendingReads = pendingReads{}
 	d.recentRows = new([1 << recentRowBits]recentRow)
 	d.files[slot] = &cellFile{Segment: opened, slot: slot, live: newBitmap(opened.GetRowCount())}
 	return d.files[slot]
@@ -148,10 +150,7 @@ func (d *diskCells) readCell(source location) (cell []byte, hash uint64) {
 	recent := d.getRecentRow(source)
 	row := recent.row
 	if row == nil || recent.source != source {
-		var file *cellFile
-		file, row = d.allocateRow(source)
-		d.store.statistics.BlockingReadCount++
-		d.store.requireRead(file.ReadRow(source.getRowIndex(), row))
+		row = d.loadRow(source)
 		if len(row) <= maxRecentRowBytes {
 			*recent = recentRow{source, row}
 		}
@@ -159,6 +158,17 @@ func (d *diskCells) readCell(source location) (cell []byte, hash uint64) {
 	hash, err := verifyRow(d.files[source.getSlot()].Segment, source.getRowIndex(), row)
 	d.store.requireRead(err)
 	return row, hash
+}
+
+func (d *diskCells) loadRow(source location) []byte {
+	if row, _ := d.pendingReads.fetchRow(source); row != nil {
+		d.store.statistics.ReadAheadCount++
+		return row
+	}
+	file, row := d.allocateRow(source)
+	d.store.statistics.BlockingReadCount++
+	d.store.requireRead(file.ReadRow(source.getRowIndex(), row))
+	return row
 }
 
 func verifyRow(source *rowstore.Segment, rowIndex int, row []byte) (hash uint64, err error) {
@@ -209,16 +219,46 @@ func (d *diskCells) prefetchCells(keys []uint64, queue *PrefetchQueue) {
 		queue.Add(d.index.getRegion(key))
 	}
 	queue.Flush()
+	sources := make([]location, 0, 64)
 	for _, key := range keys {
-		d.index.findEntry(key, func(source location) bool {
-			if recent := d.getRecentRow(source); recent.row == nil || recent.source != source {
-				file, row := d.allocateRow(source)
-				if file.TryReadRow(source.getRowIndex(), row) && len(row) <= maxRecentRowBytes {
-					*recent = recentRow{source, row}
-					d.store.statistics.CachedReadCount++
-				}
-			}
-			return true
-		})
+		source, exists := d.index.findLocation(key)
+		if !exists {
+			continue
+		}
+		sources = append(sources, source)
+		file := d.files[source.getSlot()]
+		queue.Add(GetRegion(&file.live[source.getRowIndex()/64]))
+		queue.Add(GetSliceRegion(file.GetOffsetMemory(source.getRowIndex())))
+		queue.Add(GetRegion(d.getRecentRow(source)))
+		if read := d.pendingReads[source]; read != nil {
+			queue.Add(GetRegion(read))
+		}
 	}
+	queue.Flush()
+	for _, source := range sources {
+		if recent := d.getRecentRow(source); recent.row == nil || recent.source != source {
+			if row := d.tryLoadRow(source, queue); row != nil {
+				*recent = recentRow{source, row}
+			}
+		}
+	}
+	queue.Flush()
+}
+
+// tryLoadRow returns nil if the row exceeds maxRecentRowBytes or would have to be waited for. Its read has then started.
+func (d *diskCells) tryLoadRow(source location, queue *PrefetchQueue) []byte {
+	row, isStarted := d.pendingReads.fetchRow(source)
+	if row != nil {
+		d.store.statistics.ReadAheadCount++
+		queue.Add(GetSliceRegion(row))
+	}
+	if row != nil || isStarted {
+		return row
+	}
+	file, row := d.allocateRow(source)
+	if !file.TryReadRow(source.getRowIndex(), row) || len(row) > maxRecentRowBytes {
+		return nil
+	}
+	d.store.statistics.CachedReadCount++
+	return row
 }

@@ -46,6 +46,15 @@ func (x *diskIndex) findEntry(key uint64, accepts func(location) bool) (s *segme
 	return nil, 0
 }
 
+// findLocation returns that of the first entry with the hash of key, which is rarely that of another key.
+func (x *diskIndex) findLocation(key uint64) (source location, exists bool) {
+	s, position := x.findEntry(key, func(location) bool { return true })
+	if s == nil {
+		return 0, false
+	}
+	return location(s.entries[position]), true
+}
+
 func (x *diskIndex) insertEntry(key uint64, target location) {
 	s, keyHash := x.locateSegment(key)
 	s.count++
@@ -76,11 +85,11 @@ func (x *diskIndex) moveEntry(key uint64, source, target location) bool {
 
 // reserveEntries sizes the segments for count entries, in different sizes as insertEntry does.
 func (x *diskIndex) reserveEntries(count int) {
-	for i := range x.segments {
+	reserveSegments(count, func(i int) {
 		if size := count / segmentCount * (21 + i%6) / 16; size > max(16, len(x.segments[i].entries)) {
 			x.segments[i].resizeIndex(size)
 		}
-	}
+	})
 }
 
 func (x *diskIndex) getRegion(key uint64) (region Region) {

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/compute"
 )
 
 // An index entry is an array of words. The first is the key. The second has a payload below occupiedFlag, and a
@@ -110,9 +111,33 @@ func (x *hashIndex[E]) insertEntry(entry E) {
 
 // reserveEntries sizes the segments for count entries, in different sizes as insertEntry does.
 func (x *hashIndex[E]) reserveEntries(count int) {
-	for i := range x.segments {
+	reserveSegments(count, func(i int) {
 		if size := count / segmentCount * (21 + i%5) / 16; size > max(16, len(x.segments[i].entries)) {
 			x.segments[i].resizeEntries(size)
+		}
+	})
+}
+
+// reserveSegments calls reserve for each segment of an index of entryCount entries. It spreads the page faults of a large
+// index over several cores.
+func reserveSegments(entryCount int, reserve func(segmentIndex int)) {
+	const entriesPerTask, maxTaskCount = 1 << 18, 8
+	tasks := make([]func(), min(1+entryCount/entriesPerTask, maxTaskCount))
+	for first := range tasks {
+		tasks[first] = func() {
+			for segmentIndex := first; segmentIndex < segmentCount; segmentIndex += len(tasks) {
+				reserve(segmentIndex)
+			}
+		}
+	}
+	compute.StartTasks(tasks...)()
+}
+
+// releaseUnusedEntries shrinks the segments that are less than half full.
+func (x *hashIndex[E]) releaseUnusedEntries() {
+	for i := range x.segments {
+		if s := &x.segments[i]; len(s.entries) > max(16, 2*s.count) {
+			s.resizeEntries(max(16, s.count*3/2))
 		}
 	}
 }
@@ -125,9 +150,16 @@ func (s *indexSegment[E]) storeEntry(keyHash uint64, entry *E) {
 	s.entries[position] = *entry
 }
 
+// allocateEntries writes the memory, because a probe reads an entry before it stores one. A fresh page would fault twice.
+func allocateEntries[E any](count int) []E {
+	entries := make([]E, count)
+	clear(entries)
+	return entries
+}
+
 func (s *indexSegment[E]) resizeEntries(size int) {
 	previous := s.entries
-	s.entries = make([]E, size)
+	s.entries = allocateEntries[E](size)
 	for i := range previous {
 		if entry := &previous[i]; (*entry)[1] != 0 {
 			verifyEntry(entry)

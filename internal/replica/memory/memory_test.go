@@ -113,7 +113,13 @@ func TestMultimapMatchesSet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var multimap Multimap
 	var set Set
-	for range 200_000 {
+	for step := range 200_000 {
+		switch step % 10_000 {
+		case 0:
+			multimap.Reserve(step)
+		case 5000:
+			multimap.ReleaseUnused()
+		}
 		item := Item{Key: random.Uint64N(2000), Rank: random.Uint64N(3), Value: random.Uint64N(2) << 40}
 		if random.IntN(3) == 0 {
 			multimap.Insert(item)

@@ -35,6 +35,12 @@ func (v rankedValue) addKey(key uint64) Item { return Item{key, v.rank, v.value}
 // getTailKey is a bijection that clients cannot predict.
 func getTailKey(key uint64) uint64 { return (key ^ key>>32) * (positionSeed | 1) }
 
+// Reserve prepares the map for keyCount keys, which may be an estimate. ReleaseUnused follows their insertion.
+func (m *Multimap) Reserve(keyCount int) { m.heads.reserveEntries(keyCount) }
+
+// ReleaseUnused frees what Reserve has allocated in vain.
+func (m *Multimap) ReleaseUnused() { m.heads.releaseUnusedEntries() }
+
 // Insert adds item if it is absent.
 func (m *Multimap) Insert(item Item) { m.InsertAndGetFirst(item) }
 

@@ -91,7 +91,7 @@ func (s *segment) insertEntry(entry uint64) {
 
 func (s *segment) resizeIndex(size int) {
 	previous := s.entries
-	s.entries = make([]uint64, size)
+	s.entries = allocateEntries[uint64](size)
 	for _, entry := range previous {
 		if entry != 0 {
 			s.insertEntry(entry)

@@ -23,7 +23,8 @@ type Directory struct {
 	stageID platform.StageID
 	// receive gets the frames that the node sends to itself, on the stage of their channel.
 	receive func(from platform.NodeID, channel platform.Channel, payload []byte)
-	groups  []group
+	// groups grows when a group is first named.
+	groups []*group
 	// pending lists the frames that the next Flush sends.
 	pending        []*pendingFrame
 	shardMapDigest uint64
@@ -50,11 +51,16 @@ func New(
 	self platform.NodeID, groupCount int, stage platform.Stage, relays *relay.Layer,
 	receive func(platform.NodeID, platform.Channel, []byte),
 ) *Directory {
-	d := &Directory{self: self, stage: stage, relays: relays, receive: receive, groups: make([]group, groupCount)}
-	for i := range d.groups {
-		d.groups[i].leaderSlot = platform.NoSlot
-	}
+	d := &Directory{self: self, stage: stage, relays: relays, receive: receive}
+	d.getGroup(groupCount - 1)
 	return d
+}
+
+func (d *Directory) getGroup(number int) *group {
+	for len(d.groups) <= number {
+		d.groups = append(d.groups, &group{leaderSlot: platform.NoSlot})
+	}
+	return d.groups[number]
 }
 
 // Clone returns a directory for the scheduling stage, which knows the same leaders and has no pending frame.
@@ -69,7 +75,7 @@ func (d *Directory) Clone(stage platform.Stage) *Directory {
 
 // Send adds part to the next frame for the state stage of a node. An empty part tells it who leads this group.
 func (d *Directory) Send(to platform.NodeID, part *peerpb.Frame) {
-	d.addPart(&d.groups[to.Group].stateFrames[to.Slot], to, platform.ChannelReplica, part)
+	d.addPart(&d.getGroup(to.Group).stateFrames[to.Slot], to, platform.ChannelReplica, part)
 }
 
 func (d *Directory) addPart(frame *pendingFrame, to platform.NodeID, channel platform.Channel, part *peerpb.Frame) {
@@ -85,7 +91,7 @@ func (d *Directory) addPart(frame *pendingFrame, to platform.NodeID, channel pla
 
 // SendToScheduler is SendToLeader for the leader's scheduling stage.
 func (d *Directory) SendToScheduler(group int, part *peerpb.Frame) bool {
-	g := &d.groups[group]
+	g := d.getGroup(group)
 	if g.leaderSlot != platform.NoSlot {
 		to := platform.NodeID{Group: group, Slot: g.leaderSlot}
 		d.addPart(&g.schedulingFrames[to.Slot], to, platform.ChannelScheduling, part)
@@ -95,7 +101,7 @@ func (d *Directory) SendToScheduler(group int, part *peerpb.Frame) bool {
 
 // SendToLeader sends part to the presumed leader of a group, and reports whether there is one.
 func (d *Directory) SendToLeader(group int, part *peerpb.Frame) bool {
-	slot := d.groups[group].leaderSlot
+	slot := d.getGroup(group).leaderSlot
 	if slot != platform.NoSlot {
 		d.Send(platform.NodeID{Group: group, Slot: slot}, part)
 	}
@@ -103,7 +109,7 @@ func (d *Directory) SendToLeader(group int, part *peerpb.Frame) bool {
 }
 
 // GetLeaderSlot returns the slot of the presumed leader of group, or platform.NoSlot.
-func (d *Directory) GetLeaderSlot(group int) int { return d.groups[group].leaderSlot }
+func (d *Directory) GetLeaderSlot(group int) int { return d.getGroup(group).leaderSlot }
 
 // RepeatsLostFrames reports whether the frames for group travel through the relay layer.
 func (d *Directory) RepeatsLostFrames(group int) bool { return group != d.self.Group }
@@ -114,7 +120,7 @@ func (d *Directory) ProbeGroup(group int) {
 		return
 	}
 	// Any answer is accepted, because a term may have been learned from a node that later lost it.
-	d.groups[group].term = 0
+	d.getGroup(group).term = 0
 	for slot := range platform.GroupSize {
 		d.Send(platform.NodeID{Group: group, Slot: slot}, &peerpb.Frame{Probe: true})
 	}
@@ -131,13 +137,13 @@ func (d *Directory) GetShardMapDigest() uint64 { return d.shardMapDigest }
 
 // SetOwnLeader records the term and the leader of this node's group.
 func (d *Directory) SetOwnLeader(term uint64, leaderSlot int) {
-	g := &d.groups[d.self.Group]
+	g := d.getGroup(d.self.Group)
 	g.term, g.leaderSlot = term, leaderSlot
 }
 
 // LearnLeader records what a frame says about another group's leader, and reports whether it changed.
 func (d *Directory) LearnLeader(from platform.NodeID, frame *peerpb.Frame) bool {
-	g := &d.groups[from.Group]
+	g := d.getGroup(from.Group)
 	namesLeader := frame.LeaderSlot != nil && *frame.LeaderSlot < platform.GroupSize
 	if from.Group == d.self.Group || !namesLeader || frame.Term < g.term {
 		return false
@@ -152,7 +158,7 @@ func (d *Directory) Flush() {
 	if len(d.pending) == 0 {
 		return
 	}
-	own := &d.groups[d.self.Group]
+	own := d.getGroup(d.self.Group)
 	header := &peerpb.Frame{Term: own.term, ShardMapDigest: &d.shardMapDigest, ArchiveEpoch: d.archiveEpoch}
 	if own.leaderSlot != platform.NoSlot {
 		header.LeaderSlot = new(uint32(own.leaderSlot))

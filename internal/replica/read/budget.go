@@ -58,7 +58,7 @@ func (c *Coordinator) startWithinBudget(pending *pendingRead, budget *memoryBudg
 		return
 	}
 	element := budget.queue.PushBack(pending)
-	budget.queuedAddressCount, pending.queueElement = budget.queuedAddressCount+pending.addressCount, element
+	budget.queuedAddressCount, pending.queueElement = budget.queuedAddressCount+len(pending.addresses), element
 	c.loop.After(max(pending.startTime+readTimeout-c.loop.Now(), 0), func() {
 		if pending.queueElement == element {
 			budget.dequeueRead(pending)
@@ -69,7 +69,7 @@ func (c *Coordinator) startWithinBudget(pending *pendingRead, budget *memoryBudg
 
 func (b *memoryBudget) dequeueRead(pending *pendingRead) {
 	b.queue.Remove(pending.queueElement)
-	b.queuedAddressCount, pending.queueElement = b.queuedAddressCount-pending.addressCount, nil
+	b.queuedAddressCount, pending.queueElement = b.queuedAddressCount-len(pending.addresses), nil
 }
 
 // releaseBytes ends a reservation, and starts the queued reads that then fit.

@@ -36,6 +36,12 @@ type loggedChange struct {
 	// delta is that of a counter, or 1 for a map entry. total is the sum of the deltas up to this one, modulo 2^64.
 	delta, total int64
 	value        []byte
+	writerID     string
+}
+
+// compareChanges is engine.Change.Compare.
+func compareChanges(a, b loggedChange) int {
+	return cmp.Or(cmp.Compare(a.timestamp, b.timestamp), cmp.Compare(a.writerID, b.writerID))
 }
 
 // sample is the value of an address when a session has sampled it.
@@ -77,12 +83,15 @@ func (c *changeLogs) recordChanges(changes []engine.Change, minTimestamp int64) 
 		if log == nil {
 			continue
 		}
+		logged := loggedChange{timestamp: change.Timestamp, delta: change.Delta, writerID: string(change.WriterID)}
+		if !log.isCounter() {
+			if compareChanges(logged, log.changes[0]) < 0 {
+				continue // Every session includes a later write.
+			}
+			logged.delta, logged.value = 1, bytes.Clone(change.Value)
+		}
 		if log.sortedCount == len(log.changes) {
 			c.extended = append(c.extended, log)
-		}
-		logged := loggedChange{timestamp: change.Timestamp, delta: change.Delta}
-		if !log.isCounter() {
-			logged.delta, logged.value = 1, bytes.Clone(change.Value)
 		}
 		log.changes = append(log.changes, logged)
 	}
@@ -103,10 +112,10 @@ func (l *changeLog) isCounter() bool { return keyspace.GetKind(l.address) == key
 // recovering group seconds late, so each of the others is moved only once.
 func (l *changeLog) sortChanges() {
 	added := slices.Clone(l.changes[l.sortedCount:])
-	slices.SortStableFunc(added, func(a, b loggedChange) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	slices.SortStableFunc(added, compareChanges)
 	var firstIndex int
 	for precedingCount, change := range slices.Backward(added) {
-		firstIndex = l.findLastChange(change.timestamp) + 1
+		firstIndex = 1 + sort.Search(l.sortedCount-1, func(index int) bool { return compareChanges(l.changes[index+1], change) > 0 })
 		copy(l.changes[firstIndex+precedingCount+1:], l.changes[firstIndex:l.sortedCount])
 		l.changes[firstIndex+precedingCount], l.sortedCount = change, firstIndex
 	}
@@ -135,6 +144,6 @@ func (s *sample) getValueAt(timestamp int64) []byte {
 	if last.total == s.total {
 		return s.value
 	}
-	// The writers of a map entry hold an exclusive lock, so the last timestamp is that of the last write.
+	// A write that may precede the sampled value of a map entry follows a repetition of the change that has stored that value.
 	return engine.Change{Address: s.log.address, Delta: last.total - s.total, Value: last.value}.ApplyTo(s.value)
 }

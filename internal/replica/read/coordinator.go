@@ -70,10 +70,10 @@ type Value struct {
 }
 
 type pendingRead struct {
-	addressCount int
-	parts        []readPart
-	done         func(*Snapshot, *request.Error)
-	startTime    time.Duration
+	addresses [][]byte
+	parts     []readPart
+	done      func(*Snapshot, *request.Error)
+	startTime time.Duration
 	// maxBytes is what each attempt reserves. queueElement is set while the read waits for that.
 	maxBytes     int
 	queueElement *list.Element
@@ -104,8 +104,21 @@ func NewCoordinator(loop platform.Loop, peers Peers, getOwner func(address []byt
 
 // Read returns one snapshot of addresses in any groups.
 func (c *Coordinator) Read(addresses [][]byte, done func(*Snapshot, *request.Error)) {
-	pending := &pendingRead{addressCount: len(addresses), done: done, startTime: c.loop.Now()}
-	for position, address := range addresses {
+	pending := &pendingRead{addresses: addresses, done: done, startTime: c.loop.Now()}
+	c.assignParts(pending)
+	if len(pending.parts) == 0 {
+		done(&Snapshot{}, nil)
+		return
+	}
+	c.startWithinBudget(pending, &c.initialBudget, func() {
+		done(nil, request.NewError(request.Overloaded, "the node has reached its limit of %d bytes in pending reads", budgetBytes))
+	})
+}
+
+// assignParts precedes each attempt, because shards can move.
+func (c *Coordinator) assignParts(pending *pendingRead) {
+	pending.parts = nil
+	for position, address := range pending.addresses {
 		group := c.getOwner(address)
 		part := pending.findPart(group)
 		if part == nil {
@@ -114,14 +127,7 @@ func (c *Coordinator) Read(addresses [][]byte, done func(*Snapshot, *request.Err
 		}
 		part.positions, part.addresses = append(part.positions, position), append(part.addresses, address)
 	}
-	if len(pending.parts) == 0 {
-		done(&Snapshot{}, nil)
-		return
-	}
 	pending.maxBytes = estimateBytes(pending.parts)
-	c.startWithinBudget(pending, &c.initialBudget, func() {
-		done(nil, request.NewError(request.Overloaded, "the node has reached its limit of %d bytes in pending reads", budgetBytes))
-	})
 }
 
 func (r *pendingRead) findPart(group int) *readPart {
@@ -229,6 +235,7 @@ func (c *Coordinator) retryRead(pending *pendingRead, group int, failure string)
 		return
 	}
 	c.loop.After(min(max(elapsed, minReadRetryDelay), maxReadRetryDelay), func() {
+		c.assignParts(pending)
 		c.startWithinBudget(pending, &c.delayedBudget, reportFailure)
 	})
 }
@@ -277,7 +284,7 @@ func (r *pendingRead) isAnswered() bool {
 }
 
 func (r *pendingRead) buildSnapshot() *Snapshot {
-	snapshot := &Snapshot{Timestamp: r.timestamp, Values: make([]Value, r.addressCount)}
+	snapshot := &Snapshot{Timestamp: r.timestamp, Values: make([]Value, len(r.addresses))}
 	for _, part := range r.parts {
 		for i, position := range part.positions {
 			snapshot.Values[position] = Value{Group: part.group, Stored: part.values[i]}

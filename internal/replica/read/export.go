@@ -2,6 +2,7 @@ package read
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	maxExportChanges     = 1 << 21
 	maxExportChangeBytes = 256 << 20
 )
+
+var errMovingShards = errors.New("shards are moving; wait for the end of the resize, or pause it")
 
 var exportPageLimits = datastore.PageLimits{ShardCount: 256, ItemCount: 8192, ByteCount: 2 << 20}
 
@@ -47,6 +50,8 @@ type valueExport struct {
 	// changed has stored values. It is indexed by shard, and is nil below firstShard.
 	changed    [keyspace.ShardCount]map[string][]byte
 	firstShard int
+	// Only every stride-th shard can belong to the group.
+	stride int
 	// changes lists the changes since the sample while the session lasts.
 	changes []engine.Change
 	// These are the number and the size of the values in changed and changes.
@@ -96,7 +101,10 @@ func (s *Server) OpenExport(id uint64, prefix []byte, done func(clock int64, err
 		return
 	} else if e == nil {
 		e = &valueExport{
-			server: s, id: id, prefix: prefix, lastUseTime: s.config.Loop.Now(), firstShard: s.config.Self.Group,
+			server: s, id: id, prefix: prefix, lastUseTime: s.config.Loop.Now(), stride: 1,
+		}
+		if s.shardMap.GetEpoch() == 1 {
+			e.firstShard, e.stride = s.config.Self.Group, s.shardMap.GetGroupCount()
 		}
 		e.session = &readSession{id: id, export: e}
 		s.exports = append(s.exports, e)
@@ -120,10 +128,10 @@ func (s *Server) ReadExport(id uint64, timestamp int64, first datastore.ScanPosi
 		s.beginCompletion(e.session, timestamp)
 	}
 	e.waitUntil(func() bool { return e.session == nil }, func(err *request.Error) {
-		for ; err == nil && e.firstShard < min(first.Shard, keyspace.ShardCount); e.firstShard += s.config.GroupCount {
+		for ; err == nil && e.firstShard < min(first.Shard, keyspace.ShardCount); e.firstShard += e.stride {
 			e.forgetShard(e.firstShard)
 		}
-		if err == nil && (timestamp != e.timestamp || e.firstShard >= first.Shard+s.config.GroupCount) {
+		if err == nil && (timestamp != e.timestamp || e.firstShard >= first.Shard+e.stride) {
 			err = s.newExportError(fmt.Sprintf("it is at timestamp %d and shard %d, not at %d and %d",
 				e.timestamp, e.firstShard, timestamp, first.Shard))
 		}
@@ -183,6 +191,7 @@ func (e *valueExport) handleReply(reply *peerpb.ReadReply) {
 		e.timestamp, e.scan = reply.Clock, e.server.config.Data.BeginScan(e.prefix)
 	default:
 		e.timestamp = e.session.timestamp
+		slices.SortStableFunc(e.changes, func(a, b engine.Change) int { return a.Compare(&b) })
 		for _, change := range e.changes {
 			e.changeCount, e.changeBytes = e.changeCount-1, e.changeBytes-len(change.Value)
 			if change.Timestamp <= e.timestamp {
@@ -236,6 +245,7 @@ func (e *valueExport) recordChanges(changes []engine.Change) {
 		}
 		if e.session != nil {
 			change.Address, change.Value, change.PreviousValue = bytes.Clone(change.Address), bytes.Clone(change.Value), nil
+			change.WriterID = bytes.Clone(change.WriterID)
 			e.changes = append(e.changes, change)
 			e.changeCount, e.changeBytes = e.changeCount+1, e.changeBytes+len(change.Value)
 		}
@@ -263,17 +273,22 @@ func (e *valueExport) readPage(firstAddress []byte, done func(*ExportPage, *requ
 		case e.firstShard != first.Shard:
 			done(nil, s.newExportError("a later page was requested meanwhile"))
 		default:
-			shardCount := (next.Shard - first.Shard) / s.config.GroupCount
+			shardCount := 0
+			for shard := first.Shard; shard < min(next.Shard, keyspace.ShardCount); shard++ {
+				if s.shardMap.GetGroup(shard) == s.config.Self.Group {
+					shardCount++
+				}
+			}
 			answerExport(s, &ExportPage{items, e.listChanged(first, next), next, shardCount}, nil, done)
 		}
 	}
-	e.scan.ReadPage(first, s.config.GroupCount, exportPageLimits, handleItems)
+	e.scan.ReadPage(first, e.stride, exportPageLimits, handleItems)
 }
 
 // listChanged returns the part of changed from first up to next.
 func (e *valueExport) listChanged(first, next datastore.ScanPosition) map[string][]byte {
 	values := map[string][]byte{}
-	for shard := first.Shard; shard <= min(next.Shard, keyspace.ShardCount-1); shard += e.server.config.GroupCount {
+	for shard := first.Shard; shard <= min(next.Shard, keyspace.ShardCount-1); shard += e.stride {
 		for _, address := range slices.Sorted(maps.Keys(e.changed[shard])) {
 			position := datastore.ScanPosition{Shard: shard, Address: []byte(address)}
 			if position.Compare(first) >= 0 && position.Compare(next) < 0 {

@@ -52,6 +52,11 @@ func (g *fakeGroup) FindAnyPrepared(timestamp int64) (int, bool) {
 	return g.FindPrepared(nil, timestamp)
 }
 
+var fakeShardMap = keyspace.NewInitialShardMap(1)
+
+func (g *fakeGroup) GetShardMap() *keyspace.ShardMap     { return fakeShardMap }
+func (g *fakeGroup) GetFrozenShards() *keyspace.ShardSet { return nil }
+
 func (g *fakeGroup) IsKeyQuarantined([]byte) bool { return g.isQuarantined }
 
 func (g *fakeGroup) FindQuarantinedKey([]byte) []byte {
@@ -133,7 +138,7 @@ func newFixture(t testing.TB) *fixture {
 			t.Fatal(err)
 		}
 		g.hasLeader, g.server = true, NewServer(ServerConfig{
-			Self: platform.NodeID{Group: index}, GroupCount: 1, Loop: f.loop, State: g, Data: g.data,
+			Self: platform.NodeID{Group: index}, Loop: f.loop, State: g, Data: g.data,
 			Peers:             fakePeers{f, index},
 			ReadIndex:         func(done func(error)) { done(nil) },
 			AwaitConfirmation: func(done func(bool)) { done(true) },

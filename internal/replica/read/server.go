@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -32,6 +33,8 @@ const (
 // State is the applied state of a group. *engine.State implements it.
 type State interface {
 	GetClock() int64
+	GetShardMap() *keyspace.ShardMap
+	GetFrozenShards() *keyspace.ShardSet
 	// GetValue returns a copy.
 	GetValue(address []byte) []byte
 	FindPrepared(address []byte, timestamp int64) (home int, exists bool)
@@ -42,10 +45,9 @@ type State interface {
 
 // ServerConfig holds the dependencies of a Server.
 type ServerConfig struct {
-	Self       platform.NodeID
-	GroupCount int
-	Loop       platform.Loop
-	State      State
+	Self  platform.NodeID
+	Loop  platform.Loop
+	State State
 	// Data is the State's data store.
 	Data  *datastore.Store
 	Peers Peers
@@ -69,6 +71,8 @@ type Server struct {
 	addressCount   int
 	// exports outlive their sessions.
 	exports []*valueExport
+	// shardMap is that of the state after the last HandleApplied.
+	shardMap *keyspace.ShardMap
 }
 
 type readPhase uint8
@@ -104,7 +108,7 @@ type readSession struct {
 // NewServer returns a Server without sessions.
 func NewServer(config ServerConfig) *Server {
 	return &Server{
-		config: config, sessions: map[uint64]*readSession{},
+		config: config, shardMap: config.State.GetShardMap(), sessions: map[uint64]*readSession{},
 		waiting: newWaitingSessions(config.State), changes: newChangeLogs(),
 	}
 }
@@ -244,7 +248,9 @@ func (s *Server) findQuarantinedKey(session *readSession) []byte {
 
 func (s *Server) sampleValues(session *readSession) error {
 	session.phase, session.sampledClock = readSampled, s.config.State.GetClock()
-	if session.export != nil {
+	if session.export != nil && s.config.State.GetFrozenShards() != nil {
+		return errMovingShards // The source may have committed the move already.
+	} else if session.export != nil {
 		return nil
 	}
 	s.byClock.Push(session)
@@ -282,6 +288,10 @@ func (s *Server) refuseOversizedSession(session *readSession) {
 
 // HandleApplied must be called with the changes of each applied entry.
 func (s *Server) HandleApplied(changes []engine.Change) {
+	if shardMap := s.config.State.GetShardMap(); shardMap != s.shardMap {
+		s.shardMap = shardMap
+		s.failMovedSessions()
+	}
 	if oldest := s.findOldestSampled(); oldest != nil {
 		s.changes.recordChanges(changes, oldest.sampledClock)
 	}
@@ -290,6 +300,19 @@ func (s *Server) HandleApplied(changes []engine.Change) {
 	}
 	// Sessions advance last: one that completes needs these changes, and a sample already contains them.
 	s.waiting.resumeSessions(s.continueWait)
+}
+
+// failMovedSessions ends the sessions that would miss the commits of the new owner of an address.
+func (s *Server) failMovedSessions() {
+	hasMoved := func(address []byte) bool { return s.shardMap.GetOwner(address) != s.config.Self.Group }
+	for index := range s.byAge.Len() {
+		if session := s.byAge.GetElement(index); slices.ContainsFunc(session.addresses, hasMoved) {
+			s.failSession(session, "a key has moved to another group")
+		}
+	}
+	for _, export := range slices.Clone(s.exports) {
+		export.failExport(errMovingShards.Error())
+	}
 }
 
 // findOldestSampled returns the open session with the lowest sampled clock, or nil, and forgets the earlier ones.

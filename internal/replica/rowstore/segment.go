@@ -83,6 +83,11 @@ func (s *Segment) GetRowSize(rowIndex int) int {
 	return int(s.rowEnds[rowIndex]) - s.GetRowOffset(rowIndex)
 }
 
+// GetOffsetMemory returns the memory that GetRowSize reads, for a prefetch.
+func (s *Segment) GetOffsetMemory(rowIndex int) []uint32 {
+	return s.rowEnds[max(0, rowIndex-1) : rowIndex+1]
+}
+
 // ReadRow fills row, which has the length GetRowSize. The caller verifies it with a checksum of its own.
 func (s *Segment) ReadRow(rowIndex int, row []byte) error {
 	return s.readFully(row, int64(s.GetRowOffset(rowIndex)))
@@ -97,15 +102,21 @@ func (s *Segment) TryReadRow(rowIndex int, row []byte) bool {
 	return s.ReadRow(rowIndex, row) == nil
 }
 
-// ReadHashes returns the hash of each row.
-func (s *Segment) ReadHashes() ([]uint64, error) {
-	encoded, err := s.readExtent(s.hashes, nil)
-	if err != nil {
-		return nil, err
+// Hashes has the hash of each row of a segment. A read into it reuses its memory. The zero value is empty.
+type Hashes struct{ encoded []byte }
+
+// Get returns the hash of one row.
+func (h *Hashes) Get(rowIndex int) uint64 {
+	return binary.LittleEndian.Uint64(h.encoded[rowIndex*hashBytes:])
+}
+
+// ReadHashes fills target.
+func (s *Segment) ReadHashes(target *Hashes) (err error) {
+	if int(s.hashes.Size) != s.GetRowCount()*hashBytes {
+		return s.newCorruptionError("it has %d bytes of hashes for %d rows", s.hashes.Size, s.GetRowCount())
 	}
-	hashes := make([]uint64, s.GetRowCount())
-	_, err = binary.Decode(encoded, binary.LittleEndian, hashes)
-	return hashes, err
+	target.encoded, err = s.readExtent(s.hashes, target.encoded)
+	return err
 }
 
 // Verify reads the whole file, and compares its hash with its name.
@@ -176,5 +187,9 @@ func (s *Segment) readFooter() (err error) {
 		return s.newCorruptionError("its footer of %d bytes has the header %+v", len(footer), header)
 	}
 	s.hashes, s.batches, s.rowEnds = header.Hashes, make([]batch, header.BatchCount), make([]uint32, header.RowCount)
-	return errors.Join(binary.Read(reader, binary.LittleEndian, s.batches), binary.Read(reader, binary.LittleEndian, s.rowEnds))
+	encodedEnds := footer[len(footer)-len(s.rowEnds)*rowEndBytes:]
+	for rowIndex := range s.rowEnds {
+		s.rowEnds[rowIndex] = binary.LittleEndian.Uint32(encodedEnds[rowIndex*rowEndBytes:])
+	}
+	return binary.Read(reader, binary.LittleEndian, s.batches)
 }

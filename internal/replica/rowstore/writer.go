@@ -17,6 +17,9 @@ const DefaultBatchBytes = 1 << 20
 
 // Writer writes one segment, whose rows must have less than 2 GiB. Its user must call either Finish or Discard.
 type Writer struct {
+	// KeepsAllSummaries lets a test make every scan of summaries see zeroed bodies.
+	KeepsAllSummaries bool
+
 	store         *Store
 	sequence      uint64
 	temporaryPath string
@@ -81,7 +84,7 @@ func (w *Writer) writeExtent(content []byte) extent {
 func (w *Writer) endBatch() {
 	w.batches = append(w.batches, batch{FirstRow: uint32(w.firstRow), RowCount: uint32(len(w.rowEnds) - w.firstRow), Rows: w.writeExtent(w.rows)})
 	var summary []byte
-	if 2*len(w.summary) <= len(w.rows) {
+	if w.KeepsAllSummaries || 2*len(w.summary) <= len(w.rows) {
 		summary = append(summary, w.summary...)
 	}
 	w.summaries, w.firstRow, w.rows, w.summary = append(w.summaries, summary), len(w.rowEnds), w.rows[:0], w.summary[:0]

@@ -59,10 +59,10 @@ type Copier struct {
 }
 
 // NewCopier returns a Copier, whose CopyEntry must be called for each later entry.
-func NewCopier(state *engine.State, groupCount int) *Copier {
+func NewCopier(state *engine.State) *Copier {
 	c := &Copier{state: state, reader: NewReader(state)}
 	c.summary.copyDeployments(state)
-	c.updateSummary(groupCount)
+	c.updateSummary()
 	return c
 }
 
@@ -75,7 +75,7 @@ func (c *Copier) GetReader() Reader { return c.reader }
 // GetSummary returns the summary of the present state.
 func (c *Copier) GetSummary() Summary { return c.summary }
 
-func (c *Copier) updateSummary(groupCount int) {
+func (c *Copier) updateSummary() {
 	s, state := &c.summary, c.state
 	s.Time, s.Usage, s.HasBacklog = state.GetTime(), state.GetUsage(), state.HasBacklog()
 	s.IsQuiesced = state.IsQuiesced()
@@ -84,7 +84,8 @@ func (c *Copier) updateSummary(groupCount int) {
 	// Apply replaces the configuration instead of modifying it.
 	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()
 	s.Exclusion = proto.CloneOf(state.GetExclusion())
-	s.Streams = make([]StreamPosition, groupCount)
+	s.copyShardMap(state)
+	s.Streams = make([]StreamPosition, state.GetStreamCount())
 	for group := range s.Streams {
 		stream := state.GetStream(group)
 		s.Streams[group] = StreamPosition{
@@ -96,7 +97,8 @@ func (c *Copier) updateSummary(groupCount int) {
 // CopyEntry describes the entry at index, which has just been applied.
 func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, result *engine.Result) *AppliedEntry {
 	previousStreams := c.summary.Streams
-	c.updateSummary(len(previousStreams))
+	c.updateSummary()
+	previousStreams = append(slices.Clip(previousStreams), make([]StreamPosition, len(c.summary.Streams)-len(previousStreams))...)
 	if result.DeploymentsChanged {
 		c.summary.copyDeployments(c.state)
 	}
@@ -133,7 +135,7 @@ func (c *Copier) copyNewWork(entry *enginepb.Entry, result *engine.Result) (work
 		c.detachFetch(&fetch, &budget)
 		work.NewFetches = append(work.NewFetches, fetch)
 	})
-	for _, key := range ListFetchKeys(result.Claimed) {
+	for _, key := range append(ListFetchKeys(result.Claimed), ListFetchKeys(result.ResumedFetches)...) {
 		work.PendingFetches = c.appendFetch(work.PendingFetches, key, new(0))
 	}
 	for _, reply := range entry.FetchReplies {
@@ -175,6 +177,7 @@ func (c *Copier) PredictReceivers(messages []*enginepb.Message, backlogAllowance
 		c.detachWithinBudget(&t, &budget)
 		receivers = append(receivers, Receiver{t, index})
 	})
+	c.state.ReadAheadReceivers(messages[min(len(messages), engine.PrefetchBatchSize):])
 	for index = range messages {
 		if index%engine.PrefetchBatchSize == 0 {
 			c.state.PrefetchMatches(messages[index:min(len(messages), index+engine.PrefetchBatchSize)])
@@ -191,6 +194,7 @@ func (c *Copier) PredictAnswers(chunkContents [][]byte, backlogAllowance int) (r
 		c.detachWithinBudget(&t, &budget)
 		resumed = append(resumed, t)
 	})
+	c.state.ReadAheadAnswers(chunkContents)
 	for _, content := range chunkContents {
 		c.state.PredictAnswers(content, prediction)
 	}

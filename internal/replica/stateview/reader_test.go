@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -14,6 +15,8 @@ import (
 type emptyData struct{ engine.Data }
 
 func (emptyData) GetHash() uint64 { return 0 }
+
+func (emptyData) ListAddresses(*keyspace.ShardSet) [][]byte { return nil }
 
 // A damaged leader may request the replay of any operation.
 func TestFindFetchReturnsNoOtherKindOfOperation(t *testing.T) {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"strings"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
@@ -24,6 +26,13 @@ type Summary struct {
 	// IsQuiesced is the result of engine.State.IsQuiesced.
 	IsQuiesced bool
 	HasBacklog bool
+	ShardMap   *keyspace.ShardMap
+	// HasSeenMove and frozenShards are the results of the engine.State's methods.
+	HasSeenMove  bool
+	frozenShards *keyspace.ShardSet
+	// OwnerCount groups have shards, of which OwnerIndex precede this one.
+	OwnerIndex, OwnerCount int
+	group                  int
 
 	nextTimerTime, monotonicTimerDelay int64
 	deployments                        []Deployment
@@ -57,6 +66,35 @@ func (s *Summary) GetDeployment(number uint32) Deployment {
 		}
 	}
 	return Deployment{}
+}
+
+// CheckShard returns a redirect if the writes of the next entry to shard are void.
+func (s *Summary) CheckShard(shard int) *request.Error {
+	epoch := s.ShardMap.GetEpoch()
+	if owner := s.ShardMap.GetGroup(shard); owner != s.group {
+		return request.NewRedirect(epoch, "shard %d belongs to group %d, not %d, in epoch %d of the shard map", shard, owner, s.group, epoch)
+	}
+	if s.frozenShards != nil && s.frozenShards.Contains(shard) {
+		return request.NewRedirect(epoch, "shard %d is moving from group %d to another", shard, s.group)
+	}
+	return nil
+}
+
+func (s *Summary) copyShardMap(state *engine.State) {
+	s.HasSeenMove, s.frozenShards, s.group = state.HasSeenMove(), nil, state.GetGroup()
+	if frozen := state.GetFrozenShards(); frozen != nil {
+		s.frozenShards = new(*frozen)
+	}
+	if s.ShardMap == state.GetShardMap() {
+		return
+	}
+	s.ShardMap, s.OwnerIndex, s.OwnerCount = state.GetShardMap(), 0, 0
+	for group := range s.ShardMap.GetGroupCount() {
+		if s.ShardMap.CountShards(group) > 0 && group == s.group {
+			s.OwnerIndex = s.OwnerCount
+		}
+		s.OwnerCount += min(1, s.ShardMap.CountShards(group))
+	}
 }
 
 // FindRoute is engine.State.FindRoute.

@@ -44,21 +44,13 @@ type lane struct {
 	// runningCount includes batches that wait for a retry.
 	runningCount  int
 	lastStartTime time.Duration
+	lastEndTime   time.Duration
+	share         workerShare
 	timerIsSet    bool
 }
 
 func (q *Queue) newLane(owner *program) *lane {
 	return &lane{pacer: pacer.New(q.config.Loop, q.config.Interval, 8), owner: owner}
-}
-
-func (l *lane) getMaxRunningCount() int {
-	switch {
-	case l.owner == nil:
-		return maxRunningBatches
-	case l.owner.isNew:
-		return maxNewBatches
-	}
-	return maxExpensiveBatches
 }
 
 // isVeryExpensive requires evidence from the program's own batches. p may be nil.
@@ -80,11 +72,15 @@ func (q *Queue) selectLane(d *deploymentQueue, p *program) (selected *lane, maxT
 		p.lane = q.newLane(p)
 		d.lanes = append(d.lanes, p.lane)
 	}
-	return p.lane, p.getBatchSize()
+	return p.lane, q.getBatchSize(p)
 }
 
-func (p *program) getBatchSize() int {
-	return min(maxBatchTasks, max(minBatchTasks, int(targetBatchTime/max(1, p.taskTime))))
+func (q *Queue) getBatchSize(p *program) int {
+	minCount := minBatchTasks
+	if q.isShareLimited(p) {
+		minCount = 1 // The replicas replay a batch at the same time, which must be short.
+	}
+	return min(maxBatchTasks, max(minCount, int(targetBatchTime/max(1, p.taskTime))))
 }
 
 // recordTaskTime is called for each task of p, which has run in l.

@@ -73,7 +73,7 @@ func (q *Queue) CountFreeTasks(
 	deployment uint32, kind programpb.TaskKind, name string, class Class, window int,
 ) (freeCount, maxCount int) {
 	p := q.findProgram(deployment, name)
-	load, maxCount := p.getLoad(kind, class), min(1+window/2, 2*maxExpensiveBatches*p.getBatchSize())
+	load, maxCount := p.getLoad(kind, class), min(1+window/2, 2*q.getMaxBatchCount(p)*q.getBatchSize(p))
 	if load.IsolatedCount >= maxIsolatedTasks || load.isolatedBytes >= maxIsolatedBytes {
 		return 0, maxCount
 	}

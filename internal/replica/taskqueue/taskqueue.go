@@ -53,6 +53,8 @@ type Config struct {
 	IsRemoved func(deployment uint32) bool
 	// Interval is the time between partial batches under sustained load. It may be zero.
 	Interval time.Duration
+	// GetLoad, unless nil, returns at least 1 while the group's work queues up. It limits very expensive programs.
+	GetLoad func() float64
 }
 
 // Queue runs tasks. A batch that cannot run is retried until the queue is closed.
@@ -72,6 +74,11 @@ type Queue struct {
 	// started holds the batches that a platform.TaskExecutor has not finished.
 	started            []*batch
 	nextWithdrawalTime time.Duration
+	// Config.GetLoad was last at least 1 at saturationTime, and workerShare applies until loadedEndTime.
+	saturationTime, loadedEndTime time.Duration
+	// cheapTaskCount tasks of the shared lanes have ended since countTime.
+	cheapTaskCount int
+	countTime      time.Duration
 	// generation counts the calls of DropTasks.
 	generation uint64
 	// machineFault is the last error that matched platform.ErrMachineFault, at machineFaultTime. The success of
@@ -195,6 +202,7 @@ func (q *Queue) HasTasks(deployment uint32) bool {
 
 // Flush starts the batches that are due.
 func (q *Queue) Flush() {
+	q.sampleLoad()
 	if q.taskCount == 0 {
 		return
 	}
@@ -204,7 +212,7 @@ func (q *Queue) Flush() {
 			if len(l.open.tasks) > 0 && l.sealed.Len() == 0 && !q.isHeld(&l.open) && q.isPartialBatchDue(l) {
 				l.sealBatch()
 			}
-			for l.sealed.Len() > 0 && l.runningCount < l.getMaxRunningCount() && !q.isHeld(l.sealed.Peek()) {
+			for l.sealed.Len() > 0 && q.mayStartBatch(l) && !q.isHeld(l.sealed.Peek()) {
 				l.runningCount++
 				l.lastStartTime = q.config.Loop.Now()
 				q.runBatch(d, l.sealed.Pop())
@@ -296,6 +304,11 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 			q.finishedCount++
 			task.done(result)
 		}
+	}
+	if l.owner == nil {
+		q.cheapTaskCount += len(results)
+	} else if isFirstDelivery {
+		q.adaptShare(l, b.startTime)
 	}
 	isReusable := isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxReusableBytes
 	if isReusable && len(l.reusable) < maxRunningBatches {

@@ -34,12 +34,13 @@ func (t *queuedTask) isNeeded(age time.Duration) bool {
 }
 
 func (q *Queue) executeBatch(path string, b *batch, deliver func([]*programpb.TaskResult, error)) {
+	b.startTime = q.config.Loop.Now()
 	executor, endsSingleTasks := q.config.Executor.(platform.TaskExecutor)
 	if !endsSingleTasks {
 		q.config.Executor.Execute(path, b.encoded, deliver)
 		return
 	}
-	q.started, b.startTime = append(q.started, b), q.config.Loop.Now()
+	q.started = append(q.started, b)
 	b.withdraw = executor.ExecuteTasks(path, b.encoded, b.lane.owner.isVeryExpensive(), func(results []*programpb.TaskResult, err error) {
 		deliver(results, err)
 		if err != nil || b.finishedCount == len(b.tasks) {

@@ -1,5 +1,20 @@
 // Package deploy interprets lists of deployments: it merges those of the groups, and selects a deployment from
 // them. It does no I/O.
+//
+// A rollback without an ID refuses a predecessor that was first activated after the newest deployment was, so that a
+// repetition does not reactivate the faulty release. A rollback to an archived deployment first copies it to the groups that
+// lack it.
+//
+// Each group removes unused deployments by itself while it can reach all other groups, with these exceptions:
+//
+//   - A paused one stays.
+//   - The three most recently activated among those that are not the newest for any name stay, for rollbacks.
+//   - One on which a transaction of that group has ended stays for the retention period, for audits.
+//   - One on which a child may start stays while a transaction is open that started by the day of its replacement.
+//   - One that was staged and not activated since stays for an hour.
+//
+// After a removal every node stops the workers and deletes the file; a node that is down does so when it has caught up.
+// Deploying the same executable again works as the first time.
 package deploy
 
 import (

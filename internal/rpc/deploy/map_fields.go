@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -13,7 +14,7 @@ import (
 // ConvertMapSchemas returns schemas as messages of the API.
 func ConvertMapSchemas(schemas []*programpb.MapSchema) (converted []*reprisev1.MapSchema) {
 	for _, schema := range schemas {
-		converted = append(converted, &reprisev1.MapSchema{Name: schema.Name, Paths: schema.Paths, OpenPaths: schema.OpenPaths})
+		converted = append(converted, &reprisev1.MapSchema{Name: schema.Name, Paths: schema.Paths, OpenPaths: schema.OpenPaths, IsUnlocked: schema.IsUnlocked})
 	}
 	return converted
 }
@@ -24,7 +25,8 @@ func ConvertMapSchemas(schemas []*programpb.MapSchema) (converted []*reprisev1.M
 func CheckMapFields(
 	list *reprisev1.ListDeploymentsResponse, target *reprisev1.DeploymentStatus,
 ) (blocking []*reprisev1.DeploymentStatus, refusal *reprisev1.Error) {
-	if refusal := CheckLoss(target, slices.Concat(list.MapFields, target.MapSchemas), "declare it, embed reprise.UnknownFields"); refusal != nil {
+	fields := slices.Concat(list.MapFields, target.MapSchemas)
+	if refusal := cmp.Or(checkLocking(target, fields), CheckLoss(target, fields, "declare it, embed reprise.UnknownFields")); refusal != nil {
 		return nil, refusal
 	}
 	isNotInTarget := func(program string) bool { return !slices.Contains(target.Programs, program) }
@@ -49,6 +51,20 @@ func CheckMapFields(
 		}
 	}
 	return blocking, refusal
+}
+
+// checkLocking refuses a map that is written both with and without locks, because a lock would not keep its value current.
+func checkLocking(target *reprisev1.DeploymentStatus, fields []*reprisev1.MapSchema) *reprisev1.Error {
+	for _, schema := range target.MapSchemas {
+		if slices.ContainsFunc(fields, func(other *reprisev1.MapSchema) bool {
+			return other.Name == schema.Name && other.IsUnlocked != schema.IsUnlocked
+		}) {
+			return reprisev1.NewError(failedPrecondition,
+				"nothing was activated, because with deployment %.12s the map %q would be both a Map and an UnlockedMap; use another name, "+
+					"or pass --allow-field-loss once no transaction uses the other type", target.Id, schema.Name)
+		}
+	}
+	return nil
 }
 
 // CheckLoss returns the refusal of an activation, which names remedy, if deployment drops one of fields.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -122,17 +123,7 @@ func (r *Router) ChangeDeployment(ctx context.Context, request *reprisev1.Change
 	if err != nil {
 		return nil, err
 	}
-	shardMap := r.RefreshShardMap(ctx)
-	deployments := make([]*reprisev1.Deployment, shardMap.GetGroupCount())
-	failures := CallAllGroups(shardMap, func(group int) (err error) {
-		deployment, err := r.ChangeDeployment(ctx, &reprisev1.ChangeDeploymentRequest{Id: id, Action: request.Action, Group: new(uint32(group))})
-		if err == nil {
-			deployments[group] = deployment
-		} else if request.Action != deploy.RollBack && rpc.DecodeError(err).Code == rpc.NotFound {
-			return nil // Each group removes a deployment when it no longer needs it.
-		}
-		return err
-	})
+	deployments, failures := r.changeInAllGroups(ctx, id, request.Action)
 	changed, failure := cmp.Or(deployments...), cmp.Or(failures...)
 	mayHaveApplied := changed != nil || slices.ContainsFunc(failures, func(err error) bool { return err != nil && !rpc.IsRefusal(rpc.DecodeError(err)) })
 	switch {
@@ -144,6 +135,37 @@ func (r *Router) ChangeDeployment(ctx context.Context, request *reprisev1.Change
 		return nil, reprisev1.NewError(rpc.NotFound, "id: no group has the deployment %s", id)
 	}
 	return cmp.Or(changed, &reprisev1.Deployment{Id: id}), nil
+}
+
+// changeInAllGroups returns its results by group. During a resize, a group can appear or copy the deployment after its turn, and
+// take over the earlier state of another. So the groups without a result are asked again, until a round changes none.
+func (r *Router) changeInAllGroups(ctx context.Context, id string, action reprisev1.DeploymentAction) (
+	deployments []*reprisev1.Deployment, failures []error,
+) {
+	for shardMap := r.RefreshShardMap(ctx); ; {
+		var hasChanged atomic.Bool
+		deployments = append(deployments, make([]*reprisev1.Deployment, shardMap.GetGroupCount()-len(deployments))...)
+		failures = CallAllGroups(shardMap, func(group int) error {
+			if deployments[group] != nil {
+				return nil
+			}
+			deployment, err := r.ChangeDeployment(ctx, &reprisev1.ChangeDeploymentRequest{Id: id, Action: action, Group: new(uint32(group))})
+			if err == nil {
+				deployments[group] = deployment
+				hasChanged.Store(true)
+			} else if action != deploy.RollBack && rpc.DecodeError(err).Code == rpc.NotFound {
+				return nil // Each group removes a deployment when it no longer needs it.
+			}
+			return err
+		})
+		if !hasChanged.Load() || cmp.Or(failures...) != nil {
+			return deployments, failures
+		}
+		shardMap = r.RefreshShardMap(ctx)
+		if shardMap.IsInitial() {
+			return deployments, failures
+		}
+	}
 }
 
 // MigrateTransactions performs one chunk of a migration.

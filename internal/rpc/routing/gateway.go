@@ -7,6 +7,26 @@ import "github.com/gendry-freight/reprise/internal/rpc/indirect"
 func (r *Router) SetGateway(address string) {
 	r.tableMutex.Lock()
 	defer r.tableMutex.Unlock()
+	r.setGatewayLocked(address)
+}
+
+// ReplaceGateway is SetGateway, unless there is no gateway.
+func (r *Router) ReplaceGateway(address string) {
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	if r.gatewayAddress != "" {
+		r.setGatewayLocked(address)
+	}
+}
+
+// GetGateway returns the address of the gateway, or "".
+func (r *Router) GetGateway() string {
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	return r.gatewayAddress
+}
+
+func (r *Router) setGatewayLocked(address string) {
 	r.gatewayAddress = address
 	if address == "" {
 		r.config.Transport.SetSender(nil)

@@ -66,7 +66,7 @@ func (r *Router) lookUpMissing(ctx context.Context, request *reprisev1.LookupReq
 			for size := chunkSize; len(indexes) > 0 && failures[group] == nil; {
 				size = min(size, len(indexes))
 				response, err := r.lookupChunk(ctx, group, request, indexes[:size], transactions)
-				if errors.Is(err, errShardMoved) {
+				if errors.Is(err, ErrShardMoved) {
 					return nil
 				}
 				// The IDs have passed validation, so only the size of the response can be invalid.
@@ -173,7 +173,7 @@ func (r *Router) Read(ctx context.Context, request *reprisev1.ReadRequest) (resp
 // StreamOutcomes passes the batches of one group to send, and resumes after the last one that it passed
 // when the leader changes. It returns nil only after a final batch. An error of send is returned unchanged.
 func (r *Router) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
-	cursor, fromLatest := request.Cursor, request.FromLatest
+	cursor, fromLatest, failsIfRetired := request.Cursor, request.FromLatest, request.FailsIfRetired
 	var sendErr error
 	// isFinished reports whether the stream's end is known without asking its group, whose nodes may have stopped.
 	isFinished := func(shardMap *keyspace.ShardMap) bool {
@@ -181,8 +181,9 @@ func (r *Router) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOu
 			(fromLatest || cursor == outcomecursor.Final || r.GetTopology().Groups[request.Group].GetIsRetired())
 	}
 	finishStream := func() error {
-		if !fromLatest && cursor != 0 && cursor != outcomecursor.Final {
-			return reprisev1.NewError(rpc.FailedPrecondition, "cursor: group %d was retired, so its outcomes after %d are gone", request.Group, cursor)
+		if !fromLatest && (cursor != 0 || failsIfRetired) && cursor != outcomecursor.Final {
+			return reprisev1.NewError(rpc.FailedPrecondition, "cursor: group %d was retired, so its outcomes after %d are gone; the cursor %d skips them",
+				request.Group, cursor, outcomecursor.Final)
 		}
 		return send(NewFinalBatch(r.GetGroupCount()))
 	}
@@ -197,12 +198,12 @@ func (r *Router) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOu
 		invoke: func(ctx context.Context, node Node, progress *attempt) error {
 			resumption := &reprisev1.StreamOutcomesRequest{
 				Group: request.Group, Cursor: cursor, FromLatest: fromLatest, IncludeAudit: request.IncludeAudit,
-				FollowsAddedGroups: request.FollowsAddedGroups,
+				FollowsAddedGroups: request.FollowsAddedGroups, FailsIfRetired: failsIfRetired,
 			}
 			err := node.StreamOutcomes(ctx, resumption, func(batch *reprisev1.OutcomeBatch) error {
 				progress.stopWaiting()
 				defer progress.startWaiting()
-				cursor, fromLatest = batch.Cursor, false
+				cursor, fromLatest, failsIfRetired = batch.Cursor, false, true
 				sendErr = send(batch)
 				return sendErr
 			})
@@ -218,7 +219,7 @@ func (r *Router) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOu
 	if sendErr != nil {
 		return sendErr
 	}
-	if errors.Is(err, errShardMoved) {
+	if errors.Is(err, ErrShardMoved) {
 		return finishStream()
 	}
 	return err

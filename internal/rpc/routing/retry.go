@@ -119,15 +119,15 @@ func (r *Router) shouldRetry(code request.Code, retriesOverload bool) bool {
 		(code != request.Overloaded || retriesOverload || r.config.RetryTimeout == 0)
 }
 
-// errShardMoved is the result of runCall once call.hasMoved holds. The caller routes its request again.
-var errShardMoved = errors.New("a shard has moved to another group")
+// ErrShardMoved ends a call whose hasMoved holds. The caller routes its request again.
+var ErrShardMoved = errors.New("a shard has moved to another group")
 
 // runKeyedCall is runCall for a request to the group that getGroup selects in the present shard map.
 func (r *Router) runKeyedCall(ctx context.Context, getGroup func(*keyspace.ShardMap) int, current call) error {
 	current.hasMoved = func(shardMap *keyspace.ShardMap) bool { return getGroup(shardMap) != current.group }
 	for {
 		current.group = getGroup(r.GetShardMap())
-		if err := r.runCall(ctx, current); !errors.Is(err, errShardMoved) {
+		if err := r.runCall(ctx, current); !errors.Is(err, ErrShardMoved) {
 			return err
 		}
 	}
@@ -168,7 +168,7 @@ func (r *Router) runCall(ctx context.Context, current call) error {
 			break
 		}
 		if current.hasMoved != nil && current.hasMoved(r.GetShardMap()) {
-			return errShardMoved
+			return ErrShardMoved
 		}
 		if lastErr == nil {
 			firstFailureTime = time.Now()

@@ -28,6 +28,15 @@ func CallOwner[Client, Response any](ctx context.Context, r *Router, getGroup fu
 	return response, err
 }
 
+// CallLeaderUntilMoved is CallLeader, but fails with ErrShardMoved once an attempt has failed and hasMoved holds.
+func CallLeaderUntilMoved[Client, Response any](ctx context.Context, r *Router, group int, hasMoved func(*keyspace.ShardMap) bool,
+	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) (response Response, err error) {
+	current := newServiceCall(group, 0, newClient, invoke, &response)
+	current.hasMoved = hasMoved
+	err = r.runCall(ctx, current)
+	return response, err
+}
+
 // newServiceCall returns a call whose attempts store the result of invoke in response.
 func newServiceCall[Client, Response any](group int, timeout time.Duration,
 	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error), response *Response) call {

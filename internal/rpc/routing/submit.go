@@ -125,7 +125,7 @@ func (r *Router) submitWithRetries(
 		return slices.ContainsFunc(batch.pending, func(write pendingWrite) bool { return GetGroup(&writes[write.index], shardMap) != batch.group })
 	}
 	err := r.runCall(ctx, call{group: batch.group, hasMoved: hasMoved, retriesOverload: retriesOverload, invoke: submitPending})
-	if errors.Is(err, errShardMoved) {
+	if errors.Is(err, ErrShardMoved) {
 		r.submitToOwners(ctx, batch.pending, writes, results)
 		return
 	}

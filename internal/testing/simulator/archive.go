@@ -97,7 +97,10 @@ func (a *Archive) SelectCut() (*archive.Selection, error) {
 		return nil, err
 	}
 	for from, sender := range cut.Groups {
-		for to, sent := range sender.Point.Streams {
+		for to, sent := range sender.Point.GetStreams() {
+			if !archive.HasGroup(sender.Point, to) {
+				continue
+			}
 			var receivedCount uint64
 			if streams := cut.Groups[to].Point.Streams; from < len(streams) {
 				receivedCount = streams[from].LastReceived
@@ -119,7 +122,7 @@ func (a *Archive) checkRequestWrite(group int, key string) {
 	}
 	cut, err := a.SelectCut()
 	if err == nil && group < len(cut.Groups) {
-		if own := cut.Groups[group]; claimIndex <= own.Point.Index || claimIndex <= own.LastClaimIndex && cut.LossCause != "" {
+		if own := cut.Groups[group]; claimIndex <= own.Point.GetIndex() || claimIndex <= own.LastClaimIndex && cut.LossCause != "" {
 			return
 		}
 	} else if tail, _, _ := (archive.Timeline{Store: &a.Store, ClusterID: clusterID}).GetGroup(group).ReadTail(); claimIndex <= tail.GetBypassedPoint().GetIndex() {

@@ -25,8 +25,9 @@ type Backup struct {
 // BeginBackup follows the protocol of a backup's client up to the download, and has the cut checked. Its request
 // to each group is delayed by getDelay. It abandons the checkpoints, and does not retry after a node's failure.
 func (c *Cluster) BeginBackup(getDelay func(group int) time.Duration) *Backup {
-	backup := &Backup{Cuts: make([]*reprisev1.BackupCut, len(c.groups)), Checkpoints: make([]*reprisev1.Checkpoint, len(c.groups))}
-	checkBackup, unreadCount, uncutCount := c.Checker.BeginBackup(), len(c.groups), len(c.groups)
+	groupCount := c.Checker.GetShardMap().GetGroupCount()
+	backup := &Backup{Cuts: make([]*reprisev1.BackupCut, groupCount), Checkpoints: make([]*reprisev1.Checkpoint, groupCount)}
+	checkBackup, unreadCount, uncutCount := c.Checker.BeginBackup(), groupCount, groupCount
 	requestCut := func(group int) {
 		callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, requestTimeout, func(r *replica.Replica, reply func(*reprisev1.BackupCut, *reprisev1.Error)) {
 			replicaapi.BeginBackup(r, backup.Epoch, reply)
@@ -40,7 +41,7 @@ func (c *Cluster) BeginBackup(getDelay func(group int) time.Duration) *Backup {
 		})
 	}
 	var highestEpoch uint64
-	for group := range c.groups {
+	for group := range groupCount {
 		drawNode := func() *Node { return c.drawTarget(group) }
 		callUntilSuccess(c, drawNode, requestTimeout, replicaapi.GetBackupCut, func(cut *reprisev1.BackupCut) {
 			highestEpoch = max(highestEpoch, cut.Epoch)
@@ -49,7 +50,7 @@ func (c *Cluster) BeginBackup(getDelay func(group int) time.Duration) *Backup {
 				return
 			}
 			backup.Epoch = highestEpoch + 1
-			for group := range c.groups {
+			for group := range groupCount {
 				c.Schedule(getDelay(group), func() { requestCut(group) })
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
@@ -168,6 +169,12 @@ func (c *Cluster) Lookup(group int, ids []string, done func(*reprisev1.LookupRes
 	callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, requestTimeout, c.newLookup(ids), done)
 }
 
+// lookUpAtHome is Lookup for a transaction whose shard may move.
+func (c *Cluster) lookUpAtHome(id string) {
+	drawNode := func() *Node { return c.drawTarget(c.drawOwner(keyspace.GetTransactionShard(id))) }
+	callUntilSuccess(c, drawNode, requestTimeout, c.newLookup([]string{id}), nil)
+}
+
 // LookupAt makes one attempt to look up transactions at node.
 func (c *Cluster) LookupAt(node *Node, ids []string, done func(*reprisev1.LookupResponse, *reprisev1.Error)) {
 	callNode(c, node, coordinatorTimeout, c.newLookup(ids), done)
@@ -192,7 +199,7 @@ func (c *Cluster) Deploy(version int) { c.deployVersion(version, nil) }
 // deployVersion calls onActivation, unless it is nil, for each group.
 func (c *Cluster) deployVersion(version int, onActivation func(group int)) {
 	c.logEvent(fmt.Sprintf("deployment of version %d", version))
-	for group := range c.groups {
+	for _, group := range c.Checker.GetShardMap().ListGroups() {
 		drawNode := func() *Node { return c.drawTarget(group) }
 		callUntilSuccess(c, drawNode, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.Deployment, *reprisev1.Error)) {
 			replicaapi.StageDeployment(r, getExecutable(version), reply)

@@ -28,14 +28,30 @@ type clockState struct {
 
 type pastOffset struct{ offset, endTime time.Duration }
 
-func (c *Cluster) getTrueTime() time.Time { return simulation.StartTime.Add(c.World.Now()) }
+func (c *Cluster) getTrueTime() time.Time {
+	return simulation.StartTime.Add(c.World.Now() + c.skippedTime)
+}
+
+// SkipTime advances the true time and all wall clocks at once, but no monotonic clock. It first isolates each node until its
+// term has ended and its samples of other clocks have expired, and then heals the network.
+func (c *Cluster) SkipTime(duration time.Duration) {
+	for _, node := range c.ListNodes() {
+		c.World.Isolate(node.ID)
+	}
+	c.World.RunFor(clockSampleTimeout)
+	defer c.World.Heal()
+	for _, node := range c.ListNodes() {
+		node.Machine.SetClockOffset(node.getClockOffset() + c.skippedTime + duration)
+	}
+	c.skippedTime += duration
+}
 
 func (n *Node) getClockOffset() time.Duration { return n.GetWallTime().Sub(n.cluster.getTrueTime()) }
 
 // SetClockOffset sets the difference between this node's wall clock and the true time.
 func (n *Node) SetClockOffset(offset time.Duration) {
 	n.clock.pastOffsets = append(n.clock.pastOffsets, pastOffset{n.getClockOffset(), n.cluster.World.Now()})
-	n.Machine.SetClockOffset(offset)
+	n.Machine.SetClockOffset(offset + n.cluster.skippedTime)
 }
 
 func (n *Node) recordEntryTime(entryTime int64) {

@@ -1,7 +1,3 @@
-// Package simulator runs whole clusters of production replicas on package simulation, with simulated clients,
-// workers and endpoints, while package checker verifies every promise. A seed reproduces a run.
-//
-// Run executes a scripted scenario, and RunSchedule a random one. docs/simulator.md has the details.
 package simulator
 
 import (
@@ -34,7 +30,9 @@ const (
 type Options struct {
 	Seed       uint64
 	GroupCount int
-	Settings   topology.Settings
+	// AddedGroupCount further groups run from the start, and wait for a resize that adds them.
+	AddedGroupCount int
+	Settings        topology.Settings
 	// SegmentBytes is the size of a log segment.
 	SegmentBytes int64
 	// AddressHashBits is that of replica.Config.
@@ -77,6 +75,8 @@ type Hooks struct {
 type Cluster struct {
 	// settledTime is zero until all replicas have recovered from the last fault.
 	settledTime time.Duration
+	// skippedTime is the sum of the arguments of SkipTime.
+	skippedTime time.Duration
 	// unstartableVersion, unless zero, is the version of the programs whose workers give no manifest.
 	unstartableVersion int
 
@@ -131,11 +131,11 @@ func newCluster(options Options) *Cluster {
 		c.Archive.Declaration.URL, c.Archive.claimIndexes = ArchiveURL, map[string]uint64{}
 	}
 	c.Checker = checker.New(checker.Config{
-		GroupCount: options.GroupCount, Coverage: c.coverage, Execute: c.runtimes.executeReference,
+		GroupCount: options.GroupCount, AddedGroupCount: options.AddedGroupCount, Coverage: c.coverage, Execute: c.runtimes.executeReference,
 		GetTrueTime: c.getTrueTime, AddressHashBits: options.AddressHashBits,
 		SetWorkBudget: c.setWorkBudget, HasExhaustedWorkBudget: c.hasExhaustedWorkBudget, GetWorkBudget: getWorkBudget,
 	})
-	for group := range options.GroupCount {
+	for group := range options.GroupCount + options.AddedGroupCount {
 		nodes := make([]*Node, platform.GroupSize)
 		for slot := range nodes {
 			nodes[slot] = newNode(c, platform.NodeID{Group: group, Slot: slot})
@@ -211,6 +211,9 @@ func (c *Cluster) waitWhileBlocked(describeReason func() string, interval time.D
 		if c.World.Now() >= deadline {
 			for _, node := range c.ListNodes() {
 				c.logEvent("final status", "status", node.GetStatus())
+			}
+			for _, description := range c.Checker.DescribeOpenTransactions() {
+				c.logEvent("final transaction", "description", description)
 			}
 			checker.Fail(checker.CheckLiveness, "after %v: %s", livenessTimeout, reason)
 		}

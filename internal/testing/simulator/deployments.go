@@ -24,8 +24,8 @@ func (c *Cluster) ChangeDeployment(group, version int, action reprisev1.Deployme
 	callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.Deployment, *reprisev1.Error)) {
 		change := &reprisev1.ChangeDeploymentRequest{Id: GetDeploymentID(version), Action: action}
 		replicaapi.ChangeDeployment(r, change, func(changed *reprisev1.Deployment, err *reprisev1.Error) {
-			if action == deploy.Remove && err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND {
-				err = nil // An earlier attempt has succeeded.
+			if (action == deploy.Remove || group >= c.options.GroupCount) && err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND {
+				err = nil // An earlier attempt has succeeded, or an added group has not needed the version yet.
 			}
 			reply(changed, err)
 		})
@@ -76,7 +76,18 @@ func (w *workload) changeDeployment() {
 			return
 		}
 		w.ChangeDeployment(group, version, deploy.Pause, func(*reprisev1.Deployment) {
-			w.Schedule(w.drawDuration(0, time.Second), func() { w.ChangeDeployment(group, version, deploy.Resume, nil) })
+			w.Schedule(w.drawDuration(0, time.Second), func() {
+				w.ChangeDeployment(group, version, deploy.Resume, func(*reprisev1.Deployment) { w.resumeInAddedGroups(version) })
+			})
 		})
 	})
+}
+
+// resumeInAddedGroups reaches the groups that a resize has added since the pause, and that may have taken it over.
+func (w *workload) resumeInAddedGroups(version int) {
+	for _, group := range w.Checker.GetShardMap().ListGroups() {
+		if group >= w.options.GroupCount {
+			w.ChangeDeployment(group, version, deploy.Resume, nil)
+		}
+	}
 }

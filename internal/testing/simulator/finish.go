@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
@@ -60,10 +59,11 @@ func (c *Cluster) Finish() {
 
 	ids := make([][]string, len(c.groups))
 	for _, id := range c.Checker.ListTransactionIDs() {
-		home := keyspace.GetHome(id, len(c.groups))
-		ids[home] = append(ids[home], id)
+		if home := c.Checker.GetShardMap().GetHome(id); !c.Checker.HasOutlastedRetention(id) {
+			ids[home] = append(ids[home], id)
+		}
 	}
-	for group := range c.groups {
+	for _, group := range c.listOwners() {
 		c.Lookup(group, ids[group], nil)
 		for _, node := range c.groups[group] {
 			c.checkHistory(node, ids[group])
@@ -72,6 +72,9 @@ func (c *Cluster) Finish() {
 	c.waitUntilIdle()
 	includeSubscriptions := c.World.Now() >= longRunDuration
 	c.waitWhileBlocked(func() string { return c.Checker.DescribeLeak(includeSubscriptions) }, supervisionInterval)
+	if c.options.HasArchive {
+		c.checkArchiveRestore()
+	}
 }
 
 // checkHistory requires that a replica, which need not lead, has the outcome of each of ids.
@@ -121,7 +124,7 @@ func (c *Cluster) waitUntilIdle() {
 }
 
 func (c *Cluster) describeUnhealthyReplica() string {
-	for group, nodes := range c.groups {
+	for group, nodes := range c.groups[:c.Checker.GetShardMap().GetGroupCount()] {
 		if c.clients.outcomeCounts[group] < c.Checker.GetOutcomeCount(group) {
 			return fmt.Sprintf("the outcome stream of group %d is incomplete", group)
 		}
@@ -216,7 +219,7 @@ func (c *Cluster) probeAbsence() {
 	}
 	c.runProbe("probe-absence", branches)
 
-	for group := range c.groups {
+	for _, group := range c.listOwners() {
 		id := c.FindTransactionID("probe-deadline", group)
 		sleep := script.Script{Instructions: []script.Instruction{newSleep(time.Hour)}}
 		c.Start(id, script.ProgramName, sleep, probeDeadline).OnResult = func(*reprisev1.WriteResult) {
@@ -236,10 +239,13 @@ func (c *Cluster) probeAbsence() {
 }
 
 // FindTransactionID returns the first name of the form PREFIX-NUMBER whose home is group. As a key of one part,
-// that name belongs to the same group.
+// that name belongs to the same group. For a group without shards it returns prefix.
 func (c *Cluster) FindTransactionID(prefix string, group int) string {
+	if c.Checker.GetShardMap().CountShards(group) == 0 {
+		return prefix
+	}
 	for number := 0; ; number++ {
-		if id := fmt.Sprintf("%s-%d", prefix, number); keyspace.GetHome(id, len(c.groups)) == group {
+		if id := fmt.Sprintf("%s-%d", prefix, number); c.Checker.GetShardMap().GetHome(id) == group {
 			return id
 		}
 	}

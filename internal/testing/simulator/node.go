@@ -72,7 +72,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		stages[id] = observedStage{stage, n}
 	}
 	opened, err := replica.Open(replica.Config{
-		ClusterID: clusterID, Self: n.ID, GroupCount: len(c.groups), Settings: n.getSettings(),
+		ClusterID: clusterID, Self: n.ID, GroupCount: c.options.GroupCount, Settings: n.getSettings(),
 		Stages: stages, Loop: stages[platform.StageState], Network: network,
 		Fetcher:            fetcher{n, stages[platform.StageScheduling], new(*enginepb.Configuration)},
 		Executor:           newExecutor(n, platform.StageState, fileSystem),

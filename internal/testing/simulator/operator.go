@@ -26,7 +26,7 @@ func (c *Cluster) ListUnresolvedRequests(group int, done func([]*reprisev1.Unres
 // Resolve makes one attempt to submit resolution, and passes its error or refusal to done.
 func (c *Cluster) Resolve(resolution *enginepb.FetchResolution, done func(*reprisev1.Error)) {
 	resolution.CallId = cmp.Or(resolution.CallId, c.random.Uint64()|1)
-	callNode(c, c.drawTarget(keyspace.GetHome(resolution.TransactionId, len(c.groups))), requestTimeout,
+	callNode(c, c.drawTarget(c.drawOwner(keyspace.GetTransactionShard(resolution.TransactionId))), requestTimeout,
 		func(r *replica.Replica, reply func(*reprisev1.ResolveRequestsResponse, *reprisev1.Error)) {
 			replicaapi.ResolveRequests(r, []*enginepb.FetchResolution{resolution}, reply)
 		}, func(response *reprisev1.ResolveRequestsResponse, err *reprisev1.Error) {

@@ -14,6 +14,9 @@ const firstRebuiltVersion = 4
 
 func (c *Cluster) getManifest(version int) *programpb.Manifest {
 	manifest := c.runtimes.getRuntime(version).GetManifest()
+	if c.options.HasProtocol1Programs || hasLargeMargins(c.options.Seed) {
+		manifest.Deadlines = nil // Executables of earlier SDKs have a default deadline.
+	}
 	if c.options.HasProtocol1Programs && version < firstRebuiltVersion {
 		manifest = proto.CloneOf(manifest)
 		manifest.ProtocolVersion = 1

@@ -49,10 +49,19 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 	} else if random.IntN(recoveryScheduleRate) == 0 {
 		duration, options.GroupCount, kinds = 4*duration, 1, recoveryFaultKinds
 	}
+	if seed >= FirstMoveSeed {
+		duration, actionCount = configureMoves(&options, random, duration, actionCount)
+	}
 	hasFaults := random.IntN(faultFreeRate) != 0
 	return Run(options, func(c *Cluster) {
 		c.logDetail("schedule", "groups", options.GroupCount, "settings", options.Settings, "duration", duration, "actions", actionCount)
 		startWorkload(c, duration, actionCount)
+		if seed >= FirstMoveSeed {
+			c.startMoves(duration)
+		}
+		if isUnlockedWriteSeed(seed) {
+			scheduleUnlockedWrites(c, duration)
+		}
 		if options.HasArchive && hasFaults {
 			c.startArchiveFaults(duration)
 		}

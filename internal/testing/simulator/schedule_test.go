@@ -68,9 +68,9 @@ func TestFixedSchedules(t *testing.T) {
 }
 
 // Any change to the code changes what a seed does, so further seeds run until the rare events have occurred.
-func TestOutageSchedules(t *testing.T) {
-	const firstSeed, minSeedCount, maxSeedCount, seedStride = 603, 20, 200, 10
-	coverage, expectedEvents := checker.Coverage{}, []string{"timer margin", "deadline by monotonic time"}
+func runUntilCovered(t *testing.T, firstSeed, seedStride, minSeedCount uint64, expectedEvents ...string) {
+	const maxSeedCount = 200
+	coverage := checker.Coverage{}
 	isMissing := func(name string) bool { return coverage[name] == 0 }
 	for seedCount := uint64(0); seedCount < minSeedCount || seedCount < maxSeedCount && slices.ContainsFunc(expectedEvents, isMissing); seedCount++ {
 		seed := firstSeed + seedCount*seedStride
@@ -85,6 +85,29 @@ func TestOutageSchedules(t *testing.T) {
 			t.Errorf("none of %d schedules reaches %q", maxSeedCount, name)
 		}
 	}
+}
+
+func TestOutageSchedules(t *testing.T) {
+	runUntilCovered(t, 603, 10, 20, "timer margin", "deadline by monotonic time")
+}
+
+func TestMoveSchedules(t *testing.T) {
+	seedCount, coverage := uint64(8), checker.Coverage{}
+	if testing.Short() || isRaceEnabled {
+		seedCount = 3
+	}
+	simulator.RunSchedules(simulator.FirstMoveSeed, seedCount, runtime.GOMAXPROCS(0), func(seed uint64, result simulator.Result) bool {
+		checkResult(t, seed, result)
+		coverage["committed move"] += result.Coverage["committed move"]
+		return true
+	})
+	if coverage["committed move"] == 0 {
+		t.Errorf("none of %d schedules moves a shard", seedCount)
+	}
+}
+
+func TestStageSchedules(t *testing.T) {
+	runUntilCovered(t, simulator.FirstStageSeed, 1, 6, "committed stage", "patch", "message to an ended recipient")
 }
 
 func TestRegressionSeeds(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -57,6 +56,11 @@ func startWorkload(c *Cluster, duration time.Duration, actionCount int) {
 	w.scheduleRebuild(duration)
 	w.scheduleReconciliations(duration)
 	actions := drawSubset(c.random, 0.75, workloadActions)
+	if isStageSeed(c.options.Seed) {
+		for range 1 + len(actions)/len(stageActions)/2 {
+			actions = append(actions, stageActions...)
+		}
+	}
 	maxBurstSize := drawElement(c.random, 1, 4, 12)
 	for actionCount > 0 {
 		burstTime := c.drawDuration(0, duration)
@@ -75,6 +79,9 @@ func (w *workload) newID(prefix string) string {
 
 // drawDelay returns a time on the scale of a log round, of a fetch, or of an election.
 func (w *workload) drawDelay() time.Duration {
+	if w.options.Seed >= FirstMoveSeed && w.drawChance(0.4) {
+		return w.drawDuration(300*time.Millisecond, 2*time.Second) // The wait outlasts some moves.
+	}
 	return time.Millisecond + w.drawDuration(0, drawElement(w.random, 10*time.Millisecond, 100*time.Millisecond, time.Second))
 }
 
@@ -145,7 +152,7 @@ func (w *workload) startVoyage() {
 		// A wake-up visits 32 waiters in one turn, and 544 in its first entry.
 		w.hasVoyage, contractCount = true, drawElement(w.random, 40, 40, 40, 40, 40, 70, 70, 640)
 	}
-	home := w.random.IntN(len(w.groups))
+	home := drawElement(w.random, w.listOwners()...)
 	for i := range contractCount {
 		id, contract := w.newID("contract"), w.drawContract()
 		if i >= 3 {
@@ -273,7 +280,7 @@ func (w *workload) withStartedID(action func(id string)) {
 }
 
 func (w *workload) lookUpTransaction() {
-	w.withStartedID(func(id string) { w.Lookup(keyspace.GetHome(id, len(w.groups)), []string{id}, nil) })
+	w.withStartedID(w.lookUpAtHome)
 }
 
 func (w *workload) cancelTransaction() { w.withStartedID(func(id string) { w.Cancel(id) }) }

@@ -24,7 +24,7 @@ type Write struct {
 	// OnResult, unless nil, is called when Result has been set.
 	OnResult func(*reprisev1.WriteResult)
 
-	group int
+	shard int
 	// field is the position, in a SubmitRequest, of the field that add appends to.
 	field int
 	add   func(*reprisev1.SubmitRequest)
@@ -42,29 +42,29 @@ func NewPayload(value any) *reprisev1.Payload {
 // Start starts a transaction. A deadline of zero selects the default.
 func (c *Cluster) Start(id, program string, input any, deadline time.Duration) *Write {
 	start := &reprisev1.StartRequest{Id: id, Program: program, Input: NewPayload(input), DeadlineMs: deadline.Milliseconds()}
-	return c.submitWrite(keyspace.GetHome(id, len(c.groups)), 0, func(r *reprisev1.SubmitRequest) { r.Starts = append(r.Starts, start) })
+	return c.submitWrite(keyspace.GetTransactionShard(id), 0, func(r *reprisev1.SubmitRequest) { r.Starts = append(r.Starts, start) })
 }
 
 // Send sends a message to a channel.
 func (c *Cluster) Send(message *reprisev1.MessageRequest) *Write {
-	return c.submitWrite(c.getOwner(message), 1, func(r *reprisev1.SubmitRequest) { r.Sends = append(r.Sends, message) })
+	return c.submitWrite(getMessageShard(message), 1, func(r *reprisev1.SubmitRequest) { r.Sends = append(r.Sends, message) })
 }
 
 // Publish publishes a message on a topic.
 func (c *Cluster) Publish(message *reprisev1.MessageRequest) *Write {
-	return c.submitWrite(c.getOwner(message), 2, func(r *reprisev1.SubmitRequest) { r.Publications = append(r.Publications, message) })
+	return c.submitWrite(getMessageShard(message), 2, func(r *reprisev1.SubmitRequest) { r.Publications = append(r.Publications, message) })
 }
 
 // Cancel cancels a transaction.
 func (c *Cluster) Cancel(id string) *Write {
-	return c.submitWrite(keyspace.GetHome(id, len(c.groups)), 3, func(r *reprisev1.SubmitRequest) {
+	return c.submitWrite(keyspace.GetTransactionShard(id), 3, func(r *reprisev1.SubmitRequest) {
 		r.Cancellations = append(r.Cancellations, &reprisev1.CancelRequest{Id: id})
 	})
 }
 
 // Terminate terminates a transaction.
 func (c *Cluster) Terminate(id string) *Write {
-	return c.submitWrite(keyspace.GetHome(id, len(c.groups)), 4, func(r *reprisev1.SubmitRequest) {
+	return c.submitWrite(keyspace.GetTransactionShard(id), 4, func(r *reprisev1.SubmitRequest) {
 		r.Terminations = append(r.Terminations, &reprisev1.CancelRequest{Id: id})
 	})
 }
@@ -75,13 +75,13 @@ func (c *Cluster) WaitForResult(write *Write) *reprisev1.WriteResult {
 	return write.Result
 }
 
-// getOwner relies on the shard of an address depending only on its key.
-func (c *Cluster) getOwner(message *reprisev1.MessageRequest) int {
-	return keyspace.GetOwner(keyspace.NewAddress(keyspace.Channel, message.Name, message.Key...), len(c.groups))
+// getMessageShard relies on the shard of an address depending only on its key.
+func getMessageShard(message *reprisev1.MessageRequest) int {
+	return keyspace.GetShard(keyspace.NewAddress(keyspace.Channel, message.Name, message.Key...))
 }
 
-func (c *Cluster) submitWrite(group, field int, add func(*reprisev1.SubmitRequest)) *Write {
-	write := &Write{group: group, field: field, add: add}
+func (c *Cluster) submitWrite(shard, field int, add func(*reprisev1.SubmitRequest)) *Write {
+	write := &Write{shard: shard, field: field, add: add}
 	c.clients.pendingCount++
 	c.enqueueWrite(write, c.drawLatency())
 	return write
@@ -89,10 +89,11 @@ func (c *Cluster) submitWrite(group, field int, add func(*reprisev1.SubmitReques
 
 // enqueueWrite adds a write to the next batch, which leaves after delay unless it is already scheduled.
 func (c *Cluster) enqueueWrite(write *Write, delay time.Duration) {
-	queue := &c.clients.queuedWrites[write.group]
+	group := c.drawOwner(write.shard)
+	queue := &c.clients.queuedWrites[group]
 	*queue = append(*queue, write)
 	if len(*queue) == 1 {
-		c.World.After(delay, func() { c.sendBatch(write.group) })
+		c.World.After(delay, func() { c.sendBatch(group) })
 	}
 }
 
@@ -133,7 +134,7 @@ func (c *Cluster) SubmitAt(
 	node *Node, message *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse, *reprisev1.Error),
 ) {
 	submit := func(r *replica.Replica, reply func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
-		checkReply := c.Checker.BeginSubmit(node.ID.Group, message)
+		checkReply := c.Checker.BeginSubmit(message)
 		batch := rpc.FromSubmitRequest(message)
 		replicaapi.PrepareWrites(batch, r.Writes.GetRefusals())(r, func(results []request.WriteResult, err *reprisev1.Error) {
 			var response *reprisev1.SubmitResponse

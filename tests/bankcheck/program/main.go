@@ -99,6 +99,9 @@ func runTransfers(tx *reprise.Tx, payment schema.Payment, escrow *reprise.Reserv
 			if payment.Policy == schema.WithTimeout {
 				endpoint = endpoint.WithTimeout(payment.Timeout)
 			}
+			if payment.SetsIssueTime {
+				transfer.IssueTime = tx.Now()
+			}
 			receipts[transfer.Index], err = endpoint.Fetch(tx, transfer)
 			if err != nil {
 				return fmt.Errorf("%s: %w", transfer.GetAccount(), err)
@@ -142,5 +145,7 @@ func compensatePayment(tx *reprise.Tx, paymentID string) (schema.Abort, error) {
 }
 
 func main() {
-	reprise.Serve(reprise.NewProgram("deposit", depositAmounts), reprise.NewProgram("pay", runPayment), reprise.NewProgram("compensate", compensatePayment))
+	reprise.Serve(
+		reprise.NewProgram("ship", runLeg), reprise.NewProgram("charge-fee", chargeFee), reprise.NewProgram("take-balance", takeBalance),
+		reprise.NewProgram("deposit", depositAmounts), reprise.NewProgram("pay", runPayment), reprise.NewProgram("compensate", compensatePayment))
 }

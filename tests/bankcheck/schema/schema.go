@@ -75,6 +75,8 @@ type Payment struct {
 	FetchesQuote   bool
 	LockKey        string
 	Transfers      []Transfer
+	// SetsIssueTime makes each request's body depend on the execution, so that a bank can detect a second one.
+	SetsIssueTime bool
 }
 
 // Transfer is the body of a request, for one unit of money.
@@ -85,6 +87,8 @@ type Transfer struct {
 	// Behavior and Delay tell the bank how to answer.
 	Behavior string
 	Delay    time.Duration
+	// IssueTime is zero unless Payment.SetsIssueTime is set.
+	IssueTime time.Time `json:",omitzero"`
 }
 
 // GetAccount returns the key that the payment credits once the bank has confirmed the transfer.

@@ -1,5 +1,3 @@
-// Package checker checks a recorded history against the documented claims. It knows the semantics of
-// the deployed programs and nothing about the implementation.
 package checker
 
 import (

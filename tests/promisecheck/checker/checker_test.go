@@ -42,6 +42,9 @@ func TestPreviousBehaviorPassesBeforeTheUpgrade(t *testing.T) {
 	f.addCommand(721, 722, record.RaiseVersion, "raise")
 	f.getWriteAt(150).Answer, f.getWrite("forged").Input.FetchTimeoutMillis = record.Duplicate, 0
 	f.addWrite(600, record.Duplicate, record.Write{Kind: record.Cancel, ID: "paid"})
+	for _, expiry := range f.restored.Expiries {
+		expiry.RepeatedStart.Answer, expiry.RepeatedStart.Code = record.Refused, "already_used"
+	}
 	evaluations, table := checkFixture(f)
 	if len(GetFailures(evaluations, []string{"1.start-conflicts-refused", "aborts-list-requests"})) > 0 {
 		t.Errorf("the correct history fails:\n%s", table)
@@ -232,6 +235,10 @@ var defects = []defect{
 		delayReport("plain-1", 27_000)(f)
 	}},
 	{"deadline-lateness", "late abort", delayReport("timer", 3100)},
+	{"deadline-lateness", "late abort after an upgrade", func(f *fixture) {
+		f.addCommand(2400, 2600, record.RaiseVersion, "raise")
+		delayReport("timer", 4800)(f)
+	}},
 }
 
 func TestDefectsAreDetected(t *testing.T) {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
@@ -61,11 +62,19 @@ func checkMaintenanceAborts(x *index, e *Evaluation) {
 	}
 }
 
+// namesUnknownID reports whether write was answered with not_found. The client reports that answer as outcome_unknown if a
+// handover has interrupted an earlier attempt, which could still cancel a later start.
+func (x *index) namesUnknownID(write *record.Write) bool {
+	t := x.byID[write.ID]
+	hasStarted := t != nil && t.starts.getAcknowledgment() < write.Sent
+	return write.Code == "not_found" || write.Kind == record.Cancel && !hasStarted && strings.Contains(write.Error, "no transaction has the ID")
+}
+
 // checkMaintenanceCalls requires that the Go client's valid writes and its reads succeed during maintenance.
 func checkMaintenanceCalls(x *index, e *Evaluation) {
 	for _, write := range x.Writes {
 		isLateCancellation := isRefusedAsTooLate(write) && x.mayBeTooLate(write)
-		if write.OutlastsFaults && !write.Malformed && write.Code != "not_found" && !isLateCancellation && x.getMaintenance(write.Sent) != nil {
+		if write.OutlastsFaults && !write.Malformed && !x.namesUnknownID(write) && !isLateCancellation && x.getMaintenance(write.Sent) != nil {
 			e.require(write.IsAcknowledged(), "%s %s failed from %v to %v: %s", write.Kind, write.ID, write.Sent, write.Received, write.Error)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	// SettlingTime is how long after a fault's end the cluster still counts as disturbed for timers.
 	SettlingTime = 5 * time.Second
+	// inheritedLeaseTime is how long a new leader that inherits fetches may defer its timers.
+	inheritedLeaseTime = 1650 * time.Millisecond
 	// minLatencySampleCount is the least number of contracts from which a p99 is computed.
 	minLatencySampleCount = 100
 )
@@ -118,14 +120,20 @@ func measureFollowerLatency(x *index, e *Evaluation) {
 }
 
 // measureDeadlineLateness measures from a deadline until its abort is reported, while no fault other
-// than a clock jump is in effect.
+// than a clock jump is in effect. A deadline that passes during the pause of an upgrade is due once timers run again.
 func measureDeadlineLateness(x *index, e *Evaluation) {
 	var samples []sample
 	for _, t := range x.transactions {
 		_, deadline := t.getDeadlineRange()
 		if t.start.Program == schema.ExpireProgram && t.outcome != nil && deadline < never &&
 			!x.isDisturbed(deadline.Add(-SettlingTime), deadline.Add(clockTolerance), nil) {
-			samples = append(samples, sample{t.outcome.Received.Sub(deadline), fmt.Sprintf("%s at %v", t.id, deadline)})
+			dueTime := deadline
+			for _, upgrade := range x.getCommands(record.RaiseVersion) {
+				if resumed := upgrade.Ended.Add(inheritedLeaseTime); upgrade.Began <= deadline && deadline < resumed {
+					dueTime = resumed
+				}
+			}
+			samples = append(samples, sample{t.outcome.Received.Sub(dueTime), fmt.Sprintf("%s at %v", t.id, deadline)})
 		}
 	}
 	evaluateSamples(e, samples, clockTolerance)

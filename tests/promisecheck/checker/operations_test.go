@@ -75,6 +75,10 @@ var operationDefects = []defect{
 		refused := f.addWrite(44_150, record.Refused, record.Write{Kind: record.Cancel, ID: "maintained"})
 		refused.OutlastsFaults, refused.Code = true, "failed_precondition"
 	}},
+	{"operations.no-failed-call", "uncertain cancellation that misses an acknowledged start", func(f *fixture) {
+		cancel := f.getCancellation("maintained")
+		cancel.OutlastsFaults, cancel.Answer, cancel.Code, cancel.Error = true, record.Unknown, "outcome_unknown", "no transaction has the ID"
+	}},
 	{"operations.no-failed-call", "failed read", func(f *fixture) {
 		read := f.addRead(44_500, nil)
 		read.OutlastsFaults, read.Error = true, "unavailable"
@@ -162,6 +166,14 @@ var operationDefects = []defect{
 	{"retention.ids-deduplicated", "accepted again", func(f *fixture) { f.restored.Expiries[0].RepeatedStart.Answer = record.Accepted }},
 	{"retention.ids-deduplicated", "retry conflicts", func(f *fixture) { f.restored.Expiries[0].RepeatedStart.Answer = record.Conflict }},
 	{"retention.ids-deduplicated", "other input matches", func(f *fixture) { f.restored.Expiries[1].RepeatedStart.Answer = record.Duplicate }},
+	{"retention.ids-deduplicated", "other input matches an ID from before the upgrade", func(f *fixture) {
+		f.addCommand(721, 722, record.RaiseVersion, "raise")
+		f.restored.Expiries[1].RepeatedStart.Answer = record.Duplicate
+	}},
+	{"retention.ids-deduplicated", "no digest without an upgrade", func(f *fixture) {
+		start := f.restored.Expiries[0].RepeatedStart
+		start.Answer, start.Code = record.Refused, "already_used"
+	}},
 	{"overload.refuses-or-commits", "refused start exists", func(f *fixture) { f.getObservation(refusedInOverload, record.Final).Status = record.Open }},
 	{"overload.refuses-or-commits", "accepted start aborts", func(f *fixture) { f.changeOutcome(acceptedInOverload, setStatus(record.Aborted, "cpu_limit")) }},
 	{"restore.money-conserved", "created cent", func(f *fixture) { f.restored.getRead(72_000).Values[1]++ }},

@@ -22,7 +22,7 @@ func checkExpiredOutcomes(x *index, e *Evaluation) {
 }
 
 // checkExpiredIDs requires that the start of an expired ID is a duplicate with the same input, and otherwise a conflict.
-// A transaction that may have ended before the upgrade can match any input.
+// Only an ID that was started before the upgrade may get already_used instead.
 func checkExpiredIDs(x *index, e *Evaluation) {
 	for _, expiry := range x.Expiries {
 		start := expiry.RepeatedStart
@@ -30,9 +30,12 @@ func checkExpiredIDs(x *index, e *Evaluation) {
 		if t := x.byID[start.ID]; t != nil && t.start != nil && t.final != nil && t.final.Audit != nil {
 			if start.Input.Attempt == t.final.Audit.Attempt {
 				isExpected = start.Answer == record.Duplicate
-			} else if x.upgraded < t.start.Sent {
+			} else {
 				isExpected = start.Answer == record.Conflict
 			}
+		}
+		if t := x.byID[start.ID]; t != nil && t.start != nil && start.Code == "already_used" {
+			isExpected = t.start.Sent <= x.upgraded
 		}
 		e.require(isExpected, "attempt %d of the expired %s was answered as %s: %s", start.Input.Attempt, start.ID, start.Answer, start.Error)
 	}

@@ -1,5 +1,3 @@
-// Package workload drives a cluster through the Go client and through raw API calls to single nodes,
-// and records every request and answer. It checks nothing.
 package workload
 
 import (
@@ -7,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -243,6 +242,24 @@ func (w *Workload) waitUntilIdle(duration time.Duration) {
 		w.mutex.Unlock()
 		if min(time.Since(start), time.Since(lastOutcome)) > duration {
 			return
+		}
+	}
+}
+
+// WaitForIncrements returns once none of the increments that were submitted before the call is open.
+func (w *Workload) WaitForIncrements() error {
+	w.mutex.Lock()
+	ids := slices.DeleteFunc(slices.Clone(w.ids), func(id string) bool { return !strings.HasPrefix(id, schema.IncrementProgram) })
+	w.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		transactions, err := w.client.Lookup(ctx, ids...)
+		if err != nil {
+			return fmt.Errorf("wait for %d increments: %w", len(ids), err)
+		}
+		if !slices.ContainsFunc(transactions, func(t client.Transaction) bool { return t.Status == client.StatusOpen }) {
+			return nil
 		}
 	}
 }

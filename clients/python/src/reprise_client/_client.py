@@ -170,6 +170,7 @@ class Client:
 
         def open_stream(group: int) -> GroupStream:
             request = {"group": group, "include_audit": include_audit, "follows_added_groups": True}
+            request["fails_if_retired"] = any(first_cursors) or group >= len(first_cursors)
             if group < len(first_cursors):
                 request.update(cursor=first_cursors[group], from_latest=from_latest)
             return GroupStream(self._transport, request, self._timeout_ms / 1000)

@@ -21,7 +21,7 @@ class GroupStream:
 
     async def read_batch(self) -> Any:
         batch = await self._transport.retry_query(self._read_message, time.monotonic() + self._timeout)
-        self._request.update(cursor=batch["cursor"], from_latest=False)
+        self._request.update(cursor=batch["cursor"], from_latest=False, fails_if_retired=True)
         return batch
 
     async def close(self) -> None:

@@ -31,10 +31,12 @@ type Point struct {
 	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// No entry after this one and up to index has a claim.
 	LastClaimIndex uint64 `protobuf:"varint,4,opt,name=last_claim_index,json=lastClaimIndex,proto3" json:"last_claim_index,omitempty"`
-	// Indexed by group.
+	// Indexed by group. The shard map has one group for each, apart from removed_groups.
 	Streams         []*Stream `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
 	HistorySequence uint64    `protobuf:"varint,6,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
 	HistoryHash     uint64    `protobuf:"fixed64,7,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
+	ShardMapEpoch   uint64    `protobuf:"varint,8,opt,name=shard_map_epoch,json=shardMapEpoch,proto3" json:"shard_map_epoch,omitempty"`
+	RemovedGroups   []uint32  `protobuf:"varint,9,rep,packed,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -116,6 +118,20 @@ func (x *Point) GetHistoryHash() uint64 {
 		return x.HistoryHash
 	}
 	return 0
+}
+
+func (x *Point) GetShardMapEpoch() uint64 {
+	if x != nil {
+		return x.ShardMapEpoch
+	}
+	return 0
+}
+
+func (x *Point) GetRemovedGroups() []uint32 {
+	if x != nil {
+		return x.RemovedGroups
+	}
+	return nil
 }
 
 // Stream counts the chunks to and from one group.
@@ -202,7 +218,9 @@ type SegmentHeader struct {
 	// The claims up to this point are released, even if it is outside the cut.
 	BypassedPoint *Point `protobuf:"bytes,12,opt,name=bypassed_point,json=bypassedPoint,proto3" json:"bypassed_point,omitempty"`
 	// The archive's URL, by which a restore recognizes a copy.
-	Url           string `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`
+	Url string `protobuf:"bytes,13,opt,name=url,proto3" json:"url,omitempty"`
+	// For each group, an entry that a segment with a receipt has had before the upload, or zero. A log without it proves a loss.
+	StoredIndexes []uint64 `protobuf:"varint,15,rep,packed,name=stored_indexes,json=storedIndexes,proto3" json:"stored_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +346,13 @@ func (x *SegmentHeader) GetUrl() string {
 	return ""
 }
 
+func (x *SegmentHeader) GetStoredIndexes() []uint64 {
+	if x != nil {
+		return x.StoredIndexes
+	}
+	return nil
+}
+
 // Snapshot names the files of a group's state.
 type Snapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -338,8 +363,10 @@ type Snapshot struct {
 	Files         []*File                `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	// Configuration.retention at the time of the upload.
 	ResultRetention int64 `protobuf:"varint,6,opt,name=result_retention,json=resultRetention,proto3" json:"result_retention,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of groups with which the cluster was created.
+	InitialGroupCount uint32 `protobuf:"varint,7,opt,name=initial_group_count,json=initialGroupCount,proto3" json:"initial_group_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -410,6 +437,13 @@ func (x *Snapshot) GetFiles() []*File {
 func (x *Snapshot) GetResultRetention() int64 {
 	if x != nil {
 		return x.ResultRetention
+	}
+	return 0
+}
+
+func (x *Snapshot) GetInitialGroupCount() uint32 {
+	if x != nil {
+		return x.InitialGroupCount
 	}
 	return 0
 }
@@ -489,7 +523,7 @@ var File_reprise_archive_v1_archive_proto protoreflect.FileDescriptor
 
 const file_reprise_archive_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	" reprise/archive/v1/archive.proto\x12\x12reprise.archive.v1\"\xf5\x01\n" +
+	" reprise/archive/v1/archive.proto\x12\x12reprise.archive.v1\"\xc4\x02\n" +
 	"\x05Point\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -497,11 +531,13 @@ const file_reprise_archive_v1_archive_proto_rawDesc = "" +
 	"\x10last_claim_index\x18\x04 \x01(\x04R\x0elastClaimIndex\x124\n" +
 	"\astreams\x18\x05 \x03(\v2\x1a.reprise.archive.v1.StreamR\astreams\x12)\n" +
 	"\x10history_sequence\x18\x06 \x01(\x04R\x0fhistorySequence\x12!\n" +
-	"\fhistory_hash\x18\a \x01(\x06R\vhistoryHash\"w\n" +
+	"\fhistory_hash\x18\a \x01(\x06R\vhistoryHash\x12&\n" +
+	"\x0fshard_map_epoch\x18\b \x01(\x04R\rshardMapEpoch\x12%\n" +
+	"\x0eremoved_groups\x18\t \x03(\rR\rremovedGroups\"w\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
-	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\"\x81\x04\n" +
+	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\"\xa8\x04\n" +
 	"\rSegmentHeader\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12\x18\n" +
@@ -520,14 +556,16 @@ const file_reprise_archive_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"last_point\x18\v \x01(\v2\x19.reprise.archive.v1.PointR\tlastPoint\x12@\n" +
 	"\x0ebypassed_point\x18\f \x01(\v2\x19.reprise.archive.v1.PointR\rbypassedPoint\x12\x10\n" +
-	"\x03url\x18\r \x01(\tR\x03url\"\xef\x01\n" +
+	"\x03url\x18\r \x01(\tR\x03url\x12%\n" +
+	"\x0estored_indexes\x18\x0f \x03(\x04R\rstoredIndexes\"\x9f\x02\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
 	"\x05point\x18\x02 \x01(\v2\x19.reprise.archive.v1.PointR\x05point\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\tR\arelease\x12%\n" +
 	"\x0eformat_version\x18\x04 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05files\x18\x05 \x03(\v2\x18.reprise.archive.v1.FileR\x05files\x12)\n" +
-	"\x10result_retention\x18\x06 \x01(\x03R\x0fresultRetention\"^\n" +
+	"\x10result_retention\x18\x06 \x01(\x03R\x0fresultRetention\x12.\n" +
+	"\x13initial_group_count\x18\a \x01(\rR\x11initialGroupCount\"^\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +

@@ -126,7 +126,8 @@ const (
 	// The owner returns a REQUEST with its remaining timeout, because the key is quarantined.
 	GroupMessageKind_GROUP_MESSAGE_KIND_QUARANTINED GroupMessageKind = 120
 	// From group 0 to every other group. timestamp is Restoration.resumption_time, and operation_id counts its predecessors.
-	GroupMessageKind_GROUP_MESSAGE_KIND_RESUME GroupMessageKind = 71
+	GroupMessageKind_GROUP_MESSAGE_KIND_RESUME   GroupMessageKind = 71
+	GroupMessageKind_GROUP_MESSAGE_KIND_HANDOVER GroupMessageKind = 100
 )
 
 // Enum value maps for GroupMessageKind.
@@ -161,6 +162,7 @@ var (
 		63:  "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
 		120: "GROUP_MESSAGE_KIND_QUARANTINED",
 		71:  "GROUP_MESSAGE_KIND_RESUME",
+		100: "GROUP_MESSAGE_KIND_HANDOVER",
 	}
 	GroupMessageKind_value = map[string]int32{
 		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
@@ -192,6 +194,7 @@ var (
 		"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT":  63,
 		"GROUP_MESSAGE_KIND_QUARANTINED":      120,
 		"GROUP_MESSAGE_KIND_RESUME":           71,
+		"GROUP_MESSAGE_KIND_HANDOVER":         100,
 	}
 )
 
@@ -288,8 +291,11 @@ type Entry struct {
 	BarrierGroups   []uint32          `protobuf:"varint,70,rep,packed,name=barrier_groups,json=barrierGroups,proto3" json:"barrier_groups,omitempty"`
 	DeadlockVictims []*DeadlockVictim `protobuf:"bytes,135,rep,name=deadlock_victims,json=deadlockVictims,proto3" json:"deadlock_victims,omitempty"`
 	PlacementChange *PlacementChange  `protobuf:"bytes,150,opt,name=placement_change,json=placementChange,proto3" json:"placement_change,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	HandoverUpdates []*HandoverUpdate `protobuf:"bytes,158,rep,name=handover_updates,json=handoverUpdates,proto3" json:"handover_updates,omitempty"`
+	// The group has taken part in a move, so its shard map need not be the initial one.
+	FollowsMove   bool `protobuf:"varint,159,opt,name=follows_move,json=followsMove,proto3" json:"follows_move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -635,6 +641,20 @@ func (x *Entry) GetPlacementChange() *PlacementChange {
 		return x.PlacementChange
 	}
 	return nil
+}
+
+func (x *Entry) GetHandoverUpdates() []*HandoverUpdate {
+	if x != nil {
+		return x.HandoverUpdates
+	}
+	return nil
+}
+
+func (x *Entry) GetFollowsMove() bool {
+	if x != nil {
+		return x.FollowsMove
+	}
+	return false
 }
 
 // BackupCut makes the state before its entry the group's part of a backup. It is void unless epoch is above
@@ -1472,7 +1492,9 @@ type GroupMessage struct {
 	// QUERY_RECIPIENT and REPORT_RECIPIENT.
 	Recipient *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// STARTED: the start of the wait. COMMIT of a sender: the start of the TTLs.
-	StartTime     int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// HANDOVER.
+	Handover      *HandoverMessage `protobuf:"bytes,100,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1619,6 +1641,13 @@ func (x *GroupMessage) GetStartTime() int64 {
 	return 0
 }
 
+func (x *GroupMessage) GetHandover() *HandoverMessage {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
 // DeadlockVictim ends a lock wait with a timeout. It is void if the wait has ended.
 type DeadlockVictim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1684,10 +1713,12 @@ type RecipientQuery struct {
 	Deployment string `protobuf:"bytes,5,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	// These replace key_part to ask for any open transaction that has started before start_time
 	// and whose deployment declares the channel or topic of address.
-	Address       []byte `protobuf:"bytes,10,opt,name=address,proto3" json:"address,omitempty"`
-	StartTime     int64  `protobuf:"varint,11,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address   []byte `protobuf:"bytes,10,opt,name=address,proto3" json:"address,omitempty"`
+	StartTime int64  `protobuf:"varint,11,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// The number of changes of the asking group's shard map, which the answer repeats.
+	MapChangeCount uint64 `protobuf:"varint,15,opt,name=map_change_count,json=mapChangeCount,proto3" json:"map_change_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecipientQuery) Reset() {
@@ -1765,6 +1796,13 @@ func (x *RecipientQuery) GetAddress() []byte {
 func (x *RecipientQuery) GetStartTime() int64 {
 	if x != nil {
 		return x.StartTime
+	}
+	return 0
+}
+
+func (x *RecipientQuery) GetMapChangeCount() uint64 {
+	if x != nil {
+		return x.MapChangeCount
 	}
 	return 0
 }
@@ -2232,7 +2270,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xf5\x12\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xe8\x13\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2286,7 +2324,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\x12%\n" +
 	"\x0ebarrier_groups\x18F \x03(\rR\rbarrierGroups\x12M\n" +
 	"\x10deadlock_victims\x18\x87\x01 \x03(\v2!.reprise.engine.v1.DeadlockVictimR\x0fdeadlockVictims\x12N\n" +
-	"\x10placement_change\x18\x96\x01 \x01(\v2\".reprise.engine.v1.PlacementChangeR\x0fplacementChange\"5\n" +
+	"\x10placement_change\x18\x96\x01 \x01(\v2\".reprise.engine.v1.PlacementChangeR\x0fplacementChange\x12M\n" +
+	"\x10handover_updates\x18\x9e\x01 \x03(\v2!.reprise.engine.v1.HandoverUpdateR\x0fhandoverUpdates\x12\"\n" +
+	"\ffollows_move\x18\x9f\x01 \x01(\bR\vfollowsMove\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xbd\x01\n" +
@@ -2350,7 +2390,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xd9\x05\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x99\x06\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2368,10 +2408,11 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\x12?\n" +
 	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\r \x01(\x03R\tstartTime\"P\n" +
+	"start_time\x18\r \x01(\x03R\tstartTime\x12>\n" +
+	"\bhandover\x18d \x01(\v2\".reprise.engine.v1.HandoverMessageR\bhandover\"P\n" +
 	"\x0eDeadlockVictim\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\rR\toperation\"\xdd\x01\n" +
+	"\toperation\x18\x02 \x01(\rR\toperation\"\x87\x02\n" +
 	"\x0eRecipientQuery\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x04R\amessage\x12$\n" +
 	"\x0ekey_part_index\x18\x02 \x01(\rR\fkeyPartIndex\x12\x19\n" +
@@ -2383,7 +2424,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\aaddress\x18\n" +
 	" \x01(\fR\aaddress\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\v \x01(\x03R\tstartTime\"\x81\x03\n" +
+	"start_time\x18\v \x01(\x03R\tstartTime\x12(\n" +
+	"\x10map_change_count\x18\x0f \x01(\x04R\x0emapChangeCount\"\x81\x03\n" +
 	"\fTopicMessage\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2434,7 +2476,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xe9\a\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x8a\b\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2465,7 +2507,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	" GROUP_MESSAGE_KIND_CONFIRM_GRANT\x10\x1e\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_QUARANTINED\x10x\x12\x1d\n" +
-	"\x19GROUP_MESSAGE_KIND_RESUME\x10GB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x19GROUP_MESSAGE_KIND_RESUME\x10G\x12\x1f\n" +
+	"\x1bGROUP_MESSAGE_KIND_HANDOVER\x10dB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once
@@ -2514,12 +2557,14 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*StartCheck)(nil),          // 29: reprise.engine.v1.StartCheck
 	(*FetchUpdate)(nil),         // 30: reprise.engine.v1.FetchUpdate
 	(*PlacementChange)(nil),     // 31: reprise.engine.v1.PlacementChange
-	(*programpb.Manifest)(nil),  // 32: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 33: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 34: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 35: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 36: reprise.program.v1.Choice
-	(*WaitCheck)(nil),           // 37: reprise.engine.v1.WaitCheck
+	(*HandoverUpdate)(nil),      // 32: reprise.engine.v1.HandoverUpdate
+	(*programpb.Manifest)(nil),  // 33: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 34: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 35: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 36: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 37: reprise.program.v1.Choice
+	(*WaitCheck)(nil),           // 38: reprise.engine.v1.WaitCheck
+	(*HandoverMessage)(nil),     // 39: reprise.engine.v1.HandoverMessage
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	23, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
@@ -2545,28 +2590,30 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	30, // 20: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
 	15, // 21: reprise.engine.v1.Entry.deadlock_victims:type_name -> reprise.engine.v1.DeadlockVictim
 	31, // 22: reprise.engine.v1.Entry.placement_change:type_name -> reprise.engine.v1.PlacementChange
-	32, // 23: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 24: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	21, // 25: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	11, // 26: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	33, // 27: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	14, // 28: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 29: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	34, // 30: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	35, // 31: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	36, // 32: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	37, // 33: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	18, // 34: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	17, // 35: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	16, // 36: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	11, // 37: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	36, // 38: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	18, // 39: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	32, // 23: reprise.engine.v1.Entry.handover_updates:type_name -> reprise.engine.v1.HandoverUpdate
+	33, // 24: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 25: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	21, // 26: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	11, // 27: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	34, // 28: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	14, // 29: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 30: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	35, // 31: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	36, // 32: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	37, // 33: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	38, // 34: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	18, // 35: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	17, // 36: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	16, // 37: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	39, // 38: reprise.engine.v1.GroupMessage.handover:type_name -> reprise.engine.v1.HandoverMessage
+	11, // 39: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	37, // 40: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	18, // 41: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2577,6 +2624,7 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_cancellation_proto_init()
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
+	file_reprise_engine_v1_handover_proto_init()
 	file_reprise_engine_v1_placement_proto_init()
 	file_reprise_engine_v1_restore_proto_init()
 	file_reprise_engine_v1_start_proto_init()

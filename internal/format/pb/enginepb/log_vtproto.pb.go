@@ -85,6 +85,32 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc5
 	}
+	if m.FollowsMove {
+		i--
+		if m.FollowsMove {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.HandoverUpdates) > 0 {
+		for iNdEx := len(m.HandoverUpdates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HandoverUpdates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.PlacementChange != nil {
 		size, err := m.PlacementChange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1330,6 +1356,18 @@ func (m *GroupMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Handover != nil {
+		size, err := m.Handover.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Check != nil {
 		size, err := m.Check.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1566,6 +1604,11 @@ func (m *RecipientQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MapChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapChangeCount))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.StartTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTime))
@@ -2097,6 +2140,10 @@ func (m *Entry) ResetVT() {
 			mm.Reset()
 		}
 		f25 := m.DeadlockVictims[:0]
+		for _, mm := range m.HandoverUpdates {
+			mm.Reset()
+		}
+		f26 := m.HandoverUpdates[:0]
 		m.Reset()
 		m.DeploymentChanges = f0
 		m.Acknowledgments = f1
@@ -2124,6 +2171,7 @@ func (m *Entry) ResetVT() {
 		m.MessageDeletions = f23
 		m.FetchResolutions = f24
 		m.DeadlockVictims = f25
+		m.HandoverUpdates = f26
 	}
 }
 func (m *Entry) ReturnToVTPool() {
@@ -2351,6 +2399,15 @@ func (m *Entry) SizeVT() (n int) {
 	if m.PlacementChange != nil {
 		l = m.PlacementChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.HandoverUpdates) > 0 {
+		for _, e := range m.HandoverUpdates {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.FollowsMove {
+		n += 3
 	}
 	if m.SchemaFingerprint != 0 {
 		n += 6
@@ -2740,6 +2797,10 @@ func (m *GroupMessage) SizeVT() (n int) {
 		l = m.Check.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Handover != nil {
+		l = m.Handover.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2789,6 +2850,9 @@ func (m *RecipientQuery) SizeVT() (n int) {
 	}
 	if m.StartTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTime))
+	}
+	if m.MapChangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4525,6 +4589,67 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 158:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverUpdates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.HandoverUpdates) == cap(m.HandoverUpdates) {
+				m.HandoverUpdates = append(m.HandoverUpdates, &HandoverUpdate{})
+			} else {
+				m.HandoverUpdates = m.HandoverUpdates[:len(m.HandoverUpdates)+1]
+				if m.HandoverUpdates[len(m.HandoverUpdates)-1] == nil {
+					m.HandoverUpdates[len(m.HandoverUpdates)-1] = &HandoverUpdate{}
+				}
+			}
+			if err := m.HandoverUpdates[len(m.HandoverUpdates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsMove", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsMove = bool(v != 0)
 		case 200:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SchemaFingerprint", wireType)
@@ -6884,6 +7009,42 @@ func (m *GroupMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Handover", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Handover == nil {
+				m.Handover = &HandoverMessage{}
+			}
+			if err := m.Handover.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7195,6 +7356,25 @@ func (m *RecipientQuery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapChangeCount", wireType)
+			}
+			m.MapChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapChangeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9740,6 +9920,67 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 158:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverUpdates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.HandoverUpdates) == cap(m.HandoverUpdates) {
+				m.HandoverUpdates = append(m.HandoverUpdates, &HandoverUpdate{})
+			} else {
+				m.HandoverUpdates = m.HandoverUpdates[:len(m.HandoverUpdates)+1]
+				if m.HandoverUpdates[len(m.HandoverUpdates)-1] == nil {
+					m.HandoverUpdates[len(m.HandoverUpdates)-1] = &HandoverUpdate{}
+				}
+			}
+			if err := m.HandoverUpdates[len(m.HandoverUpdates)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsMove", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsMove = bool(v != 0)
 		case 200:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SchemaFingerprint", wireType)
@@ -12106,6 +12347,42 @@ func (m *GroupMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Handover", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Handover == nil {
+				m.Handover = &HandoverMessage{}
+			}
+			if err := m.Handover.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12422,6 +12699,25 @@ func (m *RecipientQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapChangeCount", wireType)
+			}
+			m.MapChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapChangeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -89,7 +89,7 @@ type Placement struct {
 	StartTime        int64  `protobuf:"varint,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	MovedShardCount  uint32 `protobuf:"varint,4,opt,name=moved_shard_count,json=movedShardCount,proto3" json:"moved_shard_count,omitempty"`
 	AbortedMoveCount uint32 `protobuf:"varint,5,opt,name=aborted_move_count,json=abortedMoveCount,proto3" json:"aborted_move_count,omitempty"`
-	// The longest time for which a source has refused writes to a shard.
+	// The longest time for which a source has deferred the steps of a shard.
 	LongestPause int64 `protobuf:"varint,6,opt,name=longest_pause,json=longestPause,proto3" json:"longest_pause,omitempty"`
 	// Why the last move was aborted. Empty if it has committed.
 	LastFailure string `protobuf:"bytes,7,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`

@@ -39,9 +39,11 @@ type Restoration struct {
 	// The cluster ID from which idempotency keys derive.
 	OriginClusterId string `protobuf:"bytes,22,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"`
 	// An archive has proven that the source has sent no request which the cut lacks.
-	IsExact       bool `protobuf:"varint,23,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsExact bool `protobuf:"varint,23,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	// The highest RestoreUpdate.source_stop_time of this and earlier restores, or zero.
+	SourceStopTime int64 `protobuf:"varint,24,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -130,6 +132,13 @@ func (x *Restoration) GetIsExact() bool {
 	return false
 }
 
+func (x *Restoration) GetSourceStopTime() int64 {
+	if x != nil {
+		return x.SourceStopTime
+	}
+	return 0
+}
+
 // HeldEndpoint is an endpoint to which the source cluster may have sent requests that this cluster does not know.
 type HeldEndpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -192,6 +201,7 @@ type RestoreUpdate struct {
 	ReleasedEndpoint   string                 `protobuf:"bytes,3,opt,name=released_endpoint,json=releasedEndpoint,proto3" json:"released_endpoint,omitempty"`
 	EndsReconciliation bool                   `protobuf:"varint,4,opt,name=ends_reconciliation,json=endsReconciliation,proto3" json:"ends_reconciliation,omitempty"`
 	ResumesTimers      bool                   `protobuf:"varint,5,opt,name=resumes_timers,json=resumesTimers,proto3" json:"resumes_timers,omitempty"`
+	SourceStopTime     int64                  `protobuf:"varint,6,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -261,6 +271,13 @@ func (x *RestoreUpdate) GetResumesTimers() bool {
 	return false
 }
 
+func (x *RestoreUpdate) GetSourceStopTime() int64 {
+	if x != nil {
+		return x.SourceStopTime
+	}
+	return 0
+}
+
 // SourceRequest is described at reprise.v1.SourceRequest.
 type SourceRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -318,7 +335,7 @@ var File_reprise_engine_v1_restore_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\xf2\x02\n" +
+	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\x9c\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -329,17 +346,19 @@ const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\fpredecessors\x18\v \x03(\v2\x1e.reprise.engine.v1.RestorationR\fpredecessors\x12F\n" +
 	"\x0eheld_endpoints\x18\x15 \x03(\v2\x1f.reprise.engine.v1.HeldEndpointR\rheldEndpoints\x12*\n" +
 	"\x11origin_cluster_id\x18\x16 \x01(\tR\x0foriginClusterId\x12\x19\n" +
-	"\bis_exact\x18\x17 \x01(\bR\aisExact\"C\n" +
+	"\bis_exact\x18\x17 \x01(\bR\aisExact\x12(\n" +
+	"\x10source_stop_time\x18\x18 \x01(\x03R\x0esourceStopTime\"C\n" +
 	"\fHeldEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
-	"backupTime\"\xeb\x01\n" +
+	"backupTime\"\x95\x02\n" +
 	"\rRestoreUpdate\x12:\n" +
 	"\aorphans\x18\x01 \x03(\v2 .reprise.engine.v1.SourceRequestR\aorphans\x12\x19\n" +
 	"\bheld_ids\x18\x02 \x03(\tR\aheldIds\x12+\n" +
 	"\x11released_endpoint\x18\x03 \x01(\tR\x10releasedEndpoint\x12/\n" +
 	"\x13ends_reconciliation\x18\x04 \x01(\bR\x12endsReconciliation\x12%\n" +
-	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\"U\n" +
+	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\x12(\n" +
+	"\x10source_stop_time\x18\x06 \x01(\x03R\x0esourceStopTime\"U\n" +
 	"\rSourceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\tbody_hash\x18\x02 \x01(\x06R\bbodyHashB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"

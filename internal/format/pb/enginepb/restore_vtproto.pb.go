@@ -50,6 +50,13 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceStopTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceStopTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsExact {
 		i--
 		if m.IsExact {
@@ -197,6 +204,11 @@ func (m *RestoreUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceStopTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceStopTime))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ResumesTimers {
 		i--
 		if m.ResumesTimers {
@@ -332,6 +344,9 @@ func (m *Restoration) SizeVT() (n int) {
 	if m.IsExact {
 		n += 3
 	}
+	if m.SourceStopTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceStopTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -380,6 +395,9 @@ func (m *RestoreUpdate) SizeVT() (n int) {
 	}
 	if m.ResumesTimers {
 		n += 2
+	}
+	if m.SourceStopTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceStopTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -640,6 +658,25 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExact = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceStopTime", wireType)
+			}
+			m.SourceStopTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceStopTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -931,6 +968,25 @@ func (m *RestoreUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResumesTimers = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceStopTime", wireType)
+			}
+			m.SourceStopTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceStopTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1292,6 +1348,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsExact = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceStopTime", wireType)
+			}
+			m.SourceStopTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceStopTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1595,6 +1670,25 @@ func (m *RestoreUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ResumesTimers = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceStopTime", wireType)
+			}
+			m.SourceStopTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceStopTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

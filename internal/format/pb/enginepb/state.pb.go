@@ -191,6 +191,7 @@ type Root struct {
 	Upgrade          *UpgradeState `protobuf:"bytes,200,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	// Only in group 0.
 	Placement     *Placement `protobuf:"bytes,150,opt,name=placement,proto3" json:"placement,omitempty"`
+	Handover      *Handover  `protobuf:"bytes,158,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +415,13 @@ func (x *Root) GetPlacement() *Placement {
 	return nil
 }
 
+func (x *Root) GetHandover() *Handover {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
 // Stream is the position of the chunk streams to and from one group.
 type Stream struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -592,8 +600,10 @@ type Deployment struct {
 	LastOutcomeTime int64 `protobuf:"varint,12,opt,name=last_outcome_time,json=lastOutcomeTime,proto3" json:"last_outcome_time,omitempty"`
 	// The time of first_activation, or zero if that is zero.
 	FirstActivationTime int64 `protobuf:"varint,14,opt,name=first_activation_time,json=firstActivationTime,proto3" json:"first_activation_time,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// This group has had a command to pause or resume it. Until then, paused follows the source of a move.
+	HasPauseCommand bool `protobuf:"varint,15,opt,name=has_pause_command,json=hasPauseCommand,proto3" json:"has_pause_command,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -715,6 +725,13 @@ func (x *Deployment) GetFirstActivationTime() int64 {
 		return x.FirstActivationTime
 	}
 	return 0
+}
+
+func (x *Deployment) GetHasPauseCommand() bool {
+	if x != nil {
+		return x.HasPauseCommand
+	}
+	return false
 }
 
 // Transaction is an open transaction in its home group.
@@ -2280,8 +2297,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xee\n" +
-	"\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xa8\v\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2312,7 +2328,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x12,\n" +
 	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\x12:\n" +
 	"\aupgrade\x18\xc8\x01 \x01(\v2\x1f.reprise.engine.v1.UpgradeStateR\aupgrade\x12;\n" +
-	"\tplacement\x18\x96\x01 \x01(\v2\x1c.reprise.engine.v1.PlacementR\tplacement\"\x90\x02\n" +
+	"\tplacement\x18\x96\x01 \x01(\v2\x1c.reprise.engine.v1.PlacementR\tplacement\x128\n" +
+	"\bhandover\x18\x9e\x01 \x01(\v2\x1b.reprise.engine.v1.HandoverR\bhandover\"\x90\x02\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -2325,7 +2342,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1a\n" +
-	"\bprograms\x18\x04 \x03(\tR\bprograms\"\x8d\x04\n" +
+	"\bprograms\x18\x04 \x03(\tR\bprograms\"\xb9\x04\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
@@ -2343,7 +2360,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12)\n" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
-	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\"\xfd\x0e\n" +
+	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xfd\x0e\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2562,19 +2580,20 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*programpb.MapSchema)(nil),   // 25: reprise.program.v1.MapSchema
 	(*UpgradeState)(nil),          // 26: reprise.engine.v1.UpgradeState
 	(*Placement)(nil),             // 27: reprise.engine.v1.Placement
-	(*programpb.Manifest)(nil),    // 28: reprise.program.v1.Manifest
-	(*programpb.SentRequest)(nil), // 29: reprise.program.v1.SentRequest
-	(*Cancellation)(nil),          // 30: reprise.engine.v1.Cancellation
-	(*Start)(nil),                 // 31: reprise.engine.v1.Start
-	(*programpb.SelectCase)(nil),  // 32: reprise.program.v1.SelectCase
-	(*programpb.Choice)(nil),      // 33: reprise.program.v1.Choice
-	(*QuarantinedRequest)(nil),    // 34: reprise.engine.v1.QuarantinedRequest
-	(*Failure)(nil),               // 35: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),  // 36: reprise.program.v1.OperationKind
-	(*FetchState)(nil),            // 37: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),      // 38: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),   // 39: reprise.program.v1.Operation
-	(*MessageContent)(nil),        // 40: reprise.engine.v1.MessageContent
+	(*Handover)(nil),              // 28: reprise.engine.v1.Handover
+	(*programpb.Manifest)(nil),    // 29: reprise.program.v1.Manifest
+	(*programpb.SentRequest)(nil), // 30: reprise.program.v1.SentRequest
+	(*Cancellation)(nil),          // 31: reprise.engine.v1.Cancellation
+	(*Start)(nil),                 // 32: reprise.engine.v1.Start
+	(*programpb.SelectCase)(nil),  // 33: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),      // 34: reprise.program.v1.Choice
+	(*QuarantinedRequest)(nil),    // 35: reprise.engine.v1.QuarantinedRequest
+	(*Failure)(nil),               // 36: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),  // 37: reprise.program.v1.OperationKind
+	(*FetchState)(nil),            // 38: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),      // 39: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),   // 40: reprise.program.v1.Operation
+	(*MessageContent)(nil),        // 41: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2588,36 +2607,37 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	4,  // 8: reprise.engine.v1.Root.past_activations:type_name -> reprise.engine.v1.Activation
 	26, // 9: reprise.engine.v1.Root.upgrade:type_name -> reprise.engine.v1.UpgradeState
 	27, // 10: reprise.engine.v1.Root.placement:type_name -> reprise.engine.v1.Placement
-	28, // 11: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 12: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	11, // 13: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	29, // 14: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
-	30, // 15: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
-	31, // 16: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
-	10, // 17: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	9,  // 18: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	32, // 19: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	33, // 20: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
-	11, // 21: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	8,  // 22: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	7,  // 23: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	34, // 24: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
-	35, // 25: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	35, // 26: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
-	36, // 27: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	37, // 28: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	13, // 29: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	38, // 30: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	39, // 31: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	40, // 32: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	16, // 33: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
-	1,  // 34: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
-	19, // 35: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	28, // 11: reprise.engine.v1.Root.handover:type_name -> reprise.engine.v1.Handover
+	29, // 12: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 13: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	11, // 14: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	30, // 15: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
+	31, // 16: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
+	32, // 17: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
+	10, // 18: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	9,  // 19: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	33, // 20: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	34, // 21: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	11, // 22: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 23: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	7,  // 24: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	35, // 25: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
+	36, // 26: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	36, // 27: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	37, // 28: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	38, // 29: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	13, // 30: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	39, // 31: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	40, // 32: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	41, // 33: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	16, // 34: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
+	1,  // 35: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
+	19, // 36: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2628,6 +2648,7 @@ func file_reprise_engine_v1_state_proto_init() {
 	file_reprise_engine_v1_cancellation_proto_init()
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
+	file_reprise_engine_v1_handover_proto_init()
 	file_reprise_engine_v1_log_proto_init()
 	file_reprise_engine_v1_placement_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()

@@ -452,8 +452,10 @@ type Deployment struct {
 	LastOutcomeTime     int64  `protobuf:"varint,9,opt,name=last_outcome_time,json=lastOutcomeTime,proto3" json:"last_outcome_time,omitempty"`
 	Revision            uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsPaused            bool   `protobuf:"varint,11,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A pause or a resumption has reached this group, so a move does not change is_paused.
+	HasPauseCommand bool `protobuf:"varint,12,opt,name=has_pause_command,json=hasPauseCommand,proto3" json:"has_pause_command,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -563,6 +565,13 @@ func (x *Deployment) GetIsPaused() bool {
 	return false
 }
 
+func (x *Deployment) GetHasPauseCommand() bool {
+	if x != nil {
+		return x.HasPauseCommand
+	}
+	return false
+}
+
 type Exclusion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
@@ -627,7 +636,8 @@ type ShardMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The group of each shard, as a little-endian uint16.
-	Groups        []byte `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	Groups        []byte   `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	RemovedGroups []uint32 `protobuf:"varint,100,rep,packed,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +682,13 @@ func (x *ShardMap) GetEpoch() uint64 {
 func (x *ShardMap) GetGroups() []byte {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *ShardMap) GetRemovedGroups() []uint32 {
+	if x != nil {
+		return x.RemovedGroups
 	}
 	return nil
 }
@@ -922,6 +939,7 @@ type Restoration struct {
 	OriginClusterId *string         `protobuf:"bytes,100,opt,name=origin_cluster_id,json=originClusterId,proto3,oneof" json:"origin_cluster_id,omitempty"`
 	HeldEndpoints   []*HeldEndpoint `protobuf:"bytes,101,rep,name=held_endpoints,json=heldEndpoints,proto3" json:"held_endpoints,omitempty"`
 	IsExact         bool            `protobuf:"varint,40,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	SourceStopTime  int64           `protobuf:"varint,102,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1031,6 +1049,13 @@ func (x *Restoration) GetIsExact() bool {
 		return x.IsExact
 	}
 	return false
+}
+
+func (x *Restoration) GetSourceStopTime() int64 {
+	if x != nil {
+		return x.SourceStopTime
+	}
+	return 0
 }
 
 // Value is a committed counter or map entry. Reserved amounts follow from the holds.
@@ -3259,7 +3284,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x10past_activations\x18e \x03(\v2\x1d.reprise.export.v1.ActivationR\x0fpastActivations\"J\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12#\n" +
-	"\rlast_received\x18\x02 \x01(\x04R\flastReceived\"\x88\x03\n" +
+	"\rlast_received\x18\x02 \x01(\x04R\flastReceived\"\xb4\x03\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
@@ -3275,14 +3300,16 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x11last_outcome_time\x18\t \x01(\x03R\x0flastOutcomeTime\x12\x1a\n" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x12\x1b\n" +
-	"\tis_paused\x18\v \x01(\bR\bisPaused\"U\n" +
+	"\tis_paused\x18\v \x01(\bR\bisPaused\x12*\n" +
+	"\x11has_pause_command\x18\f \x01(\bR\x0fhasPauseCommand\"U\n" +
 	"\tExclusion\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12 \n" +
 	"\vdeployments\x18\x02 \x03(\rR\vdeployments\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"8\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"_\n" +
 	"\bShardMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06groups\x18\x02 \x01(\fR\x06groups\"\x86\x02\n" +
+	"\x06groups\x18\x02 \x01(\fR\x06groups\x12%\n" +
+	"\x0eremoved_groups\x18d \x03(\rR\rremovedGroups\"\x86\x02\n" +
 	"\rConfiguration\x129\n" +
 	"\tendpoints\x18\x01 \x03(\v2\x1b.reprise.export.v1.EndpointR\tendpoints\x12\x1c\n" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +
@@ -3308,7 +3335,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0epublic_headers\x18d \x03(\tR\rpublicHeaders\x12/\n" +
 	"\x13secret_fingerprints\x18e \x03(\aR\x12secretFingerprints\x125\n" +
 	"\x17max_requests_per_second\x18f \x01(\x01R\x14maxRequestsPerSecond\x12\x14\n" +
-	"\x05http2\x18g \x01(\bR\x05http2\"\xe6\x03\n" +
+	"\x05http2\x18g \x01(\bR\x05http2\"\x90\x04\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -3321,7 +3348,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x14inheritance_end_time\x18\b \x01(\x03R\x12inheritanceEndTime\x12/\n" +
 	"\x11origin_cluster_id\x18d \x01(\tH\x00R\x0foriginClusterId\x88\x01\x01\x12F\n" +
 	"\x0eheld_endpoints\x18e \x03(\v2\x1f.reprise.export.v1.HeldEndpointR\rheldEndpoints\x12\x19\n" +
-	"\bis_exact\x18( \x01(\bR\aisExactB\x14\n" +
+	"\bis_exact\x18( \x01(\bR\aisExact\x12(\n" +
+	"\x10source_stop_time\x18f \x01(\x03R\x0esourceStopTimeB\x14\n" +
 	"\x12_origin_cluster_id\"S\n" +
 	"\x05Value\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +

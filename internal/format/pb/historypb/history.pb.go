@@ -36,8 +36,10 @@ type Block struct {
 	Messages     []*MessageReceipt `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
 	// historyhash.HashDetails of the block as Apply produced it. It outlasts the retention period.
 	DetailsHash uint64 `protobuf:"fixed64,6,opt,name=details_hash,json=detailsHash,proto3" json:"details_hash,omitempty"`
-	// One encoded Audit per outcome. Empty once the retention period has passed.
-	Audits        [][]byte `protobuf:"bytes,7,rep,name=audits,proto3" json:"audits,omitempty"`
+	// One encoded Audit per outcome, and then one per copy. Empty once the retention period has passed.
+	Audits [][]byte `protobuf:"bytes,7,rep,name=audits,proto3" json:"audits,omitempty"`
+	// The outcomes of other groups in shards that move to this one. They are encoded before the audits.
+	Copies        []*Outcome `protobuf:"bytes,8,rep,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,13 @@ func (x *Block) GetAudits() [][]byte {
 	return nil
 }
 
+func (x *Block) GetCopies() []*Outcome {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 // Outcome is the final state of a transaction. Fields 1 to 3 and 7 are its tombstone, which is kept forever.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -138,7 +147,10 @@ type Outcome struct {
 	// An encoded reprise.program.v1.Abort with sent_requests and follow_up_id. Empty if the outcome has neither.
 	SideEffects []byte `protobuf:"bytes,8,opt,name=side_effects,json=sideEffects,proto3" json:"side_effects,omitempty"`
 	// An encoded Annotations.
-	Annotations   []byte `protobuf:"bytes,9,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	Annotations []byte `protobuf:"bytes,9,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	// Only in a copy, whose tombstone includes them: the time of the original's block, which is positive, and its group.
+	OriginTime    int64  `protobuf:"varint,14,opt,name=origin_time,json=originTime,proto3" json:"origin_time,omitempty"`
+	OriginGroup   uint32 `protobuf:"varint,15,opt,name=origin_group,json=originGroup,proto3" json:"origin_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +246,20 @@ func (x *Outcome) GetAnnotations() []byte {
 		return x.Annotations
 	}
 	return nil
+}
+
+func (x *Outcome) GetOriginTime() int64 {
+	if x != nil {
+		return x.OriginTime
+	}
+	return 0
+}
+
+func (x *Outcome) GetOriginGroup() uint32 {
+	if x != nil {
+		return x.OriginGroup
+	}
+	return 0
 }
 
 // Annotations is what clients and operators have attached to a transaction. Its program cannot read them.
@@ -465,6 +491,8 @@ type MessageReceipt struct {
 	ExpiryTime int64  `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
 	// Tells a retry from another message with the same ID. Zero before format version 3.
 	ContentDigest uint64 `protobuf:"fixed64,3,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
+	// 1 plus the shard of the address. Zero before format version 5.
+	ShardNumber   uint32 `protobuf:"varint,4,opt,name=shard_number,json=shardNumber,proto3" json:"shard_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,11 +548,18 @@ func (x *MessageReceipt) GetContentDigest() uint64 {
 	return 0
 }
 
+func (x *MessageReceipt) GetShardNumber() uint32 {
+	if x != nil {
+		return x.ShardNumber
+	}
+	return 0
+}
+
 var File_reprise_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/program/v1/program.proto\"\x90\x02\n" +
+	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/program/v1/program.proto\"\xc5\x02\n" +
 	"\x05Block\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12#\n" +
@@ -532,7 +567,8 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\boutcomes\x18\x04 \x03(\v2\x1b.reprise.history.v1.OutcomeR\boutcomes\x12>\n" +
 	"\bmessages\x18\x05 \x03(\v2\".reprise.history.v1.MessageReceiptR\bmessages\x12!\n" +
 	"\fdetails_hash\x18\x06 \x01(\x06R\vdetailsHash\x12\x16\n" +
-	"\x06audits\x18\a \x03(\fR\x06audits\"\xa4\x02\n" +
+	"\x06audits\x18\a \x03(\fR\x06audits\x123\n" +
+	"\x06copies\x18\b \x03(\v2\x1b.reprise.history.v1.OutcomeR\x06copies\"\xe8\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -543,7 +579,10 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\x0frelease_pending\x18\x06 \x01(\bR\x0ereleasePending\x12!\n" +
 	"\fstart_digest\x18\a \x01(\x06R\vstartDigest\x12!\n" +
 	"\fside_effects\x18\b \x01(\fR\vsideEffects\x12 \n" +
-	"\vannotations\x18\t \x01(\fR\vannotations\"\x8c\x01\n" +
+	"\vannotations\x18\t \x01(\fR\vannotations\x12\x1f\n" +
+	"\vorigin_time\x18\x0e \x01(\x03R\n" +
+	"originTime\x12!\n" +
+	"\forigin_group\x18\x0f \x01(\rR\voriginGroup\"\x8c\x01\n" +
 	"\vAnnotations\x125\n" +
 	"\x06labels\x18\x01 \x03(\v2\x1d.reprise.program.v1.AttributeR\x06labels\x12F\n" +
 	"\rinterventions\x18\x02 \x03(\v2 .reprise.history.v1.InterventionR\rinterventions\"}\n" +
@@ -564,12 +603,13 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"completion\x12\x1c\n" +
 	"\tattesters\x18\x06 \x01(\rR\tattesters\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\a \x01(\x03R\tstartTime\"p\n" +
+	"start_time\x18\a \x01(\x03R\tstartTime\"\x93\x01\n" +
 	"\x0eMessageReceipt\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
 	"expiryTime\x12%\n" +
-	"\x0econtent_digest\x18\x03 \x01(\x06R\rcontentDigestB@Z>github.com/gendry-freight/reprise/internal/format/pb/historypbb\x06proto3"
+	"\x0econtent_digest\x18\x03 \x01(\x06R\rcontentDigest\x12!\n" +
+	"\fshard_number\x18\x04 \x01(\rR\vshardNumberB@Z>github.com/gendry-freight/reprise/internal/format/pb/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_history_proto_rawDescOnce sync.Once
@@ -596,13 +636,14 @@ var file_reprise_history_v1_history_proto_goTypes = []any{
 var file_reprise_history_v1_history_proto_depIdxs = []int32{
 	1, // 0: reprise.history.v1.Block.outcomes:type_name -> reprise.history.v1.Outcome
 	5, // 1: reprise.history.v1.Block.messages:type_name -> reprise.history.v1.MessageReceipt
-	6, // 2: reprise.history.v1.Annotations.labels:type_name -> reprise.program.v1.Attribute
-	3, // 3: reprise.history.v1.Annotations.interventions:type_name -> reprise.history.v1.Intervention
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 2: reprise.history.v1.Block.copies:type_name -> reprise.history.v1.Outcome
+	6, // 3: reprise.history.v1.Annotations.labels:type_name -> reprise.program.v1.Attribute
+	3, // 4: reprise.history.v1.Annotations.interventions:type_name -> reprise.history.v1.Intervention
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_history_proto_init() }

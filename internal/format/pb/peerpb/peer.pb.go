@@ -508,6 +508,8 @@ type Status struct {
 	Voter             bool     `protobuf:"varint,8,opt,name=voter,proto3" json:"voter,omitempty"`
 	// The sender's Root.deployment_revision if it serves as leader, and zero otherwise.
 	LeaderDeploymentRevision uint64 `protobuf:"varint,12,opt,name=leader_deployment_revision,json=leaderDeploymentRevision,proto3" json:"leader_deployment_revision,omitempty"`
+	// The share of the CPU time that the sender's machine recently needed and its hypervisor withheld.
+	StealPercent uint32 `protobuf:"varint,13,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
 	// The fastest of the last eight writes of the sender's log, in nanoseconds, or zero if it is not known.
 	ShortestWriteDuration int64 `protobuf:"varint,15,opt,name=shortest_write_duration,json=shortestWriteDuration,proto3" json:"shortest_write_duration,omitempty"`
 	// The same for the slower of the last two writes.
@@ -634,6 +636,13 @@ func (x *Status) GetVoter() bool {
 func (x *Status) GetLeaderDeploymentRevision() uint64 {
 	if x != nil {
 		return x.LeaderDeploymentRevision
+	}
+	return 0
+}
+
+func (x *Status) GetStealPercent() uint32 {
+	if x != nil {
+		return x.StealPercent
 	}
 	return 0
 }
@@ -1593,7 +1602,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
 	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
-	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xe1\b\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\x80\t\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1604,7 +1613,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x10history_complete\x18\x06 \x01(\bR\x0fhistoryComplete\x12\x1a\n" +
 	"\bdiverged\x18\a \x01(\bR\bdiverged\x12\x14\n" +
 	"\x05voter\x18\b \x01(\bR\x05voter\x12<\n" +
-	"\x1aleader_deployment_revision\x18\f \x01(\x04R\x18leaderDeploymentRevision\x126\n" +
+	"\x1aleader_deployment_revision\x18\f \x01(\x04R\x18leaderDeploymentRevision\x12#\n" +
+	"\rsteal_percent\x18\r \x01(\rR\fstealPercent\x126\n" +
 	"\x17shortest_write_duration\x18\x0f \x01(\x03R\x15shortestWriteDuration\x122\n" +
 	"\x15latest_write_duration\x18\x10 \x01(\x03R\x13latestWriteDuration\x12\x1d\n" +
 	"\n" +
@@ -1621,7 +1631,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\varchive_url\x18\x8d\x01 \x01(\tR\n" +
 	"archiveUrl\x12.\n" +
 	"\x13is_preferred_leader\x18d \x01(\bR\x11isPreferredLeaderB\x10\n" +
-	"\x0e_applied_indexJ\x04\b\r\x10\x0eJ\x04\b4\x105J\x04\b5\x106\"I\n" +
+	"\x0e_applied_indexJ\x04\b4\x105J\x04\b5\x106\"I\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x12\n" +

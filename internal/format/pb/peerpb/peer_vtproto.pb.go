@@ -695,6 +695,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.StealPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StealPercent))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.LeaderDeploymentRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderDeploymentRevision))
 		i--
@@ -1745,6 +1750,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.LeaderDeploymentRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderDeploymentRevision))
+	}
+	if m.StealPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StealPercent))
 	}
 	if m.ShortestWriteDuration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShortestWriteDuration))
@@ -3694,6 +3702,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaderDeploymentRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StealPercent", wireType)
+			}
+			m.StealPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StealPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7382,6 +7409,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaderDeploymentRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StealPercent", wireType)
+			}
+			m.StealPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StealPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

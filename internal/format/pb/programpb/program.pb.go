@@ -176,7 +176,7 @@ const (
 	// Adds delta to the counter at address. There is at most one per address. A negative delta must be
 	// covered by the transaction's reservations on that address.
 	EffectKind_EFFECT_KIND_ADD EffectKind = 1
-	// Writes value to the map entry at address, which must be locked exclusively. An empty value deletes.
+	// Writes value to the map entry at address, which must be locked exclusively unless id is set. An empty value deletes.
 	EffectKind_EFFECT_KIND_WRITE EffectKind = 2
 	// Sends value to the channel key, or publishes it on the topic key, at address.
 	EffectKind_EFFECT_KIND_MESSAGE EffectKind = 3
@@ -842,7 +842,9 @@ type StageStart struct {
 	// KEEP effects.
 	Reservations []*Effect `protobuf:"bytes,3,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// As in Effect.
-	TopicCursors  []*SelectCase `protobuf:"bytes,4,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
+	TopicCursors []*SelectCase `protobuf:"bytes,4,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
+	// From Effect.follow_up. It applies until the stage issues a START_ON_ABORT.
+	FollowUp      *Operation `protobuf:"bytes,5,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +903,13 @@ func (x *StageStart) GetReservations() []*Effect {
 func (x *StageStart) GetTopicCursors() []*SelectCase {
 	if x != nil {
 		return x.TopicCursors
+	}
+	return nil
+}
+
+func (x *StageStart) GetFollowUp() *Operation {
+	if x != nil {
+		return x.FollowUp
 	}
 	return nil
 }
@@ -1085,7 +1094,7 @@ func (x *SentRequest) GetHasReply() bool {
 	return false
 }
 
-// Abort describes an aborted transaction to its follow-up. The history stores the last two fields.
+// Abort describes an aborted transaction to its follow-up. The history stores sent_requests and follow_up_id.
 type Abort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -1093,8 +1102,10 @@ type Abort struct {
 	ErrorMessage  string                 `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	SentRequests  []*SentRequest         `protobuf:"bytes,4,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
 	FollowUpId    string                 `protobuf:"bytes,5,opt,name=follow_up_id,json=followUpId,proto3" json:"follow_up_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of stages that the transaction had committed.
+	CommittedStageCount uint32 `protobuf:"varint,6,opt,name=committed_stage_count,json=committedStageCount,proto3" json:"committed_stage_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Abort) Reset() {
@@ -1162,6 +1173,13 @@ func (x *Abort) GetFollowUpId() string {
 	return ""
 }
 
+func (x *Abort) GetCommittedStageCount() uint32 {
+	if x != nil {
+		return x.CommittedStageCount
+	}
+	return 0
+}
+
 // Effect is a change that becomes visible when its transaction commits.
 type Effect struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1169,7 +1187,7 @@ type Effect struct {
 	Address []byte                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Delta   int64                  `protobuf:"zigzag64,3,opt,name=delta,proto3" json:"delta,omitempty"`
 	Value   []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
-	// MESSAGE: the message ID. START: the transaction ID.
+	// MESSAGE: the message ID. START: the transaction ID. WRITE without a lock: the writer's transaction ID.
 	Id     string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	Sender string `protobuf:"bytes,6,opt,name=sender,proto3" json:"sender,omitempty"`
 	// MESSAGE: the attributes. START: the labels, in ascending order of name.
@@ -1183,6 +1201,9 @@ type Effect struct {
 	TopicCursors []*SelectCase `protobuf:"bytes,11,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
 	// KEEP: its index among those of its completion or operation.
 	ReservationIndex uint32 `protobuf:"varint,12,opt,name=reservation_index,json=reservationIndex,proto3" json:"reservation_index,omitempty"`
+	// CONTINUE: the encoded START_ON_ABORT operation that the next stage inherits, if any. The KEEP effects cover its
+	// reservations. It is no message field, so that no type is recursive.
+	FollowUp []byte `protobuf:"bytes,13,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
 	// START: the digests of the deployments that are tried in order if the newest refuses the child. Workers leave it
 	// empty, and the home group adds it for the participant.
 	FallbackDeployments [][]byte `protobuf:"bytes,15,rep,name=fallback_deployments,json=fallbackDeployments,proto3" json:"fallback_deployments,omitempty"`
@@ -1302,6 +1323,13 @@ func (x *Effect) GetReservationIndex() uint32 {
 		return x.ReservationIndex
 	}
 	return 0
+}
+
+func (x *Effect) GetFollowUp() []byte {
+	if x != nil {
+		return x.FollowUp
+	}
+	return nil
 }
 
 func (x *Effect) GetFallbackDeployments() [][]byte {
@@ -2140,10 +2168,12 @@ func (x *Manifest) GetDeadlines() []int64 {
 
 // MapSchema is the result of payload.ListFieldPaths for a value type of the map name.
 type MapSchema struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
-	OpenPaths     []string               `protobuf:"bytes,3,rep,name=open_paths,json=openPaths,proto3" json:"open_paths,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Paths     []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	OpenPaths []string               `protobuf:"bytes,3,rep,name=open_paths,json=openPaths,proto3" json:"open_paths,omitempty"`
+	// The map is an UnlockedMap.
+	IsUnlocked    bool `protobuf:"varint,4,opt,name=is_unlocked,json=isUnlocked,proto3" json:"is_unlocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2197,6 +2227,13 @@ func (x *MapSchema) GetOpenPaths() []string {
 		return x.OpenPaths
 	}
 	return nil
+}
+
+func (x *MapSchema) GetIsUnlocked() bool {
+	if x != nil {
+		return x.IsUnlocked
+	}
+	return false
 }
 
 type TaskBatch struct {
@@ -2353,13 +2390,14 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\rresolution_id\x18, \x01(\x06R\fresolutionId\x12?\n" +
 	"\vstage_start\x182 \x01(\v2\x1e.reprise.program.v1.StageStartR\n" +
 	"stageStart\x12#\n" +
-	"\rskipped_patch\x183 \x01(\tR\fskippedPatch\"\xdd\x01\n" +
+	"\rskipped_patch\x183 \x01(\tR\fskippedPatch\"\x99\x02\n" +
 	"\n" +
 	"StageStart\x122\n" +
 	"\x15committed_stage_count\x18\x01 \x01(\rR\x13committedStageCount\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12>\n" +
 	"\freservations\x18\x03 \x03(\v2\x1a.reprise.program.v1.EffectR\freservations\x12C\n" +
-	"\rtopic_cursors\x18\x04 \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\"A\n" +
+	"\rtopic_cursors\x18\x04 \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12:\n" +
+	"\tfollow_up\x18\x05 \x01(\v2\x1d.reprise.program.v1.OperationR\bfollowUp\"A\n" +
 	"\tRejection\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +
@@ -2370,7 +2408,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x19\n" +
 	"\bfetch_id\x18\x03 \x01(\x06R\afetchId\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
-	"\thas_reply\x18\x05 \x01(\bR\bhasReply\"\xda\x01\n" +
+	"\thas_reply\x18\x05 \x01(\bR\bhasReply\"\x8e\x02\n" +
 	"\x05Abort\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1d\n" +
 	"\n" +
@@ -2378,7 +2416,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12D\n" +
 	"\rsent_requests\x18\x04 \x03(\v2\x1f.reprise.program.v1.SentRequestR\fsentRequests\x12 \n" +
 	"\ffollow_up_id\x18\x05 \x01(\tR\n" +
-	"followUpId\"\xe2\x03\n" +
+	"followUpId\x122\n" +
+	"\x15committed_stage_count\x18\x06 \x01(\rR\x13committedStageCount\"\xff\x03\n" +
 	"\x06Effect\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.reprise.program.v1.EffectKindR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x14\n" +
@@ -2394,7 +2433,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\aprogram\x18\n" +
 	" \x01(\tR\aprogram\x12C\n" +
 	"\rtopic_cursors\x18\v \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12+\n" +
-	"\x11reservation_index\x18\f \x01(\rR\x10reservationIndex\x121\n" +
+	"\x11reservation_index\x18\f \x01(\rR\x10reservationIndex\x12\x1b\n" +
+	"\tfollow_up\x18\r \x01(\fR\bfollowUp\x121\n" +
 	"\x14fallback_deployments\x18\x0f \x03(\fR\x13fallbackDeployments\"\xd3\x01\n" +
 	"\n" +
 	"Completion\x12\x1d\n" +
@@ -2476,12 +2516,14 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\tendpoints\x18\a \x03(\tR\tendpoints\x12>\n" +
 	"\vmap_schemas\x18\x14 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\n" +
 	"mapSchemas\x12\x1c\n" +
-	"\tdeadlines\x18\x15 \x03(\x03R\tdeadlines\"T\n" +
+	"\tdeadlines\x18\x15 \x03(\x03R\tdeadlines\"u\n" +
 	"\tMapSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x1d\n" +
 	"\n" +
-	"open_paths\x18\x03 \x03(\tR\topenPaths\";\n" +
+	"open_paths\x18\x03 \x03(\tR\topenPaths\x12\x1f\n" +
+	"\vis_unlocked\x18\x04 \x01(\bR\n" +
+	"isUnlocked\";\n" +
 	"\tTaskBatch\x12.\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x18.reprise.program.v1.TaskR\x05tasks\"G\n" +
 	"\vResultBatch\x128\n" +
@@ -2577,28 +2619,29 @@ var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	8,  // 8: reprise.program.v1.Choice.stage_start:type_name -> reprise.program.v1.StageStart
 	13, // 9: reprise.program.v1.StageStart.reservations:type_name -> reprise.program.v1.Effect
 	5,  // 10: reprise.program.v1.StageStart.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	7,  // 11: reprise.program.v1.Record.choices:type_name -> reprise.program.v1.Choice
-	11, // 12: reprise.program.v1.Abort.sent_requests:type_name -> reprise.program.v1.SentRequest
-	2,  // 13: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
-	6,  // 14: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
-	5,  // 15: reprise.program.v1.Effect.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	13, // 16: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
-	3,  // 17: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
-	16, // 18: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
-	7,  // 19: reprise.program.v1.Task.reply:type_name -> reprise.program.v1.Choice
-	4,  // 20: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
-	9,  // 21: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
-	18, // 22: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
-	19, // 23: reprise.program.v1.Step.go_types:type_name -> reprise.program.v1.GoType
-	20, // 24: reprise.program.v1.GoType.members:type_name -> reprise.program.v1.GoMember
-	23, // 25: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
-	15, // 26: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
-	21, // 27: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 11: reprise.program.v1.StageStart.follow_up:type_name -> reprise.program.v1.Operation
+	7,  // 12: reprise.program.v1.Record.choices:type_name -> reprise.program.v1.Choice
+	11, // 13: reprise.program.v1.Abort.sent_requests:type_name -> reprise.program.v1.SentRequest
+	2,  // 14: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
+	6,  // 15: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
+	5,  // 16: reprise.program.v1.Effect.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	13, // 17: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
+	3,  // 18: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
+	16, // 19: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
+	7,  // 20: reprise.program.v1.Task.reply:type_name -> reprise.program.v1.Choice
+	4,  // 21: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
+	9,  // 22: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
+	18, // 23: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
+	19, // 24: reprise.program.v1.Step.go_types:type_name -> reprise.program.v1.GoType
+	20, // 25: reprise.program.v1.GoType.members:type_name -> reprise.program.v1.GoMember
+	23, // 26: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
+	15, // 27: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
+	21, // 28: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_reprise_program_v1_program_proto_init() }

@@ -68,12 +68,13 @@ export class ClusterHistory {
     const sample = { timeMicros, cluster: {}, groups: [] };
     if (status.activity_epoch === previous.activity_epoch && seconds > 0 && seconds <= MAX_INTERVAL_SECONDS) {
       const bounds = status.bucket_bounds_micros;
-      const isKnown = status.groups.map((group, index) => isActivityKnown(group, previous.groups[index]));
+      // A status omits the retired groups.
+      const earlier = status.groups.map(({ group }) => previous.groups.find((other) => other.group === group));
+      const isKnown = status.groups.map((group, index) => isActivityKnown(group, earlier[index]));
       if (isKnown.includes(true))
         sample.cluster = { ...computeMetrics(status.activity, previous.activity, bounds, seconds), isPartial: isKnown.includes(false) };
-      sample.groups = status.groups.map((group, index) =>
-        isKnown[index] ? computeMetrics(group.activity, previous.groups[index]?.activity, bounds, seconds) : {},
-      );
+      for (const [index, group] of status.groups.entries())
+        sample.groups[group.group] = isKnown[index] ? computeMetrics(group.activity, earlier[index]?.activity, bounds, seconds) : {};
     }
     // The node's clock can step backwards.
     this.samples = [...this.samples.filter((earlier) => earlier.timeMicros < timeMicros), sample].slice(-MAX_SAMPLE_COUNT);

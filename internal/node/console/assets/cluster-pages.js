@@ -208,7 +208,7 @@ function showActivity({ container, signal, watchCluster }, groupNumber) {
     const isOverview = groupNumber === undefined;
     const groups = status.groups.filter((group) => isOverview || group.group === groupNumber);
     if (groups.length === 0)
-      return updateContent(top, renderEmpty(`There is no such group; expected a number from 0 to ${status.groups.length - 1}.`));
+      return updateContent(top, renderEmpty(`There is no such group; expected a number from 0 to ${status.groups.at(-1)?.group}.`));
     const points = samples.map((sample) => ({
       timeMicros: sample.timeMicros,
       metrics: isOverview ? sample.cluster : (sample.groups[groupNumber] ?? {}),

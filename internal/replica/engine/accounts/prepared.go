@@ -105,6 +105,9 @@ func (a *Account) RemovePrepared(timestamp int64) {
 	}
 }
 
+// GetPreparedCount returns the number of transactions that are prepared on a.
+func (a *Account) GetPreparedCount() int { return a.prepared.count }
+
 // findPrepared returns the reference of the earliest prepared transaction, if it is at or below timestamp.
 func (a *Account) findPrepared(timestamp int64) (transaction uint64, exists bool) {
 	if a.prepared.count == 0 {

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,6 +29,13 @@ type Change struct {
 	PreviousAmount int64
 	// PreviousValue is the value of a map entry before the change.
 	Value, PreviousValue []byte
+	// WriterID is empty unless the write had no lock. Such changes arrive in any order, and may be repeated.
+	WriterID []byte
+}
+
+// Compare orders the changes of one address. A map entry has the value of the last one.
+func (c *Change) Compare(other *Change) int {
+	return cmp.Or(cmp.Compare(c.Timestamp, other.Timestamp), bytes.Compare(c.WriterID, other.WriterID))
 }
 
 // ApplyTo returns the stored value that results from applying the change to value.

@@ -76,16 +76,9 @@ func (s *State) ChangeDeployment(change *enginepb.DeploymentChange) {
 	case change.Manifest != nil:
 		existing.StagingTime = s.Root.Time
 	case change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_ACTIVATE:
-		s.keepActivation(existing)
-		activation := s.TakeSequence()
-		if existing.Activation == 0 {
-			existing.FirstActivation, existing.FirstActivationTime = activation, s.Root.Time
-		}
-		existing.Activation, existing.ActivationTime, existing.StagingTime = activation, s.Root.Time, 0
-		s.BuildRoutes()
-		s.Root.MapFields = mapschema.AddFields(s.Root.MapFields, existing.Manifest.MapSchemas)
+		s.activateDeployment(existing, s.Root.Time)
 	case change.Action != enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE:
-		existing.Paused = change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE
+		existing.Paused, existing.HasPauseCommand = change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE, true
 	case change.Revision == existing.Revision && !s.IsUsed(existing):
 		s.keepActivation(existing)
 		s.Root.Deployments = slices.DeleteFunc(s.Root.Deployments, func(other *enginepb.Deployment) bool {
@@ -93,8 +86,23 @@ func (s *State) ChangeDeployment(change *enginepb.DeploymentChange) {
 		})
 		s.BuildRoutes()
 	}
+	s.recordChange(existing)
+}
+
+func (s *State) activateDeployment(deployment *enginepb.Deployment, activationTime int64) {
+	s.keepActivation(deployment)
+	activation := s.TakeSequence()
+	if deployment.Activation == 0 {
+		deployment.FirstActivation, deployment.FirstActivationTime = activation, activationTime
+	}
+	deployment.Activation, deployment.ActivationTime, deployment.StagingTime = activation, activationTime, 0
+	s.BuildRoutes()
+	s.Root.MapFields = mapschema.AddFields(s.Root.MapFields, deployment.Manifest.MapSchemas)
+}
+
+func (s *State) recordChange(deployment *enginepb.Deployment) {
 	s.Root.DeploymentRevision++
-	existing.Revision = s.Root.DeploymentRevision
+	deployment.Revision = s.Root.DeploymentRevision
 }
 
 // BuildRoutes derives the routes from the deployments.

@@ -17,7 +17,8 @@ func (s *State) ExportHeader(header *exportpb.Header) {
 	for _, d := range root.Deployments {
 		header.Deployments = append(header.Deployments, &exportpb.Deployment{
 			Number: d.Number, Digest: d.Digest, Manifest: wire.Encode(d.Manifest), Revision: d.Revision, IsPaused: d.Paused,
-			Activation: d.Activation, FirstActivation: d.FirstActivation, ActivationTime: d.ActivationTime,
+			HasPauseCommand: d.HasPauseCommand,
+			Activation:      d.Activation, FirstActivation: d.FirstActivation, ActivationTime: d.ActivationTime,
 			FirstActivationTime: d.FirstActivationTime, StagingTime: d.StagingTime, LastOutcomeTime: d.LastOutcomeTime,
 		})
 	}
@@ -56,7 +57,8 @@ func (s *State) importDeployment(row *exportpb.Deployment) error {
 	}
 	s.Root.Deployments = append(s.Root.Deployments, &enginepb.Deployment{
 		Number: row.Number, Digest: row.Digest, Manifest: manifest, Revision: row.Revision, Paused: row.IsPaused,
-		Activation: row.Activation, FirstActivation: row.FirstActivation, ActivationTime: row.ActivationTime,
+		HasPauseCommand: row.HasPauseCommand,
+		Activation:      row.Activation, FirstActivation: row.FirstActivation, ActivationTime: row.ActivationTime,
 		FirstActivationTime: row.FirstActivationTime, StagingTime: row.StagingTime, LastOutcomeTime: row.LastOutcomeTime,
 	})
 	return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 )
 
 // An open transaction retains the messages that it may still receive, although their keys do not name it. One with a deadline
@@ -28,25 +29,17 @@ type countedSet[Row comparable] struct {
 	counts map[Row]int
 }
 
-// addCount adds sign to the count of key, and reports whether that has become 1 from 0, or 0.
-func addCount[Key comparable](counts *map[Key]int, key Key, sign int) (hasChanged bool) {
-	if *counts == nil {
-		*counts = map[Key]int{}
-	}
-	count := (*counts)[key] + sign
-	if count == 0 {
-		delete(*counts, key)
-	} else {
-		(*counts)[key] = count
-	}
-	return count == 0 || count == sign
-}
-
 func (c *countedSet[Row]) addRow(row Row, sign int) {
-	if hasChanged := addCount(&c.counts, row, sign); hasChanged && sign > 0 {
-		c.rows.Insert(row)
-	} else if hasChanged {
+	if c.counts == nil {
+		c.counts = map[Row]int{}
+	}
+	c.counts[row] += sign
+	switch c.counts[row] {
+	case 0:
+		delete(c.counts, row)
 		c.rows.Delete(row)
+	case sign:
+		c.rows.Insert(row)
 	}
 }
 
@@ -62,13 +55,31 @@ type startClass struct {
 
 // startIndex tells since when transactions are open. Most starts and outcomes change only classCounts.
 type startIndex struct {
-	classCounts map[startClass]int
+	classCounts flatmap.Map[startClass, int]
 	// days and minutes cover all transactions.
 	days    countedSet[startRow]
 	minutes countedSet[uint64]
 	// Each transaction is in one of these two. defaultRetentions has minutes.
 	defaultRetentions countedSet[startRow]
 	otherRetentions   countedSet[retentionRow]
+}
+
+// addClass adds sign to the count of class, and reports whether that has become 1 from 0, or 0.
+func (x *startIndex) addClass(class startClass, sign int) (hasChanged bool) {
+	hash := class.startMinute
+	for _, word := range [...]uint64{class.deployment, class.endDay, class.startDay} {
+		hash = flatmap.HashNumber(hash ^ hash>>32 + word)
+	}
+	count := x.classCounts.Get(hash, class)
+	if count == nil {
+		x.classCounts.Put(hash, class, new(sign))
+		return true
+	}
+	*count += sign
+	if *count == 0 {
+		x.classCounts.Delete(hash, class)
+	}
+	return *count == 0
 }
 
 // hasStartBefore reports whether an open transaction of deployment has started before startTime, or on that day.
@@ -109,7 +120,7 @@ func (s *State) IndexStart(t *enginepb.Transaction, sign int) {
 	} else {
 		class.startDay, class.endDay = truncateTime(t.RetentionStartTime, dayMicroseconds), truncateTime(t.RetentionEndTime, dayMicroseconds)
 	}
-	if !addCount(&x.classCounts, class, sign) {
+	if !x.addClass(class, sign) {
 		return
 	}
 	x.days.addRow(startRow{class.deployment, truncateTime(t.StartTime, dayMicroseconds)}, sign)

@@ -28,9 +28,9 @@ func (s *State) ExportMessages(e *core.Exporter) {
 			}
 		}
 	}
-	s.holds.ScanParticipations(e.Shard, collectOwned)
+	s.holds.ScanParticipations(e.ListShards(), collectOwned)
 	slices.SortFunc(owned, func(a, b *StoredMessage) int { return cmp.Compare(a.Number, b.Number) })
-	s.messages.ScanShard(e.Shard, func(m *StoredMessage) {
+	s.messages.ScanShards(e.ListShards(), func(m *StoredMessage) {
 		for ; len(owned) > 0 && owned[0].Number < m.Number; owned = owned[1:] {
 			s.exportMessage(e, owned[0])
 		}
@@ -76,7 +76,7 @@ func (s *State) ExportSubscriptions(e *core.Exporter) {
 
 // ExportSubscribers adds the subscribers of this group's topic keys.
 func (s *State) ExportSubscribers(e *core.Exporter) {
-	for _, address := range s.subscribedByShard.ListAddresses(e.Shard) {
+	for _, address := range s.subscribedByShard.ListAddresses(e.ListShards()) {
 		var list enginepb.Subscribers
 		s.subscribers.Read(address, &list)
 		slices.SortFunc(list.Subscribers, func(a, b *enginepb.Subscriber) int { return cmp.Compare(a.Group, b.Group) })
@@ -136,8 +136,13 @@ func (s *State) ImportWaiter(h *holds.Hold, row *exportpb.Hold) {
 	}
 	for c := range h.VisitCases {
 		if progress.IsTopic(c.Address) && s.addTopicWait(h, c.Address) {
+			// The key keeps the times that applied before. Those are the times of h if it was in the transaction's group.
 			w := &h.TopicWaits[len(h.TopicWaits)-1]
-			w.StartTime, w.Timeout.Time = h.StartTime, h.TimeoutTime
+			if move := s.GetMove(); move != nil && int(move.Source) == w.Owner {
+				w.StartTime, w.Timeout.Time = h.StartTime, h.TimeoutTime
+			} else {
+				*w = inheritTopicWait(h, w.Owner)
+			}
 		}
 	}
 }

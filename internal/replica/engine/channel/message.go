@@ -65,7 +65,7 @@ func (s *State) hasExpired(m *StoredMessage) bool {
 // AcceptClientMessage adds the receipt of message to the history, and offers it to the waiters.
 func (s *State) AcceptClientMessage(message *enginepb.Message) {
 	m := s.createMessage(s.takeMessagePosition(message.Content.Address, message.PublicationSequence))
-	s.History.AddReceipt(message.Digest, message.ContentDigest, s.acceptMessage(message.Content, message.Ttl, 0, message.Consumers, m))
+	s.History.AddReceipt(message.Content.Address, message.Digest, message.ContentDigest, s.acceptMessage(message.Content, message.Ttl, 0, message.Consumers, m))
 }
 
 func (s *State) createMessage(position messagePosition) *StoredMessage {

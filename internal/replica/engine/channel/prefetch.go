@@ -46,11 +46,13 @@ func (s *State) prefetchWaiters(addressHash uint64, content *enginepb.MessageCon
 	for range tasks.Quantum {
 		waiter, exists := s.waiters.seekCandidate(addressHash, content, position)
 		if !exists {
-			break
+			s.PrefetchRecords()
+			return
 		}
 		s.holds.AddPrefetch(waiter.Transaction)
 		position = waiter.Position + 1
 	}
+	s.readAheadWaiters(addressHash, content, position)
 	s.PrefetchRecords()
 }
 

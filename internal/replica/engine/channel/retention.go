@@ -44,6 +44,11 @@ func (s *State) queryRecipient(m *StoredMessage, keyPartIndex uint32) {
 		return
 	}
 	query, group := &enginepb.RecipientQuery{Message: m.Number, KeyPartIndex: keyPartIndex}, (s.Group+offset)%s.GroupCount
+	query.MapChangeCount = s.GetMapChangeCount()
+	if offset >= 0 && s.ShardMap.CountShards(group) == 0 {
+		s.queryRecipient(m, keyPartIndex+1)
+		return
+	}
 	if offset < 0 {
 		query.KeyPart, group = keyParts[keyPartIndex], s.GetHome(keyParts[keyPartIndex])
 	} else {
@@ -74,6 +79,8 @@ func (s *State) HandleRecipientReport(source int, report *enginepb.RecipientQuer
 		}
 		s.setRetention(m, retention)
 		s.extendDefaultTTL(m)
+	case report.MapChangeCount != s.GetMapChangeCount():
+		s.queryRecipient(m, 0) // The recipient may have moved to a group that has answered already.
 	default:
 		s.queryRecipient(m, report.KeyPartIndex+1)
 	}
@@ -117,7 +124,7 @@ func (s *State) RenewHeldMessage(p *holds.Participation, operationID uint32) {
 // renewReceipt lets the deduplication of the ID of m last as long as its extended TTL.
 func (s *State) renewReceipt(m *StoredMessage) {
 	digest := deduplication.HashMessageID(m.Content)
-	s.History.AddReceipt(digest[:], deduplication.HashMessage(&enginepb.Message{Content: m.Content, Consumers: m.ConsumerCount}), m.ExpiryTime)
+	s.History.AddReceipt(m.Content.Address, digest[:], deduplication.HashMessage(&enginepb.Message{Content: m.Content, Consumers: m.ConsumerCount}), m.ExpiryTime)
 }
 
 // retentionInterval is the time between two checks of an expired message.
@@ -126,7 +133,7 @@ const retentionInterval = time.Second
 // retainMessage reports whether the expired message m must stay listed for a wait that began within its TTL, but that a
 // fence, a scan or another group delays. It then schedules the next check.
 func (s *State) retainMessage(m *StoredMessage) bool {
-	if !s.hasEarlierWaiter(m) && !s.awaitsSubscriber(m) {
+	if !s.hasEarlierWaiter(m) && !s.awaitsSubscriber(m) && !s.awaitsMovingWaiters(m) {
 		return false
 	}
 	// The due time is rounded, so that repeated calls set one timer.

@@ -77,6 +77,7 @@ type State struct {
 	blockedKeys        []uint64
 	emptyParticipation holds.Participation
 	predictedSteps     [tables.PrefetchBatchSize]progress.Step
+	readAhead          readAhead
 }
 
 // Config has what the role uses.
@@ -141,8 +142,12 @@ func (s *State) IndexHold(p *holds.Participation, h *holds.Hold) {
 	}
 }
 
-// BuildIndexes lists the messages and subscribers of a snapshot.
+// ReserveWaiters precedes the calls of IndexHold for a snapshot. waiterCount is an estimate.
+func (s *State) ReserveWaiters(waiterCount int) { s.waiters.byAddress.Reserve(waiterCount) }
+
+// BuildIndexes lists the messages and subscribers of a snapshot. It follows the calls of IndexHold.
 func (s *State) BuildIndexes() {
+	s.waiters.byAddress.ReleaseUnused()
 	for _, address := range s.subscribers.ListKeys() {
 		s.subscribedByShard.Update(tables.Insert, address)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
@@ -51,8 +52,8 @@ func (s *State) addIdleSubscription(address []byte, subscription *enginepb.Subsc
 // EndIdleSubscription is called when a timers.Subscription has fired.
 func (s *State) EndIdleSubscription(generation uint64) {
 	address, _ := s.idleSubscriptions.Get(generation)
-	if s.fences.HasKey(s.HashAddress(address)) {
-		// Only this subscription can learn the outcome of a prepared copy.
+	if s.fences.HasKey(s.HashAddress(address)) || s.IsMoving(keyspace.GetShard(address)) || s.IsMoveTarget(s.Group) {
+		// Only this subscription can learn the outcome of a prepared copy. A move may bring waiters, or take the subscribers away.
 		var subscription enginepb.Subscription
 		s.subscriptions.Read(address, &subscription)
 		subscription.IdleTimeoutTime = s.Root.Time + SubscriptionIdleTimeout.Microseconds()
@@ -111,6 +112,9 @@ func (s *State) HandleSubscribe(source int, request *enginepb.TopicMessage) {
 	var list enginepb.Subscribers
 	s.subscribers.Read(c.Address, &list)
 	added := &enginepb.Subscriber{Group: c.Group, Generation: request.Generation, NextSequence: 1, StartTime: s.GetTimerTime()}
+	if s.IsMoveTarget(source) {
+		added.StartTime = 0 // Its waiters have begun in another group.
+	}
 	list.Subscribers = append(list.Subscribers, added)
 	s.writeSubscribers(c.Address, &list)
 	s.SendRetainedPublications(c)
@@ -132,14 +136,16 @@ func (s *State) sendPublicationsFrom(c tasks.Continuation, subscriber *enginepb.
 	originals := &s.listed.originals
 	item, exists := originals.SeekKey(s.HashAddress(c.Address), subscriber.NextSequence)
 	for ; exists; item, exists = originals.Seek(item.getSuccessor()) {
+		m := s.messages.FindRecord(item.message)
+		if !bytes.Equal(m.Content.Address, c.Address) {
+			continue // After a move, a key with the same hash can have the same rank.
+		}
 		if !s.TakeWork(1) {
 			s.tasks.DeferContinuation(c)
 			return item.rank
 		}
-		m := s.messages.FindRecord(item.message)
 		// The TTL counts as of the subscription.
-		wasAvailable := !s.hasExpired(m) || s.precedesExpiry(subscriber.StartTime, m)
-		if wasAvailable && bytes.Equal(m.Content.Address, c.Address) {
+		if !s.hasExpired(m) || s.precedesExpiry(subscriber.StartTime, m) {
 			s.UsedWork += s.GetByteWork(m.Content.SizeVT())
 			s.sendPublication(subscriber, m)
 		}

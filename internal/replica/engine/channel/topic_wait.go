@@ -94,6 +94,9 @@ func (s *State) isCopyInTime(h *holds.Hold, m *StoredMessage) bool {
 	startTime, timeoutTime := h.StartTime, h.TimeoutTime
 	if owner := s.GetOwner(m.Content.Address); owner != s.Group {
 		w := h.FindTopicWait(owner)
+		if w == nil && h.Position != 0 && s.GetMapChangeCount() > 0 {
+			w = new(inheritTopicWait(h, owner))
+		}
 		if w == nil || w.StartTime == 0 {
 			return false
 		}

@@ -88,6 +88,10 @@ func (s *State) getReturnTime(h *holds.Hold) int64 {
 // deferTimeout reports whether a withdrawal could still give the expired waiter h a message, and then schedules the next
 // call of ConfirmTimeout. The intervals double, so a waiter has at most eight such calls.
 func (s *State) deferTimeout(p *holds.Participation, h *holds.Hold) bool {
+	if s.holds.PostponeIfListed(p, timers.Confirmation, h.ID) {
+		h.BlockingTimestamp, p.Record.Modified = h.BlockingTimestamp&^waiterIsExpiring, true
+		return true
+	}
 	delay := s.GetTimerTime() - h.TimeoutTime
 	if s.withdrawableGrants.GetCount() == 0 || delay >= maxTimeoutDeferral.Microseconds() {
 		return false

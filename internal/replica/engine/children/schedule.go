@@ -48,7 +48,7 @@ func (s *State) RemoveScheduledStart(sequence uint64) {
 
 // ExportScheduledStarts adds the starts that committed transactions have requested.
 func (s *State) ExportScheduledStarts(e *core.Exporter) {
-	for _, sequence := range s.listShardSequences(e.Shard) {
+	for _, sequence := range s.listShardSequences(e.ListShards()) {
 		row := core.ExportStart(s.GetScheduledStart(sequence))
 		row.Sequence = sequence
 		core.AddRow(e, &e.Batch.ScheduledStarts, row, len(row.Input)+len(row.Annotations))

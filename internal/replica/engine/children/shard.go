@@ -2,6 +2,7 @@ package children
 
 import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
@@ -12,16 +13,25 @@ func (s *State) BuildIndexes() {
 	}
 }
 
-func (s *State) listShardSequences(shard int) []uint64 {
-	if shard == tables.AllShards {
-		return s.ListScheduledStarts()
+func (s *State) listShardSequences(shards []int) (sequences []uint64) {
+	for _, shard := range shards {
+		if shard == tables.AllShards {
+			return s.ListScheduledStarts()
+		}
+		sequences = append(sequences, s.scheduledByShard.ListNumbers(shard)...)
 	}
-	return s.scheduledByShard.ListNumbers(shard)
+	return sequences
 }
 
-// RemoveShard deletes the scheduled starts of shard, and their reservations.
-func (s *State) RemoveShard(shard int) {
-	for _, sequence := range s.listShardSequences(shard) {
+// RemoveShards deletes the scheduled starts of shards, and their reservations.
+func (s *State) RemoveShards(shards []int) {
+	for _, sequence := range s.listShardSequences(shards) {
 		s.RemoveScheduledStart(sequence)
 	}
+}
+
+// AdoptScheduledStart adds a start from another group, and reports it to the leader.
+func (s *State) AdoptScheduledStart(row *exportpb.ScheduledStart) {
+	s.ImportScheduledStart(row)
+	s.report.ScheduledStarts = append(s.report.ScheduledStarts, row.Sequence)
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
@@ -16,8 +17,8 @@ const (
 
 // Exporter collects rows, which share memory with the state.
 type Exporter struct {
-	// Shard selects the rows, and may be tables.AllShards.
-	Shard     int
+	// Shards selects the rows of a move. It is nil for the whole of a settled state.
+	Shards    *keyspace.ShardSet
 	add       func(*exportpb.Batch) error
 	Batch     *exportpb.Batch
 	byteCount int
@@ -26,8 +27,8 @@ type Exporter struct {
 }
 
 // NewExporter passes header to add, and later each batch of rows.
-func NewExporter(header *exportpb.Header, shard int, add func(*exportpb.Batch) error) *Exporter {
-	e := &Exporter{Shard: shard, add: add, Batch: &exportpb.Batch{Header: header}}
+func NewExporter(header *exportpb.Header, shards *keyspace.ShardSet, add func(*exportpb.Batch) error) *Exporter {
+	e := &Exporter{Shards: shards, add: add, Batch: &exportpb.Batch{Header: header}}
 	e.flushBatch()
 	return e
 }
@@ -77,5 +78,13 @@ func ImportStart(row *exportpb.ScheduledStart) *enginepb.Start {
 
 // IncludesShard reports whether the rows of shard are exported.
 func (e *Exporter) IncludesShard(shard int) bool {
-	return e.Shard == tables.AllShards || e.Shard == shard
+	return e.Shards == nil || e.Shards.Contains(shard)
+}
+
+// ListShards returns the selected shards, or tables.AllShards.
+func (e *Exporter) ListShards() []int {
+	if e.Shards == nil {
+		return []int{tables.AllShards}
+	}
+	return e.Shards.ListShards()
 }

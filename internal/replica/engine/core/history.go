@@ -2,8 +2,10 @@ package core
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -27,6 +29,10 @@ type blockBuilder struct {
 	outcomesHash, detailsHash  uint64
 	outcomeStorage             tables.Arena[historypb.Outcome]
 	receiptStorage             tables.Arena[historypb.MessageReceipt]
+	// copiedAudits is parallel to block.Copies.
+	copiedAudits [][]byte
+	// taken counts the results of TakeNewItems.
+	taken struct{ outcomeCount, copyCount, receiptCount int }
 }
 
 // beginBlock invalidates the previous block.
@@ -34,6 +40,8 @@ func (b *blockBuilder) beginBlock() {
 	block := b.block
 	block.Outcomes, block.Messages, block.Audits = tables.TruncateSlice(block.Outcomes), tables.TruncateSlice(block.Messages), tables.TruncateSlice(block.Audits)
 	b.outcomes, b.receipts, b.audits, b.outcomesHash, b.detailsHash = b.outcomes[:0], b.receipts[:0], b.audits[:0], 0, 0
+	block.Copies, b.copiedAudits = nil, nil
+	b.RewindItems()
 	b.outcomeStorage.ReleaseElements()
 	b.receiptStorage.ReleaseElements()
 }
@@ -59,24 +67,57 @@ func (b *blockBuilder) AddOutcome(outcome *historypb.Outcome, audit *historypb.A
 func (b *blockBuilder) GetOutcomes() []*historypb.Outcome { return b.block.Outcomes }
 
 // AddReceipt deduplicates the message ID with digest until ExpiryTime.
-func (b *blockBuilder) AddReceipt(digest []byte, contentDigest uint64, expiryTime int64) {
+func (b *blockBuilder) AddReceipt(address, digest []byte, contentDigest uint64, expiryTime int64) {
 	receipt := b.receiptStorage.AllocateElement()
 	receipt.Digest, receipt.ContentDigest, receipt.ExpiryTime = digest, contentDigest, expiryTime
+	receipt.ShardNumber = uint32(1 + keyspace.GetShard(address))
+	b.appendReceipt(receipt)
+}
+
+// AddCopies adds the copies and the receipts of a block from another group, which it keeps until the next entry.
+func (b *blockBuilder) AddCopies(copied *historypb.Block) {
+	b.block.Copies, b.copiedAudits = append(b.block.Copies, copied.Copies...), append(b.copiedAudits, copied.Audits...)
+	for _, receipt := range copied.Messages {
+		b.appendReceipt(receipt)
+	}
+}
+
+func (b *blockBuilder) appendReceipt(receipt *historypb.MessageReceipt) {
 	b.block.Messages, b.receipts = append(b.block.Messages, receipt), wire.AppendField(b.receipts, blockMessagesField, receipt)
+}
+
+// TakeNewItems returns the part of the unfinished block that no earlier call has returned.
+func (b *blockBuilder) TakeNewItems(root *enginepb.Root) *historypb.Block {
+	block, taken := b.block, b.taken
+	b.taken.outcomeCount, b.taken.copyCount, b.taken.receiptCount = len(block.Outcomes), len(block.Copies), len(block.Messages)
+	return &historypb.Block{
+		Sequence: root.HistorySequence + 1, Time: root.Time, Outcomes: block.Outcomes[taken.outcomeCount:], Copies: block.Copies[taken.copyCount:],
+		Messages: block.Messages[taken.receiptCount:], Audits: slices.Concat(block.Audits[taken.outcomeCount:], b.copiedAudits[taken.copyCount:]),
+	}
+}
+
+// RewindItems makes the next TakeNewItems return all items.
+func (b *blockBuilder) RewindItems() {
+	b.taken.outcomeCount, b.taken.copyCount, b.taken.receiptCount = 0, 0, 0
 }
 
 // FinishBlock appends the block to the hash chain of root, and returns its encoding. It returns nil for an empty block.
 func (b *blockBuilder) FinishBlock(root *enginepb.Root) []byte {
 	block := b.block
-	if len(block.Outcomes)+len(block.Messages) == 0 {
+	if len(block.Outcomes)+len(block.Messages)+len(block.Copies) == 0 {
 		return nil
 	}
+	for i, audit := range b.copiedAudits {
+		b.outcomesHash = historyhash.HashOutcome(b.outcomesHash, block.Copies[i])
+		b.detailsHash = historyhash.HashOutcomeDetails(b.detailsHash, block.Copies[i], audit)
+	}
+	block.Audits, b.audits = append(block.Audits, b.copiedAudits...), wire.Append(b.audits, &historypb.Block{Audits: b.copiedAudits})
 	root.HistorySequence++
 	block.Sequence, block.Time, block.PreviousHash, block.DetailsHash = root.HistorySequence, root.Time, root.HistoryHash, b.detailsHash
 	root.HistoryHash = historyhash.HashHeader(b.outcomesHash, block.Sequence, block.Time, block.PreviousHash, block.DetailsHash)
 	// The fields are in the order of their numbers, as from the generated encoder.
 	return bytes.Join([][]byte{
 		wire.Encode(&historypb.Block{Sequence: block.Sequence, Time: block.Time, PreviousHash: block.PreviousHash}),
-		b.outcomes, b.receipts, wire.Encode(&historypb.Block{DetailsHash: block.DetailsHash}), b.audits,
+		b.outcomes, b.receipts, wire.Encode(&historypb.Block{DetailsHash: block.DetailsHash, Copies: block.Copies}), b.audits,
 	}, nil)
 }

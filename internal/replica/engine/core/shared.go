@@ -21,6 +21,9 @@ import (
 type Shared struct {
 	Group, GroupCount int
 	ShardMap          *keyspace.ShardMap
+	// HasEmptyGroups is set if ShardMap has a group without shards. MovingShards has those of GetMove.
+	HasEmptyGroups bool
+	MovingShards   keyspace.ShardSet
 	progress.AddressHasher
 	// Root has the scalars and short lists of all roles. The pointer never changes.
 	Root *enginepb.Root
@@ -39,6 +42,8 @@ type Shared struct {
 	// which delivers the messages within this group and then calls ReleaseRecords. That invalidates every decoded record.
 	// PrefetchRecords loads what the roles have announced.
 	FinishCommand, ReleaseRecords, PrefetchRecords func()
+	// BeforeModify precedes each access that may change the reservations, the participants or the phase of a transaction.
+	BeforeModify func(Reference)
 
 	timerMargin     int64
 	predictedRecord []byte
@@ -49,12 +54,9 @@ type Shared struct {
 // NewShared returns the initial state of a group, whose entries write their history to block.
 func NewShared(group, groupCount int, block *historypb.Block) *Shared {
 	s := &Shared{
-		Group: group, GroupCount: groupCount, ShardMap: keyspace.NewInitialShardMap(groupCount), Root: &enginepb.Root{},
-		WorkLimit: DefaultWorkLimit, History: blockBuilder{block: block},
+		Group: group, Root: &enginepb.Root{}, WorkLimit: DefaultWorkLimit, History: blockBuilder{block: block},
 	}
-	for range groupCount {
-		s.Root.Streams = append(s.Root.Streams, &enginepb.Stream{})
-	}
+	s.SetShardMap(keyspace.NewInitialShardMap(groupCount))
 	return s
 }
 
@@ -65,6 +67,8 @@ type Data interface {
 	// Put deletes the address if value is empty.
 	Put(address, value []byte)
 	GetHash() uint64
+	// ListAddresses returns those with a value in shards, in ascending order. It may read the disk.
+	ListAddresses(shards *keyspace.ShardSet) [][]byte
 }
 
 // BeginEntry renews the budgets and the history block.

@@ -121,6 +121,10 @@ func (s *State) moveToUndecidedWaiters(p *holds.Participation, h *holds.Hold) {
 	h.BlockingTimestamp, p.Record.Modified = noBlockingTimestamp, true
 	s.undecidedWaiters.Insert(s.holds.NewWaiter(p, h))
 	s.updateUndecidedAmount(h, tables.Insert)
+	s.startUndecidedTimer(p, h)
+}
+
+func (s *State) startUndecidedTimer(p *holds.Participation, h *holds.Hold) {
 	s.timers.Insert(timers.New(s.Root.Time+maxUndecidedWait.Microseconds(), timers.UndecidedWait, h.ID, p.GetReference()))
 }
 

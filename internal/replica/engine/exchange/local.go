@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
@@ -16,7 +17,13 @@ type LocalAnswer struct {
 
 // SendLocalAnswer queues answer until the end of the command. It cannot be a call: an answer may abort its transaction,
 // and thereby change the queue of waiters that the caller is serving.
-func (s *State) SendLocalAnswer(answer LocalAnswer) { s.localAnswers = append(s.localAnswers, answer) }
+func (s *State) SendLocalAnswer(answer LocalAnswer) {
+	if s.IsListed(core.NewReference(s.Group, answer.Number)) {
+		s.divertMessage(s.Group, &Message{Kind: KindAnswer, Transaction: answer.Number, Choice: answer.Choice, OperationID: answer.Flags, Sequence: answer.Sequence})
+		return
+	}
+	s.localAnswers = append(s.localAnswers, answer)
+}
 
 // DeliverLocalMessages empties the queues of this group. It delivers every answer before the next message, so CHECKED never
 // overtakes an answer.

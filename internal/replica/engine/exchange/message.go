@@ -25,6 +25,7 @@ const (
 	messageTimeoutTag        = 21*wire.TagStride + wire.VarintTag
 	messageTimeToDeadlineTag = 22*wire.TagStride + wire.VarintTag
 	messageSequenceTag       = 14*wire.TagStride + wire.VarintTag
+	messageHandoverTag       = 100*wire.TagStride + wire.BytesTag
 	messageCheckTag          = 80*wire.TagStride + wire.BytesTag
 )
 
@@ -60,6 +61,7 @@ const (
 	KindUnprepare    = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARE
 	KindUnprepared   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARED
 	KindQuarantined  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_QUARANTINED
+	KindHandover     = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_HANDOVER
 	KindResume       = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RESUME
 )
 
@@ -79,6 +81,7 @@ type Message struct {
 	Failure     *enginepb.Failure
 	Topic       *enginepb.TopicMessage
 	Recipient   *enginepb.RecipientQuery
+	Handover    *enginepb.HandoverMessage
 
 	MonotonicTime, Timeout, TimeToDeadline int64
 }
@@ -115,6 +118,9 @@ func (m *Message) appendField(buffer []byte, tag uint64) []byte {
 	if m.Check != nil {
 		buffer = wire.AppendField(buffer, messageCheckTag/wire.TagStride, m.Check)
 	}
+	if m.Handover != nil {
+		buffer = wire.AppendField(buffer, messageHandoverTag/wire.TagStride, m.Handover)
+	}
 	return wire.EndField(buffer, offset)
 }
 
@@ -142,6 +148,9 @@ func (m *Message) DecodeFields(encoded []byte, s *State) {
 		case messageCheckTag:
 			m.Check = &enginepb.WaitCheck{}
 			tables.DecodeMessage(reader.Bytes, m.Check)
+		case messageHandoverTag:
+			m.Handover = &enginepb.HandoverMessage{}
+			tables.DecodeMessage(reader.Bytes, m.Handover)
 		case messageChoiceTag:
 			m.Choice = s.NewChoice()
 			tables.DecodeMessage(reader.Bytes, m.Choice)

@@ -21,6 +21,9 @@ type outgoingChunk []byte
 
 // SendMessage queues a message. Messages from one group to another arrive exactly once and in order.
 func (s *State) SendMessage(group int, message *Message) {
+	if s.listed.GetCount() > 0 && s.divertMessage(group, message) {
+		return
+	}
 	if group == s.Group {
 		s.localMessages = append(s.localMessages, message)
 		return
@@ -49,7 +52,8 @@ func (k *chunkKey) encodeKey(group int, sequence uint64) []byte {
 }
 
 func (s *State) sealChunk(group int) {
-	if len(s.outgoing[group]) == 0 {
+	if len(s.outgoing[group]) == 0 || s.ShardMap.IsRemoved(group) {
+		s.outgoing[group] = s.outgoing[group][:0]
 		return
 	}
 	content := wire.Append(s.outgoing[group], &enginepb.ChunkContent{Clock: s.Root.Clock})
@@ -62,7 +66,12 @@ func (s *State) sealChunk(group int) {
 }
 
 // GetStream returns the position of the streams to and from group. The caller must not modify it.
-func (s *State) GetStream(group int) *enginepb.Stream { return s.Root.Streams[group] }
+func (s *State) GetStream(group int) *enginepb.Stream {
+	if group >= len(s.Root.Streams) {
+		return &enginepb.Stream{} // The group is about to be added.
+	}
+	return s.Root.Streams[group]
+}
 
 // GetChunk returns the content of an unacknowledged chunk, which is valid until the next Apply.
 func (s *State) GetChunk(group int, sequence uint64) []byte {
@@ -101,19 +110,19 @@ func (s *State) AcceptChunk(chunk *enginepb.Chunk) bool {
 }
 
 // DecodeMessageBatches calls handle for the messages of a chunk's content, which are valid during the call. Unless
-// accepts is nil, it selects them by their encoding.
+// accepts is nil, it selects them by their encoding. A HANDOVER ends its batch, so its handler may finish commands.
 func (s *State) DecodeMessageBatches(content []byte, accepts func([]byte) bool, handle func([]*Message)) {
 	reader := wire.NewReader(content)
 	for isFull := true; isFull; s.ResetMessages() {
 		batch := s.messageBatch[:0]
-		for len(batch) < tables.PrefetchBatchSize && reader.Next() {
+		for isFull = false; !isFull && reader.Next(); {
 			if reader.Tag == ChunkMessagesTag && (accepts == nil || accepts(reader.Bytes)) {
 				batch = append(batch, s.messages.AllocateElement())
 				batch[len(batch)-1].DecodeFields(reader.Bytes, s)
+				isFull = len(batch) == tables.PrefetchBatchSize || batch[len(batch)-1].Kind == KindHandover
 			}
 		}
 		handle(batch)
-		isFull = len(batch) == tables.PrefetchBatchSize
 	}
 }
 

@@ -8,6 +8,7 @@
 package exchange
 
 import (
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
@@ -25,6 +26,10 @@ type State struct {
 	// outbox maps a chunkKey to the content of a chunk that is not yet acknowledged.
 	outbox         memory.Table
 	barrierWaiters tables.Set[barrierWaiter]
+	// diversion.go describes these. divertedContents is keyed by sequence.
+	listed           tables.Set[core.Reference]
+	diverted         tables.Set[divertedMessage]
+	divertedContents tables.NumberMap
 
 	// The remaining fields are empty between entries. No record may point to any of them.
 	outgoing      []outgoingChunk
@@ -52,7 +57,18 @@ func NewState(config Config, registry *tables.Registry) *State {
 	s.outgoing = make([]outgoingChunk, s.GroupCount)
 	registry.AddStored("exchange.outbox", &s.outbox)
 	registry.AddStored("exchange.barrierWaiters", &s.barrierWaiters)
+	registry.AddStored("exchange.listed", &s.listed)
+	registry.AddStored("exchange.diverted", &s.diverted)
+	registry.AddStored("exchange.divertedContents", &s.divertedContents)
 	return s
+}
+
+// UpdateStreams follows a change of the shard map. It discards the chunks for removed groups.
+func (s *State) UpdateStreams() {
+	s.outgoing = append(s.outgoing, make([]outgoingChunk, max(0, s.GroupCount-len(s.outgoing)))...)
+	for _, group := range s.ShardMap.ListRemovedGroups() {
+		s.TrimOutbox(&enginepb.Acknowledgment{Group: group, Sequence: s.Root.Streams[group].LastSent})
+	}
 }
 
 // CheckInvariants requires that the outbox has exactly the unacknowledged chunks.

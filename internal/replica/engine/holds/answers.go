@@ -176,6 +176,15 @@ func (s *State) HasDeferredAnswer(transaction core.Reference) bool {
 	return s.answers.hasTransaction(transaction)
 }
 
+// FlushDeferredAnswers sends the queued answers to transaction regardless of any budget.
+func (s *State) FlushDeferredAnswers(transaction core.Reference) {
+	home, _ := core.SplitReference(transaction)
+	for s.answers.hasTransaction(transaction) {
+		item, _ := s.answers.byHome.SeekKey(uint64(home), s.answers.byTransaction.GetFirstRank(transaction))
+		s.deliverAnswer(item)
+	}
+}
+
 // GetDeferredAnswerCount returns the number of queued answers.
 func (s *State) GetDeferredAnswerCount() int { return s.answers.messages.GetCount() }
 

@@ -385,7 +385,7 @@ func (p *Participation) VisitAffectedAddresses(yield func([]byte) bool) {
 
 // OverflowCheck is the state of that wait.
 type OverflowCheck struct {
-	// Clock is Root.clock when the credited counters had the amounts that AmountsHash covers.
+	// Clock is Root.clock when the credited counters had the amounts that AmountsHash covers, or when a write without a lock began to wait.
 	Clock       int64
 	AmountsHash uint64
 }

@@ -55,6 +55,29 @@ func (s *State) AddOutcomePrefetch(p *Participation) {
 	}
 }
 
+// AddCellPrefetch queues what AppendFields reads through the pointers in p.
+func (p *Participation) AddCellPrefetch(queue *memory.PrefetchQueue) {
+	for _, h := range tables.GetFirstElements(p.Holds) {
+		queue.Add(memory.GetSliceRegion(h.Address))
+		if h.Owned.Content != nil {
+			queue.Add(memory.GetRegion(h.Owned.Content))
+		}
+	}
+	for i := range tables.GetFirstElements(p.Effects) {
+		queue.Add(memory.GetSliceRegion(p.Effects[i].Encoded))
+	}
+}
+
+// AddMessagePrefetch follows AddCellPrefetch and a flush.
+func (p *Participation) AddMessagePrefetch(queue *memory.PrefetchQueue) {
+	for _, h := range tables.GetFirstElements(p.Holds) {
+		if content := h.Owned.Content; content != nil {
+			queue.Add(memory.GetSliceRegion(content.Address))
+			queue.Add(memory.GetSliceRegion(content.Payload))
+		}
+	}
+}
+
 // AddEffectPrefetch announces the counters of the first effects.
 func (s *State) AddEffectPrefetch(effects []progress.Effect) {
 	for i := range tables.GetFirstElements(effects) {
@@ -68,5 +91,14 @@ func (s *State) AddEffectPrefetch(effects []progress.Effect) {
 func (s *State) AddAccountPrefetch(address []byte) {
 	if s.GetOwner(address) == s.Group {
 		s.accounts.AddPrefetch(address)
+	}
+}
+
+// AddReadAhead is memory.CellTable.AddReadAhead for the participation of transaction.
+func (s *State) AddReadAhead(transaction core.Reference) {
+	if home, number := core.SplitReference(transaction); home == s.Group {
+		s.home.AddReadAhead(number)
+	} else {
+		s.participations.Cells.AddReadAhead(transaction)
 	}
 }

@@ -1,11 +1,14 @@
 package holds
 
 import (
+	"slices"
+
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 // AppendShards appends those of the holds and effects. A hold belongs to the shard of its key, and a waiting SELECT to
@@ -47,11 +50,6 @@ type ShardFilter struct {
 	IncludesTransaction bool
 }
 
-// NewShardFilter selects one shard, or tables.AllShards.
-func NewShardFilter(selectedShard int, includesTransaction bool) ShardFilter {
-	return ShardFilter{func(shard int) bool { return selectedShard == tables.AllShards || shard == selectedShard }, includesTransaction}
-}
-
 // SelectPart returns a copy of h with the selected cases, and whether anything of h is selected.
 func (f ShardFilter) SelectPart(h *Hold) (part Hold, exists bool) {
 	part = *h
@@ -76,7 +74,74 @@ func (f ShardFilter) SelectPart(h *Hold) (part Hold, exists bool) {
 	return part, len(part.Cases) > 0
 }
 
-// ListShardReferences returns the transactions of other groups that have a hold or an effect in shard.
-func (s *State) ListShardReferences(shard int) []core.Reference {
-	return s.participations.ListNumbers(shard)
+// ListShardReferences returns the transactions of other groups that have a hold or an effect in shards.
+func (s *State) ListShardReferences(shards []int) []core.Reference {
+	return s.participations.ListShardNumbers(shards)
+}
+
+// IsMovingWith reports whether the transaction of p belongs to this group and to shards.
+func (p *Participation) IsMovingWith(shards *keyspace.ShardSet) bool {
+	return p.Transaction != nil && shards.Contains(keyspace.GetTransactionShard(p.Transaction.Id))
+}
+
+// DescribeMovedHolds tells which holds of p a move of shards takes along.
+func (p *Participation) DescribeMovedHolds(shards *keyspace.ShardSet) *enginepb.MovedHolds {
+	moved, filter := &enginepb.MovedHolds{Transaction: p.Number}, ShardFilter{shards.Contains, p.IsMovingWith(shards)}
+	for _, h := range p.Holds {
+		part, isMoved := filter.SelectPart(h)
+		if isMoved {
+			moved.Operations = append(moved.Operations, h.ID)
+		}
+		isSplit := isMoved && len(part.Cases) < len(h.Cases)
+		if isSplit {
+			moved.SplitOperations = append(moved.SplitOperations, h.ID)
+		}
+		moved.HasRemainingHolds = moved.HasRemainingHolds || isSplit || !isMoved
+	}
+	return moved
+}
+
+// PostponeIfListed reports whether a move has listed the transaction of p, and then sets a timer that follows its decision.
+// The wait may be split or merged by then, so it must not end before.
+func (s *State) PostponeIfListed(p *Participation, kind timers.Kind, operationID uint32) bool {
+	isListed := s.exchange.IsListed(p.GetReference())
+	if isListed {
+		s.timers.Postpone(timers.New(0, kind, operationID, p.GetReference()))
+	}
+	return isListed
+}
+
+// CountShardTransactions returns the number of transactions that ScanParticipations visits for shard, but at most limit.
+func (s *State) CountShardTransactions(shard, limit int) int {
+	return len(s.ListShardTransactions(shard, 0, limit))
+}
+
+// ListShardTransactions returns up to limit of those transactions in ascending order, beginning at first. It reads no record.
+func (s *State) ListShardTransactions(shard int, first core.Reference, limit int) (transactions []core.Reference) {
+	for number := range s.home.VisitShardNumbers(shard) {
+		if len(transactions) == limit {
+			break
+		} else if transaction := core.NewReference(s.Group, number); transaction >= first {
+			transactions = append(transactions, transaction)
+		}
+	}
+	localCount := len(transactions)
+	for transaction := range s.participations.VisitShardNumbers(shard) {
+		if len(transactions) == localCount+limit {
+			break
+		} else if transaction >= first {
+			transactions = append(transactions, transaction)
+		}
+	}
+	slices.Sort(transactions)
+	return transactions[:min(limit, len(transactions))]
+}
+
+// ToggleHidden hides the record of transaction from the lists and scans of shard, or shows it again.
+func (s *State) ToggleHidden(shard int, transaction core.Reference) {
+	if home, number := core.SplitReference(transaction); home == s.Group {
+		s.home.ToggleHidden(shard, number)
+	} else {
+		s.participations.ToggleHidden(shard, transaction)
+	}
 }

@@ -9,6 +9,8 @@
 package holds
 
 import (
+	"iter"
+
 	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
@@ -36,9 +38,12 @@ type State struct {
 // Home stores the participations of this group's transactions. *home.State implements it, and documents the methods.
 type Home interface {
 	AddPrefetch(number uint64)
+	AddReadAhead(number uint64)
 	FindParticipation(number uint64) *Participation
 	PeekParticipation(number uint64) *Participation
-	ScanParticipations(shard int, visit func(*Participation))
+	ScanParticipations(shards []int, visit func(*Participation))
+	VisitShardNumbers(shard int) iter.Seq[uint64]
+	ToggleHidden(shard int, number uint64)
 }
 
 // SetHome must precede any other use of s.
@@ -56,6 +61,7 @@ type Config struct {
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, accounts: config.Accounts}
+	s.participations.FlushPrefetches = []func(*RemoteParticipation, *memory.PrefetchQueue){(*RemoteParticipation).AddCellPrefetch}
 	registry.AddCached("holds.participations", &s.participations)
 	registry.AddStored("holds.answers", &s.answers.messages)
 	registry.AddStored("holds.answerValues", &s.answers.values)
@@ -92,6 +98,7 @@ func (s *State) FindParticipation(transaction core.Reference) *Participation {
 
 // ModifyParticipation is FindParticipation for writing.
 func (s *State) ModifyParticipation(transaction core.Reference) *Participation {
+	s.BeforeModify(transaction)
 	p := s.FindParticipation(transaction)
 	if p != nil {
 		p.Record.Modified = true
@@ -104,7 +111,7 @@ func (s *State) ModifyOrCreateParticipation(transaction core.Reference) *Partici
 	if p := s.ModifyParticipation(transaction); p != nil {
 		return p
 	}
-	return &s.participations.CreateRecord(transaction).Participation
+	return &s.participations.RecreateRecord(transaction).Participation // BeforeModify may have deleted it.
 }
 
 // PeekParticipation is FindParticipation without an effect on the caches. It returns an empty one instead of nil.
@@ -129,12 +136,15 @@ func (s *State) EvictParticipation(p *Participation) {
 	s.participations.EvictRecord(s.participations.FindRecord(p.GetReference()))
 }
 
-// ScanParticipations visits those of the stored transactions with a row in shard, which may be tables.AllShards. Each is
+// ScanParticipations visits those of the stored transactions with a row in shards, which may be only tables.AllShards. Each is
 // valid only during the call.
-func (s *State) ScanParticipations(shard int, visit func(*Participation)) {
-	s.home.ScanParticipations(shard, visit)
-	s.participations.ScanShard(shard, func(p *RemoteParticipation) { visit(&p.Participation) })
+func (s *State) ScanParticipations(shards []int, visit func(*Participation)) {
+	s.home.ScanParticipations(shards, visit)
+	s.participations.ScanShards(shards, func(p *RemoteParticipation) { visit(&p.Participation) })
 }
+
+// EstimateShardSize returns about the number of other groups' transactions with a row in shard.
+func (s *State) EstimateShardSize(shard int) int { return s.participations.EstimateShardSize(shard) }
 
 // BuildIndexes passes the participations of other groups' transactions in a snapshot to prefetch, and later to add.
 func (s *State) BuildIndexes(prefetch func(*memory.PrefetchQueue, *Participation), add func(*Participation)) {

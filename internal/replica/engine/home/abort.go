@@ -102,7 +102,7 @@ func (s *State) HasDueReview() bool { return len(s.reviews) > 0 && !s.defersRevi
 
 // reviewTransaction aborts t if a deadline, a cancellation or a failure is no longer delayed. t may be nil.
 func (s *State) reviewTransaction(t *Transaction) {
-	if t == nil || t.Phase == phaseAborting {
+	if t == nil || t.Phase == phaseAborting || s.stallIfFrozen(t) {
 		return
 	}
 	s.enforceMissedDeadline(t)
@@ -145,13 +145,37 @@ func (s *State) startFollowUp(parent *Transaction) (t *Transaction, kept []progr
 	t = s.openTransaction(start)
 	t.ParentAbort = wire.Encode(&programpb.Abort{
 		TransactionId: parent.Id, ErrorCode: failure.Code, ErrorMessage: strings.ToValidUTF8(failure.Message, "\ufffd"),
-		SentRequests: s.ListSentRequests(parent),
+		SentRequests: s.ListSentRequests(parent), CommittedStageCount: parent.GetCommittedStageCount(),
 	})
-	for _, encoded := range parent.FollowUpReservations {
-		kept = progress.AppendEffect(kept, encoded)
-	}
+	kept = parent.decodeFollowUpReservations()
 	s.beginSuccessor(t, kept, &programpb.StageStart{})
 	return t, kept
+}
+
+func (t *Transaction) decodeFollowUpReservations() (kept []progress.Effect) {
+	for _, encoded := range t.FollowUpReservations {
+		kept = progress.AppendEffect(kept, encoded)
+	}
+	return kept
+}
+
+// passReservationsToFollowUp precedes the local release of the aborted parent. If that was deferred, the follow-up has
+// taken no step, but may have aborted.
+func (s *State) passReservationsToFollowUp(parent *Transaction) {
+	kept := s.selectEffects(parent.decodeFollowUpReservations(), s.Group)
+	if len(kept) == 0 {
+		return
+	}
+	if number, isOpen := s.FindTransactionNumber(parent.FollowUp.Id); isOpen {
+		if followUp := s.transactions.ModifyRecord(number); followUp != nil && followUp.Phase != phaseAborting {
+			s.participant.KeepReservations(&parent.local, &followUp.local, kept)
+		}
+	}
+}
+
+// awaitsParentRelease reports whether t is a follow-up whose steps are void, because its parent may still have local holds.
+func (s *State) awaitsParentRelease(t *Transaction) bool {
+	return len(t.ParentAbort) > 0 && s.participant.AwaitsPredecessor(t.local.GetReference())
 }
 
 const firstVersionWithSentRequests = 5

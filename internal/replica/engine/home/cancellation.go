@@ -37,6 +37,8 @@ const (
 	CancelPending
 	// CancelJoined means that an earlier cancellation, or the commit of a program that has returned, is undecided.
 	CancelJoined
+	// CancelFrozen means that a move has made the request void.
+	CancelFrozen
 )
 
 // IsUndecided reports whether status is CancelPending or CancelJoined.
@@ -98,6 +100,8 @@ func (s *State) GetCancelStatus(id string) (status CancelStatus, isOpen bool) {
 func (s *State) requestCancellation(id string, onAccept func(*Transaction)) CancelStatus {
 	t := s.expireOrModifyByID(id)
 	switch {
+	case s.IsIDFrozen(id):
+		return CancelFrozen
 	case t == nil:
 		return CancelNotOpen
 	case t.CancellationDisabled:
@@ -121,7 +125,9 @@ func (s *State) requestCancellation(id string, onAccept func(*Transaction)) Canc
 func (s *State) ApplyTerminations(ids, subjects []string) {
 	for i, id := range ids {
 		status := CancelNotOpen
-		if t := s.expireOrModifyByID(id); t != nil {
+		if s.IsIDFrozen(id) {
+			status = CancelFrozen
+		} else if t := s.expireOrModifyByID(id); t != nil {
 			status = CancelAccepted
 			s.recordIntervention(t, annotations.ActionTerminate, getSubject(subjects, i), "")
 			s.abortTransaction(t, abortcode.Terminated, "a client terminated the transaction")

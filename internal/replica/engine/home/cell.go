@@ -3,6 +3,7 @@ package home
 import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
@@ -123,16 +124,28 @@ func (t *Transaction) DecodeCell(content []byte) {
 // cellHeaderBytes is the size of the flags, the phase, the start time and the duration.
 const cellHeaderBytes = 18
 
+// readPhaseAndDeadline returns Phase and the result of GetDeadline from the header of a cell.
+func readPhaseAndDeadline(content []byte) (enginepb.Phase, int64) {
+	r := &tables.CellReader{Content: content}
+	_ = r.ReadUint8() // The flags.
+	return enginepb.Phase(r.ReadUint8()), int64(r.ReadWord()) + int64(r.ReadWord())
+}
+
 // readTransactionID returns the first field behind the header of a cell.
 func readTransactionID(content []byte) string {
 	return (&tables.CellReader{Content: content, Offset: cellHeaderBytes}).ReadString()
 }
 
-// FindBodies locates the input and the choice record in a cell.
+// FindBodies locates the input and the choice record in a cell. The index of later stages reads the marker of a record, so
+// a record that has one is no body.
 func (*Transaction) FindBodies(content []byte) tables.Bodies {
 	r := &tables.CellReader{Content: content, Offset: cellHeaderBytes}
 	_, _ = r.ReadBytes(), r.ReadBytes() // The ID and the program.
-	return tables.Bodies{r.ReadBodyRange(), r.ReadBodyRange()}
+	input, record := r.ReadBodyRange(), r.ReadBodyRange()
+	if progress.FindStageStart(content[record.Start:record.End]) != nil {
+		return tables.Bodies{input}
+	}
+	return tables.Bodies{input, record}
 }
 
 func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {

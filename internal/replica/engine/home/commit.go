@@ -145,10 +145,10 @@ func (s *State) commitIfReady(t *Transaction) {
 	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) {
 		return
 	}
-	if failure, mayChange := s.participant.CheckLocal(&t.local); failure != nil {
-		if !mayChange {
-			s.failCommit(t, failure)
-		}
+	if failure, isWaiting := s.participant.CheckLocal(&t.local); isWaiting {
+		return
+	} else if failure != nil {
+		s.failCommit(t, failure)
 		return
 	}
 	if t.hasWithdrawnPositions() {
@@ -206,6 +206,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	abort := s.exchange.NewMessage(exchange.KindAbort, t.Number)
 	var followUp *Transaction
 	var kept []progress.Effect
+	t.adoptInheritedFollowUp()
 	if t.FollowUp != nil {
 		followUp, kept = s.startFollowUp(t)
 		abort.Sequence = followUp.Number
@@ -216,17 +217,16 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 			s.exchange.SendMessage(int(group), abort)
 		}
 	}
-	if keptHere := s.selectEffects(kept, s.Group); len(keptHere) > 0 {
-		s.UsedWork += s.getOutcomeWork(t)
-		s.participant.KeepReservations(&t.local, &followUp.local, keptHere)
-	} else if !s.takeOutcomeWork(t) {
-		return
+	if s.takeOutcomeWork(t) {
+		s.releaseAborted(t)
+	} else if followUp != nil {
+		s.participant.DeferSuccessor(followUp.local.GetReference())
 	}
-	s.releaseAborted(t)
 }
 
 // releaseAborted is this group's part of an abort.
 func (s *State) releaseAborted(t *Transaction) {
+	s.passReservationsToFollowUp(t)
 	s.participant.AbortLocal(&t.local, t.takeMarkSequence())
 	s.HandleAborted(s.Group, t.Number)
 }
@@ -281,11 +281,18 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 // ExpireRelease reports an abort whose participants have not answered within ReleaseTimeout.
 func (s *State) ExpireRelease(number uint64) {
 	t := s.transactions.ModifyRecord(number)
-	s.UsedWork += s.getAuditWork(t)
-	s.reportAbort(t)
+	if s.tasks.Remove(tasks.New(tasks.Outcome, number, 0)) && slices.Contains(t.Ending.Awaited, uint32(s.Group)) {
+		s.UsedWork += s.getOutcomeWork(t)
+		s.releaseAborted(t) // The record has the local holds.
+	} else {
+		s.UsedWork += s.getAuditWork(t)
+	}
+	if !t.Deleted {
+		s.reportAbort(t)
+	}
 }
 
-// RepeatCommit is called when a credit that has waited for a barrier may fit into its counter.
+// RepeatCommit is called when a credit or a write without a lock has waited for a barrier.
 func (s *State) RepeatCommit(number uint64) {
 	if t := s.expireOrModifyTransaction(number); t != nil && t.Phase == phaseFinished {
 		s.commitIfReady(t)

@@ -39,10 +39,15 @@ func (s *State) extendRetention(t *Transaction, timeoutTime int64) {
 	}
 }
 
+// ExtendsDeadline reports whether a DeadlineChange to deadline, or to none for zero, would change t.
+func (s *State) ExtendsDeadline(t *Transaction, deadline int64) bool {
+	return t.HasDeadline() && (deadline == 0 || deadline > max(s.GetTimerTime(), cmp.Or(t.MissedDeadline, t.GetDeadline())))
+}
+
 // ApplyDeadlineChange also ends the cancellation that a missed deadline has begun.
 func (s *State) ApplyDeadlineChange(change *enginepb.DeadlineChange) {
 	t, deadline := s.expireOrModifyByID(change.TransactionId), change.Deadline
-	if t == nil || !t.HasDeadline() || deadline != 0 && deadline <= max(s.GetTimerTime(), cmp.Or(t.MissedDeadline, t.GetDeadline())) {
+	if t == nil || !s.ExtendsDeadline(t, deadline) {
 		return
 	}
 	s.recordIntervention(t, annotations.ActionExtend, change.Subject, "")

@@ -16,7 +16,7 @@ import (
 // ExportTransactions adds the open transactions with their holds. Of a transaction in another shard, it adds only the holds.
 func (s *State) ExportTransactions(e *core.Exporter) {
 	var otherNumbers []uint64
-	s.transactions.ScanShard(e.Shard, func(t *Transaction) {
+	s.transactions.ScanShards(e.ListShards(), func(t *Transaction) {
 		if e.IncludesShard(keyspace.GetTransactionShard(t.Id)) {
 			s.exportTransaction(e, t)
 		} else {
@@ -35,7 +35,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 	row := &exportpb.Transaction{
 		Number: t.Number, Id: t.Id, Program: t.Program, Deployment: t.Deployment, Input: t.Input, Record: t.Record,
 		StartTime: t.StartTime, Deadline: t.GetDeadline(), DeadlineMonotonicTime: s.timers.GetMonotonicTime(timers.Deadline, 0, t.Number),
-		Holds: s.holds.ExportHolds(&t.local, holds.NewShardFilter(e.Shard, true)), Participants: slices.Clone(t.Participants), OperationCount: t.OperationCount,
+		Holds: s.holds.ExportHolds(&t.local, holds.ShardFilter{IncludesShard: e.IncludesShard, IncludesTransaction: true}), Participants: slices.Clone(t.Participants), OperationCount: t.OperationCount,
 		StartDigest: t.StartDigest, UsesFetchIds: t.UsesFetchIds, HasDefaultDeadline: t.HasDefaultDeadline, IsRunnable: t.Runnable,
 		CancellationCount: t.CancellationCount, CancellationHash: t.CancellationHash, CancellationDisabled: t.CancellationDisabled,
 		RejectedOperations: t.RejectedOperations, TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
@@ -54,7 +54,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 	}
 	byteCount := len(t.Input) + len(t.Record) + len(t.Annotations) + core.ExportRowBytes*len(row.Holds)
 	for _, pending := range t.Pending {
-		if (pending.Kind == progress.OperationReserve || pending.Kind == progress.OperationRead) && !t.awaitsQuarantinedKey(pending) {
+		if e.Shards == nil && (pending.Kind == progress.OperationReserve || pending.Kind == progress.OperationRead) && !t.awaitsQuarantinedKey(pending) {
 			e.RecordError(fmt.Errorf("operation %d of transaction %q awaits an answer, expected a settled one", pending.Id, t.Id))
 		}
 		row.Pending, byteCount = append(row.Pending, exportPending(pending)), byteCount+len(pending.Body)

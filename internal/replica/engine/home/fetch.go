@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -134,6 +135,9 @@ func (s *State) ClaimFetch(claim *enginepb.FetchClaim) {
 	t, pending := s.expireOrModifyPending(claim.Transaction, claim.Operation)
 	if pending == nil || pending.Claimed || pending.Fetch.Hold != nil || !t.permitsClaim(pending) {
 		return
+	}
+	if s.GetMove() != nil && s.IsMoving(keyspace.GetTransactionShard(t.Id)) {
+		return // The move would have to wait for the attempt.
 	}
 	state, isReadOnly := pending.Fetch, s.catalog.IsReadOnly(pending.Endpoint)
 	state.MayBeProcessed = state.MayBeProcessed || state.IsReadOnly && !isReadOnly

@@ -88,7 +88,7 @@ const shortDigestBytes = 6
 
 // HandleRecipientQuery tells source whether an open transaction may still receive a message.
 func (s *State) HandleRecipientQuery(source int, query *enginepb.RecipientQuery) {
-	report := &enginepb.RecipientQuery{Message: query.Message, KeyPartIndex: query.KeyPartIndex}
+	report := &enginepb.RecipientQuery{Message: query.Message, KeyPartIndex: query.KeyPartIndex, MapChangeCount: query.MapChangeCount}
 	if len(query.Address) == 0 {
 		_, report.IsOpen = s.FindTransactionNumber(query.KeyPart)
 	} else if deployment := s.catalog.FindRecipientDeployment(query); deployment != nil {

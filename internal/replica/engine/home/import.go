@@ -26,6 +26,12 @@ func (s *State) PrefetchImport(rows []*exportpb.Transaction) {
 
 // ImportTransaction adds a transaction from an export of formatVersion, with its holds and timers.
 func (s *State) ImportTransaction(row *exportpb.Transaction, formatVersion uint32) {
+	t := s.importTransaction(row, formatVersion)
+	s.participant.IndexHolds(&t.local)
+	s.transactions.EvictRecord(t)
+}
+
+func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint32) *Transaction {
 	if s.catalog.GetDeployment(row.Deployment) == nil {
 		s.FailAssertion("transaction %q has the unknown deployment %d", row.Id, row.Deployment)
 	}
@@ -61,8 +67,7 @@ func (s *State) ImportTransaction(row *exportpb.Transaction, formatVersion uint3
 	s.importWaits(t, row)
 	s.importRestoreHolds(t, row)
 	s.indexTransaction(t)
-	s.participant.IndexHolds(&t.local)
-	s.transactions.EvictRecord(t)
+	return t
 }
 
 func (s *State) importHeldState(t *Transaction, row *exportpb.Transaction) {

@@ -28,6 +28,9 @@ func (s *State) AddDirectoryPrefetch() {
 // AddPrefetch announces a use of the transaction with the given number.
 func (s *State) AddPrefetch(number uint64) { s.transactions.AddPrefetch(&s.Prefetches, number) }
 
+// AddReadAhead is memory.CellTable.AddReadAhead for the transaction with the given number.
+func (s *State) AddReadAhead(number uint64) { s.transactions.Cells.AddReadAhead(number) }
+
 // PrefetchIDs prepares for FindTransactionNumber.
 func (s *State) PrefetchIDs(ids []string) {
 	for _, id := range ids {
@@ -127,6 +130,19 @@ func (t *Transaction) prefetchContent(queue *memory.PrefetchQueue) {
 	if t.Ending != nil {
 		queue.Add(memory.GetSliceRegion(t.Ending.Completion))
 	}
+}
+
+// prefetchCell queues what AppendCell reads through the pointers in t.
+func (t *Transaction) prefetchCell(queue *memory.PrefetchQueue) {
+	t.prefetchContent(queue)
+	for _, operation := range tables.GetFirstElements(t.Pending) {
+		queue.Add(memory.GetSliceRegion(operation.Body))
+	}
+	t.local.AddCellPrefetch(queue)
+}
+
+func (t *Transaction) prefetchMessages(queue *memory.PrefetchQueue) {
+	t.local.AddMessagePrefetch(queue)
 }
 
 // prefetchSummary loads the fields that the users of a Result read.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
@@ -58,6 +59,10 @@ func (s *State) RepeatQuarantinedRequest(number uint64, operationID uint32) {
 	}
 	index, _ := t.searchQuarantinedRequests(operationID)
 	returned := t.QuarantinedRequests[index]
+	if s.IsMoving(keyspace.GetShard(returned.Address)) {
+		s.timers.Postpone(timers.New(0, timers.QuarantinedRequest, operationID, number))
+		return
+	}
 	t.QuarantinedRequests = slices.Delete(t.QuarantinedRequests, index, index+1)
 	if pending == nil {
 		return

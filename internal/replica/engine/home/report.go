@@ -21,6 +21,8 @@ type TransactionReport struct {
 	Fetches, Claimed []Fetch
 	// EndedFetches lists the fetches that are no longer pending.
 	EndedFetches []Fetch
+	// ResumedFetches lists the pending fetches that a move has brought, or has kept from changing.
+	ResumedFetches []Fetch
 	// Replays lists the transactions that each replica replays and attests, in the same order everywhere.
 	Replays []*Transaction
 	// Ended lists the numbers of the transactions whose outcomes are in the entry's history block.

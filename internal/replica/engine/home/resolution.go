@@ -29,6 +29,8 @@ const (
 	ResolutionInFlight
 	// ResolutionNotHeld refuses RESOLUTION_ACTION_SEND for a request whose attempts continue anyway.
 	ResolutionNotHeld
+	// ResolutionFrozen means that the transaction is part of a move, or has moved.
+	ResolutionFrozen
 )
 
 // DescribeRefusal returns the rest of a sentence that begins with the transaction, or "" for ResolutionAccepted.
@@ -38,13 +40,16 @@ func (s ResolutionStatus) DescribeRefusal() string {
 		ResolutionNotPending: "does not wait for that request; an answer is never replaced",
 		ResolutionInFlight:   "has an attempt of that request in flight; repeat the call once it has ended",
 		ResolutionNotHeld:    "does not hold that request, so its attempts continue anyway",
+		ResolutionFrozen:     "is part of a move of shards; repeat the call",
 	}[s]
 }
 
 // ApplyResolution applies an operator's answer to a request, and reports its status.
 func (s *State) ApplyResolution(resolution *enginepb.FetchResolution) {
 	status := ResolutionNotOpen
-	if t := s.expireOrModifyByID(resolution.TransactionId); t != nil {
+	if s.IsIDFrozen(resolution.TransactionId) {
+		status = ResolutionFrozen
+	} else if t := s.expireOrModifyByID(resolution.TransactionId); t != nil {
 		status = s.resolveFetch(t, s.findFetchByKey(t, resolution.IdempotencyKey), resolution)
 	}
 	s.report.Resolutions = append(s.report.Resolutions, status)
@@ -196,6 +201,7 @@ type UnresolvedRequest struct {
 	TransactionID, IdempotencyKey string
 	Pending                       *enginepb.PendingOperation
 	IsInDoubt, HasHeldID          bool
+	ExpiryTime                    int64
 }
 
 // UnresolvedPage is a bounded part of a group's unresolved requests.
@@ -223,7 +229,7 @@ func (s *State) ListUnresolvedRequests(first uint64) (page UnresolvedPage) {
 				encoded, copied := wire.Encode(pending), &enginepb.PendingOperation{}
 				tables.DecodeMessage(encoded, copied)
 				page.Requests = append(page.Requests, UnresolvedRequest{
-					strings.Clone(t.Id), s.GetIdempotencyKey(t, pending), copied, s.isInDoubt(pending), s.restoration.IsIDHeld(t.Id),
+					strings.Clone(t.Id), s.GetIdempotencyKey(t, pending), copied, s.isInDoubt(pending), s.restoration.IsIDHeld(t.Id), t.getSourceExpiryTime(),
 				})
 				byteCount += len(t.Id) + len(encoded)
 			}

@@ -9,7 +9,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 )
 
-// A restored group holds each request with effects whose endpoint or transaction ID is held. The request counts as
+// A restored group holds each request with effects whose endpoint or transaction ID is held, or whose transaction's deadline
+// the source has reached: a client may have replaced that transaction after its abort. The request counts as
 // possibly processed, and only a FetchResolution ends its hold. The release of an endpoint concerns only later requests,
 // so no entry sends an unbounded number of them.
 
@@ -30,6 +31,19 @@ func (t *Transaction) findRestoreHold() *enginepb.RequestHold {
 	return nil
 }
 
+// getSourceExpiryTime returns the earliest deadline that t has had, because holds move it, or zero. A stopped timer clock can
+// put a deadline before the start, but a source that had stopped by then has not run this transaction.
+func (t *Transaction) getSourceExpiryTime() int64 {
+	if !t.HasDeadline() {
+		return 0
+	}
+	deadline := t.GetDeadline()
+	for _, extension := range t.DeadlineExtensions {
+		deadline = min(deadline, extension.PreviousDeadline)
+	}
+	return max(t.StartTime, deadline)
+}
+
 // checkRestoredRequest is called for a new request with effects in a restored group.
 func (s *State) checkRestoredRequest(t *Transaction, pending *enginepb.PendingOperation) {
 	if s.AreTimersStopped() && !s.Root.Restoration.IsExact && s.catalog.FindEndpoint(pending.Endpoint) == nil {
@@ -43,7 +57,7 @@ func (s *State) checkRestoredRequest(t *Transaction, pending *enginepb.PendingOp
 }
 
 func (s *State) holdsRequests(t *Transaction, endpoint string) bool {
-	return s.restoration.IsEndpointHeld(endpoint) || s.restoration.IsIDHeld(t.Id)
+	return s.restoration.IsEndpointHeld(endpoint) || s.restoration.IsIDHeld(t.Id) || s.restoration.HasSourceReached(t.getSourceExpiryTime())
 }
 
 func (s *State) holdRequest(t *Transaction, pending *enginepb.PendingOperation) {

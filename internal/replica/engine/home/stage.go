@@ -6,7 +6,9 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
@@ -42,6 +44,7 @@ func (s *State) openNextStage(t *Transaction) *Transaction {
 	}
 	s.beginSuccessor(next, kept, &programpb.StageStart{
 		CommittedStageCount: t.GetCommittedStageCount() + 1, Result: progress.FindResult(t.Ending.Completion), TopicCursors: continuation.TopicCursors,
+		FollowUp: progress.DecodeFollowUp(continuation),
 	})
 	s.participant.KeepReservations(&t.local, &next.local, t.local.Effects)
 
@@ -63,6 +66,16 @@ func (s *State) openNextStage(t *Transaction) *Transaction {
 	return next
 }
 
+// adoptInheritedFollowUp is part of the abort of t. Until then that follow-up is only in the marker, so it permits no abort.
+func (t *Transaction) adoptInheritedFollowUp() {
+	if inherited := progress.FindStageStart(t.Record).GetFollowUp(); inherited != nil && t.FollowUp == nil {
+		t.FollowUp = &enginepb.Start{Program: strings.Clone(inherited.Endpoint), Input: bytes.Clone(inherited.Body), Duration: inherited.Amount}
+		for _, kept := range inherited.Reservations {
+			t.FollowUpReservations = append(t.FollowUpReservations, wire.Encode(kept))
+		}
+	}
+}
+
 // beginSuccessor gives the new transaction t its marker, with the KEEP effects kept, and makes it runnable.
 func (s *State) beginSuccessor(t *Transaction, kept []progress.Effect, start *programpb.StageStart) {
 	for i := range kept {
@@ -72,6 +85,7 @@ func (s *State) beginSuccessor(t *Transaction, kept []progress.Effect, start *pr
 	if start.SizeVT() > 0 {
 		s.appendToRecord(t, progress.AppendChoice(nil, &programpb.Choice{StageStart: start}))
 	}
+	s.listSuccessor(t, kept)
 	t.Runnable = true
 	s.reportRunnable(t)
 }

@@ -48,6 +48,8 @@ type State struct {
 	// transactions is keyed by number. leaderWork and quarantined have such numbers.
 	transactions            tables.RecordTable[Transaction, *Transaction]
 	leaderWork, quarantined tables.Set[uint64]
+	// stalled has the numbers of the transactions that a move has kept from the leader.
+	stalled tables.Set[uint64]
 
 	// These are derived, and not in the state hash. transactionNumbers maps hashID to the number, and has a parity instead.
 	transactionNumbers memory.Index
@@ -73,6 +75,7 @@ type State struct {
 	recordBytes    allocator.Bytes
 	fetchStates    allocator.Values[enginepb.FetchState]
 	lastEndpoint   string
+	peeked         Transaction
 }
 
 // Participant is the owner of this group's keys. A transaction calls it instead of sending a message, and its commit has one
@@ -83,10 +86,12 @@ type Participant interface {
 	HandleReject(p *holds.Participation, requestID uint32)
 	HasEarlyPublication(c *enginepb.Cancellation, cases []byte) bool
 	PrepareLocal(p *holds.Participation) (markSequence uint64, awaitsStartChecks bool)
-	CheckLocal(p *holds.Participation) (failure *enginepb.Failure, mayChange bool)
+	CheckLocal(p *holds.Participation) (failure *enginepb.Failure, isWaiting bool)
 	CommitLocal(p *holds.Participation, markSequence uint64, commit *exchange.Message)
 	AbortLocal(p *holds.Participation, markSequence uint64)
 	KeepReservations(p, successor *holds.Participation, effects []progress.Effect)
+	DeferSuccessor(successor core.Reference)
+	AwaitsPredecessor(transaction core.Reference) bool
 	UnprepareLocal(p *holds.Participation, markSequence uint64)
 	ImportHolds(p *holds.Participation, rows []*exportpb.Hold)
 	IndexHolds(p *holds.Participation)
@@ -114,9 +119,12 @@ func NewState(config Config, registry *tables.Registry) *State {
 		restoration: config.Restoration, holds: config.Holds, participant: config.Participant, report: config.Report,
 	}
 	s.transactions.HandleWrite = s.updateSummaries
+	s.transactions.BeforeModify = func(number uint64) { s.BeforeModify(core.NewReference(s.Group, number)) }
+	s.transactions.FlushPrefetches = []func(*Transaction, *memory.PrefetchQueue){(*Transaction).prefetchCell, (*Transaction).prefetchMessages}
 	registry.AddCached("home.transactions", &s.transactions)
 	registry.AddCached("home.leaderWork", &s.leaderWork)
 	registry.AddStored("home.quarantined", &s.quarantined)
+	registry.AddStored("home.stalled", &s.stalled)
 	return s
 }
 
@@ -170,37 +178,10 @@ func (s *State) PeekParticipation(number uint64) *holds.Participation {
 	return nil
 }
 
-// ScanParticipations visits that of each stored transaction with a row in shard. It is valid only during the call.
-func (s *State) ScanParticipations(shard int, visit func(*holds.Participation)) {
-	s.transactions.ScanShard(shard, func(t *Transaction) { visit(&t.local) })
+// ScanParticipations visits that of each stored transaction with a row in shards. It is valid only during the call.
+func (s *State) ScanParticipations(shards []int, visit func(*holds.Participation)) {
+	s.transactions.ScanShards(shards, func(t *Transaction) { visit(&t.local) })
 }
 
-// indexTransaction adds t to the derived indexes of this role.
-func (s *State) indexTransaction(t *Transaction) {
-	s.transactionNumbers.Insert(hashID(t.Id), t.Number)
-	if t.Phase != phaseAborting {
-		s.timers.InsertDeadline(t.GetDeadline(), t.Number)
-	}
-	s.extensions.addTransaction(t)
-	if t.GetCommittedStageCount() > 0 {
-		s.laterStages.Insert(t.Number)
-	}
-}
-
-// BuildIndexes adds the transactions of a snapshot, and their holds, to the derived indexes of all roles.
-func (s *State) BuildIndexes() {
-	s.transactionNumbers.Reserve(s.transactions.Cells.GetCount())
-	s.transactions.BuildIndexes(tables.Indexer[*Transaction]{
-		Prefetch: func(queue *memory.PrefetchQueue, t *Transaction) {
-			queue.Add(s.transactionNumbers.GetRegion(hashID(t.Id)))
-		},
-		Add: func(t *Transaction) {
-			s.indexTransaction(t)
-			s.catalog.IndexStart(&t.Transaction, 1)
-			s.localParticipationCount += int(t.stored.participationCount)
-		},
-	}, tables.Indexer[*Transaction]{
-		Prefetch: func(queue *memory.PrefetchQueue, t *Transaction) { s.participant.AddIndexPrefetch(queue, &t.local) },
-		Add:      func(t *Transaction) { s.participant.IndexHolds(&t.local) },
-	})
-}
+// EstimateShardSize returns about the number of transactions that ScanParticipations visits for shard.
+func (s *State) EstimateShardSize(shard int) int { return s.transactions.EstimateShardSize(shard) }

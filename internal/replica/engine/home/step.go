@@ -7,8 +7,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
@@ -36,7 +38,7 @@ func (s *State) ApplyStarts(starts []*enginepb.Start) {
 
 // startTransaction returns the number of the new transaction, or zero if start is void.
 func (s *State) startTransaction(start *enginepb.Start, step *progress.Step) uint64 {
-	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen {
+	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen || s.Root.Handover != nil && !s.ServesShard(keyspace.GetTransactionShard(start.Id)) {
 		return 0
 	}
 	t := s.openTransaction(start)
@@ -90,7 +92,7 @@ func (s *State) ApplySteps(steps []*enginepb.Step) {
 func (s *State) applyStep(step *enginepb.Step, decoded *progress.Step) {
 	t := s.expireOrModifyTransaction(step.Transaction)
 	if t != nil && t.IsRunnable() && !s.catalog.IsPaused(t.Deployment) && !s.IsQuiesced() {
-		if step.Deployment == t.Deployment && t.matchesInputHash(step) && step.RecordHash == t.HashRecord(t.Record) {
+		if step.Deployment == t.Deployment && !s.awaitsParentRelease(t) && t.matchesInputHash(step) && step.RecordHash == t.HashRecord(t.Record) {
 			s.advanceTransaction(t, step.Failure, decoded)
 			return
 		}
@@ -100,7 +102,7 @@ func (s *State) applyStep(step *enginepb.Step, decoded *progress.Step) {
 
 // advanceTransaction applies a step that ran on the transaction's present record.
 func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *progress.Step) {
-	if t.Cancellation != nil && !s.admitStep(t, step) {
+	if s.GetMovePhase() >= core.MoveDraining && s.deferStep(t, step) || t.Cancellation != nil && !s.admitStep(t, step) {
 		return
 	}
 	t.Runnable = false

@@ -150,8 +150,11 @@ func (s *State) expireOrModifyTransaction(number uint64) *Transaction {
 
 // expireTransaction is expireOrModifyTransaction for a modified transaction, or nil.
 func (s *State) expireTransaction(t *Transaction) *Transaction {
-	if t == nil || t.Deleted || t.Phase == phaseAborting {
+	if t == nil || t.Deleted || t.Phase == phaseAborting || s.stallIfFrozen(t) {
 		return nil
+	}
+	if s.HasEmptyGroups {
+		s.removeEmptyParticipants(t)
 	}
 	if s.timers.IsMonotonicTimerDue(timers.Deadline, t.Number) {
 		s.RemoveDeadlineMargin(t.Number)

@@ -23,7 +23,7 @@ func (s *State) checkEffects(p *holds.Participation, effects []progress.Effect) 
 				return failure
 			}
 		case progress.EffectWrite:
-			if p.SumGrants(e.Address).ExclusiveCount == 0 {
+			if p.SumGrants(e.Address).ExclusiveCount == 0 && len(e.GetWriterID()) == 0 {
 				return core.NewFailure(abortcode.InvalidArgument, "the write to %s has no exclusive lock",
 					core.DescribeAddress(e.Address))
 			}
@@ -75,10 +75,8 @@ func (s *State) applyEffects(p *holds.Participation, commit *exchange.Message) {
 			change.Delta, change.PreviousAmount = e.Delta, a.Amount
 			a.Amount, *s.changes = a.Amount+e.Delta, append(*s.changes, change)
 		case progress.EffectWrite:
-			a := s.releaseAccount(p, e)
-			change.Value, change.PreviousValue = bytes.Clone(e.DecodeDetails().Value), a.Value
-			a.Value = change.Value
-			*s.changes = append(*s.changes, change)
+			change.Value, change.WriterID = bytes.Clone(e.DecodeDetails().Value), e.GetWriterID()
+			s.applyWrite(p, s.releaseAccount(p, e), change)
 		case progress.EffectMessage:
 			if !hasPreparedMessages {
 				s.channel.AcceptUnpreparedMessage(e)

@@ -14,7 +14,7 @@ import (
 // ExportQuarantinedKeys adds the quarantined keys in the order of their numbers.
 func (s *State) ExportQuarantinedKeys(e *core.Exporter) {
 	var numbers []uint64
-	for _, address := range s.quarantinedByShard.ListAddresses(e.Shard) {
+	for _, address := range s.quarantinedByShard.ListAddresses(e.ListShards()) {
 		number, _, _ := s.findQuarantinedKey(address)
 		numbers = append(numbers, number)
 	}
@@ -62,18 +62,22 @@ func (s *State) ImportHolds(p *holds.Participation, rows []*exportpb.Hold) {
 			s.returnQuarantinedRequest(p, holds.ImportRequest(row), core.DueTime{Time: row.TimeoutTime})
 			continue
 		}
-		h := p.AllocateHold()
-		h.Request, h.Position, h.Message, h.IsRejected = holds.ImportRequest(row), row.Position, row.Message, row.IsRejected
-		if h.Kind == progress.OperationLock && h.Position != 0 && !row.IsUpgrade {
-			h.Position += holds.NonHolderPosition
-		}
-		p.InsertHold(h)
-		if h.Position == 0 {
+		if h := insertImportedHold(p, row); h.Position == 0 {
 			s.importGrant(p, h)
 		} else {
 			s.importWaiter(p, h, row)
 		}
 	}
+}
+
+func insertImportedHold(p *holds.Participation, row *exportpb.Hold) *holds.Hold {
+	h := p.AllocateHold()
+	h.Request, h.Position, h.Message, h.IsRejected = holds.ImportRequest(row), row.Position, row.Message, row.IsRejected
+	if h.Kind == progress.OperationLock && h.Position != 0 && !row.IsUpgrade {
+		h.Position += holds.NonHolderPosition
+	}
+	p.InsertHold(h)
+	return h
 }
 
 func (s *State) importGrant(p *holds.Participation, h *holds.Hold) {

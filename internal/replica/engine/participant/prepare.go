@@ -17,13 +17,21 @@ import (
 // HandlePrepare promises that the effects can be applied: a later COMMIT cannot fail.
 func (s *State) HandlePrepare(transaction core.Reference, effects []progress.Effect) {
 	p := s.holds.ModifyOrCreateParticipation(transaction)
+	if s.AwaitsPredecessor(transaction) {
+		s.storeUnpreparedEffects(p, effects)
+		s.tasks.Add(tasks.New(tasks.Prepare, transaction, 0))
+		return
+	}
 	if failure := s.checkEffects(p, effects); failure != nil {
 		if s.counter.AwaitsPreparedChanges(p, effects) {
-			p.Effects = append(p.Effects[:0], effects...)
-			s.retainAccounts(p)
+			s.storeUnpreparedEffects(p, effects)
 		} else {
 			s.refusePrepare(transaction, failure)
 		}
+		return
+	}
+	if s.awaitsEarlierWrites(p, effects) {
+		s.storeUnpreparedEffects(p, effects)
 		return
 	}
 	s.Root.Clock++
@@ -35,6 +43,11 @@ func (s *State) HandlePrepare(transaction core.Reference, effects []progress.Eff
 	if !awaitsStartChecks {
 		s.confirmPrepare(p)
 	}
+}
+
+func (s *State) storeUnpreparedEffects(p *holds.Participation, effects []progress.Effect) {
+	p.Effects = append(p.Effects[:0], effects...)
+	s.retainAccounts(p)
 }
 
 // markPrepared makes reads of the addresses of p wait for its outcome.
@@ -90,13 +103,22 @@ func (s *State) endParticipation(p *holds.Participation, committed bool) {
 // unmarkPrepared resumes the reads and reservations that wait for the outcome of p.
 func (s *State) unmarkPrepared(p *holds.Participation) {
 	for address := range p.VisitPreparedAddresses {
-		s.accounts.GetAccount(address).RemovePrepared(p.PrepareTimestamp)
+		a := s.accounts.GetAccount(address)
+		a.RemovePrepared(p.PrepareTimestamp)
+		s.trimLastWrite(a)
 		s.counter.ResumeBlockedWaiters(tasks.NewContinuation(tasks.BlockedWaiters, address))
 	}
 }
 
-// RepeatPrepare is called when a credit that has waited for a barrier may fit into its counter.
+// RepeatPrepare is called when a credit or a write without a lock has waited for a barrier.
 func (s *State) RepeatPrepare(transaction core.Reference) {
+	if p := s.holds.FindParticipation(transaction); p != nil && len(p.Effects) > 0 { // An UNPREPARE removes them.
+		s.ContinuePrepare(transaction)
+	}
+}
+
+// ContinuePrepare handles a PREPARE whose effects are stored, unless its transaction has aborted.
+func (s *State) ContinuePrepare(transaction core.Reference) {
 	if p := s.holds.ModifyParticipation(transaction); p != nil && p.PrepareTimestamp == 0 {
 		effects := slices.Clone(p.Effects)
 		s.UsedWork += len(effects)
@@ -121,17 +143,23 @@ func (s *State) ApplyStartCheck(check *enginepb.StartCheck) {
 // HandleOutcome applies a COMMIT or an ABORT from the group source, or defers it for lack of budget.
 func (s *State) HandleOutcome(source int, message *exchange.Message) {
 	transaction := core.NewReference(source, message.Transaction)
-	if p := s.holds.FindParticipation(transaction); p != nil {
-		work := max(0, len(p.Holds)+len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())
-		if effects := findKeepEffects(p, message); len(effects) > 0 {
-			s.UsedWork += work
-			s.KeepReservations(p, s.holds.ModifyOrCreateParticipation(core.NewReference(source, message.Sequence)), effects)
-		} else if !s.TakeWork(work) {
-			c := tasks.NewContinuation(tasks.RemoteOutcome, message.EncodeStored())
-			c.Group = uint32(source)
-			s.tasks.DeferContinuation(c)
-			return
+	successor := core.NewReference(source, message.Sequence)
+	p, work := s.holds.ModifyParticipation(transaction), 0
+	if p != nil {
+		work = max(0, len(p.Holds)+len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())
+	}
+	keepEffects := findKeepEffects(p, message)
+	if s.AwaitsPredecessor(transaction) || !s.TakeWork(work) {
+		c := tasks.NewContinuation(tasks.RemoteOutcome, message.EncodeStored())
+		c.Group = uint32(source)
+		s.tasks.DeferContinuation(c)
+		if hasFollowUp := message.Kind == exchange.KindAbort && message.Sequence != 0; hasFollowUp || len(keepEffects) > 0 {
+			s.DeferSuccessor(successor)
 		}
+		return
+	}
+	if p != nil && len(keepEffects) > 0 {
+		s.KeepReservations(p, s.holds.ModifyOrCreateParticipation(successor), keepEffects)
 	}
 	if message.Kind == exchange.KindCommit {
 		s.handleCommit(transaction, message)
@@ -142,12 +170,13 @@ func (s *State) HandleOutcome(source int, message *exchange.Message) {
 
 // HandleUnprepare revokes a prepare, and keeps the holds.
 func (s *State) HandleUnprepare(transaction core.Reference) {
-	if p := s.holds.ModifyParticipation(transaction); p != nil && p.PrepareTimestamp != 0 {
+	s.tasks.Remove(tasks.New(tasks.Prepare, transaction, 0))
+	if p := s.holds.ModifyParticipation(transaction); p != nil {
 		s.UsedWork += len(p.Effects)
 		s.discardEffects(p)
 		s.removePrepare(p)
 		s.unmarkPrepared(p)
-		p.PrepareTimestamp, p.Effects = 0, nil
+		p.PrepareTimestamp, p.Effects, p.OverflowCheck = 0, nil, holds.OverflowCheck{}
 	}
 	home, number := core.SplitReference(transaction)
 	s.exchange.SendMessage(home, s.exchange.NewMessage(exchange.KindUnprepared, number))
@@ -162,11 +191,13 @@ func (s *State) PrepareLocal(p *holds.Participation) (markSequence uint64, await
 	return markSequence, s.children.PrepareStarts(p)
 }
 
-// CheckLocal returns the reason why the effects of p cannot be applied now, or nil. If mayChange is set, a
-// OverflowCheck follows.
-func (s *State) CheckLocal(p *holds.Participation) (failure *enginepb.Failure, mayChange bool) {
-	failure = s.checkEffects(p, p.Effects)
-	return failure, failure != nil && s.counter.AwaitsPreparedChanges(p, p.Effects)
+// CheckLocal returns the reason why the effects of p cannot be applied now, or nil. If isWaiting is set, they cannot be
+// applied yet, and a timers.OverflowCheck follows.
+func (s *State) CheckLocal(p *holds.Participation) (failure *enginepb.Failure, isWaiting bool) {
+	if failure := s.checkEffects(p, p.Effects); failure != nil {
+		return failure, s.counter.AwaitsPreparedChanges(p, p.Effects)
+	}
+	return nil, s.awaitsEarlierWrites(p, p.Effects)
 }
 
 // CommitLocal applies the effects of p, which CheckLocal has just accepted, and releases its holds.
@@ -188,5 +219,5 @@ func (s *State) AbortLocal(p *holds.Participation, markSequence uint64) {
 func (s *State) UnprepareLocal(p *holds.Participation, markSequence uint64) {
 	s.discardEffects(p)
 	s.counter.UnmarkUndecided(p, markSequence)
-	p.Effects = nil
+	p.Effects, p.OverflowCheck = nil, holds.OverflowCheck{}
 }

@@ -40,7 +40,14 @@ func (s *State) HandleRelease(p *holds.Participation, operationID uint32) {
 
 // HandleRemoteRequest handles a REQUEST from the group home.
 func (s *State) HandleRemoteRequest(home int, message *exchange.Message) {
-	p := s.holds.ModifyOrCreateParticipation(core.NewReference(home, message.Transaction))
+	transaction := core.NewReference(home, message.Transaction)
+	if message.Request.Kind == progress.OperationReserve && s.AwaitsPredecessor(transaction) {
+		returned := s.exchange.NewMessage(exchange.KindReturnRequest, message.Transaction)
+		returned.Request = message.Request
+		s.exchange.SendMessage(home, returned)
+		return
+	}
+	p := s.holds.ModifyOrCreateParticipation(transaction)
 	s.HandleRequest(p, message.Request, s.DecodeCases(message.Request), s.exchange.ReadTimeout(message), s.exchange.ReadDeadline(message))
 	s.reportLongWait(home, message)
 }

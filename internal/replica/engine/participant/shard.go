@@ -1,9 +1,14 @@
 package participant
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
@@ -11,26 +16,41 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
-// RemoveShardHolds deletes the settled holds of p in shard, and serves no waiter. If removesTransaction is set, the other
-// holds become those of a transaction with the same number in the group target.
-func (s *State) RemoveShardHolds(p *holds.Participation, shard, target int, removesTransaction bool) {
-	filter := holds.ShardFilter{IncludesShard: func(other int) bool { return other != shard }, IncludesTransaction: !removesTransaction}
-	for _, h := range slices.Clone(p.Holds) {
-		part, remains := filter.SelectPart(h)
-		if remains && !removesTransaction && len(part.Cases) == len(h.Cases) {
-			continue
+// IsSettled reports whether rows can describe the parts of the holds of p that filter selects.
+func (s *State) IsSettled(p *holds.Participation, filter holds.ShardFilter) bool {
+	if p.PrepareTimestamp != 0 || len(p.Effects) > 0 || s.holds.HasDeferredAnswer(p.GetReference()) {
+		return false
+	}
+	return !slices.ContainsFunc(p.Holds, func(h *holds.Hold) bool {
+		switch part, isSelected := filter.SelectPart(h); {
+		case !isSelected:
+			return false
+		case h.Kind == progress.OperationSelect:
+			return !s.channel.IsSettled(p, &part)
+		case h.Kind == progress.OperationLock:
+			return !s.lock.IsSettled(h)
 		}
-		monotonicTime := s.timers.GetMonotonicTime(timers.Wait, h.ID, p.GetReference())
-		s.detachHold(p, h)
-		if remains && removesTransaction {
-			s.attachHold(s.holds.ModifyOrCreateParticipation(core.NewReference(target, p.Number)), &part, monotonicTime)
-		} else if remains {
-			s.attachHold(p, &part, monotonicTime)
+		return h.Position != 0
+	})
+}
+
+// RemoveShardHolds deletes the settled holds of p in shards, and serves no waiter. Unless successor is zero, the transaction of p
+// leaves this group, and its other holds become those of that reference.
+func (s *State) RemoveShardHolds(p *holds.Participation, shards *keyspace.ShardSet, successor core.Reference) {
+	filter := holds.ShardFilter{IncludesShard: func(shard int) bool { return !shards.Contains(shard) }, IncludesTransaction: successor == 0}
+	for _, h := range slices.Clone(p.Holds) {
+		switch part, remains := filter.SelectPart(h); {
+		case !remains:
+			s.detachHold(p, h)
+		case successor != 0:
+			s.transferHold(p, h, s.holds.ModifyOrCreateParticipation(successor), part)
+		case len(part.Cases) < len(h.Cases):
+			s.transferHold(p, h, p, part)
 		}
 	}
 }
 
-// detachHold removes h and the rows that are derived from it.
+// detachHold removes the settled hold h and the rows that are derived from it.
 func (s *State) detachHold(p *holds.Participation, h *holds.Hold) {
 	p.RemoveHold(h)
 	switch {
@@ -45,35 +65,111 @@ func (s *State) detachHold(p *holds.Participation, h *holds.Hold) {
 	}
 }
 
-// attachHold reverses detachHold. monotonicTime is that of the timeout of h.
-func (s *State) attachHold(p *holds.Participation, h *holds.Hold, monotonicTime int64) {
-	p.InsertHold(h)
-	s.holds.StartWaitTimers(p, h, monotonicTime)
+// transferHold replaces the hold h of p, which need not be settled, by the hold part of successor.
+func (s *State) transferHold(p *holds.Participation, h *holds.Hold, successor *holds.Participation, part holds.Hold) {
+	monotonicTime, added := s.timers.GetMonotonicTime(timers.Wait, h.ID, p.GetReference()), successor.AllocateHold()
+	*added = part
+	if successor.Transaction != nil {
+		added.DeadlineTime = 0
+	}
+	p.RemoveHold(h)
+	successor.InsertHold(added)
 	switch {
-	case h.Position != 0 && h.Kind == progress.OperationLock:
-		s.lock.AddWaiter(p, h)
-	case h.Position != 0:
-		s.channel.AttachWaiter(p, h)
+	case h.Kind == progress.OperationLock:
+		s.lock.TransferHold(p, successor, h)
+	case h.Kind == progress.OperationSelect && h.Position == 0:
+		s.channel.TransferGrant(p, successor, h)
 	case h.Kind == progress.OperationSelect:
-		s.channel.UpdateGrantRows(p, h, tables.Insert)
-	default:
-		s.importGrant(p, h)
+		s.channel.RemoveWaiter(p, h)
+		defer s.channel.AttachWaiter(successor, added) // A grant stops the timers.
+	case h.Position != 0:
+		s.counter.TransferWaiter(p, successor, h)
+	}
+	s.holds.StartWaitTimers(successor, added, monotonicTime)
+}
+
+// TransferParticipation gives the holds of another group's transaction, if it has any, to the result of getSuccessor.
+func (s *State) TransferParticipation(transaction core.Reference, getSuccessor func() *holds.Participation) {
+	if p := s.holds.ModifyParticipation(transaction); p != nil {
+		s.holds.FlushDeferredAnswers(transaction)
+		for _, h := range slices.Clone(p.Holds) {
+			s.transferHold(p, h, getSuccessor(), *h)
+		}
+		s.holds.DeleteParticipation(p)
 	}
 }
 
-// RemoveShard deletes the remaining rows of shard in the owner's roles, after the holds of this group's transactions.
-func (s *State) RemoveShard(shard int) {
-	for _, transaction := range s.holds.ListShardReferences(shard) {
+// AdoptHolds adds holds from another group to p. Their times and sequences are this group's.
+func (s *State) AdoptHolds(p *holds.Participation, rows []*exportpb.Hold) {
+	for _, row := range rows {
+		if own := p.FindHold(row.Operation); own != nil && !s.mergeWaits(p, own, row) {
+			continue
+		}
+		h := insertImportedHold(p, row)
+		if h.Position == 0 {
+			s.importGrant(p, h)
+			continue
+		}
+		h.TimeoutTime = row.TimeoutTime
+		s.holds.StartWaitTimers(p, h, row.TimeoutMonotonicTime)
+		if h.Kind == progress.OperationLock {
+			s.lock.AddWaiter(p, h)
+		} else {
+			s.channel.ImportWaiter(h, row)
+			s.channel.AttachWaiter(p, h)
+		}
+	}
+}
+
+// mergeWaits is called for two parts of one SELECT, of which row is waiting. It reports false if own is granted, because that
+// answer ends the operation. Otherwise it removes own, and adds its cases to row.
+func (s *State) mergeWaits(p *holds.Participation, own *holds.Hold, row *exportpb.Hold) bool {
+	if own.Position == 0 {
+		return false
+	}
+	// A wait has one position.
+	if s.channel.HasCompetitor(own) {
+		row.Position = own.Position
+	}
+	var merged programpb.Operation
+	tables.DecodeMessage(slices.Concat(own.Cases, row.Cases), &merged)
+	slices.SortStableFunc(merged.Cases, func(a, b *programpb.SelectCase) int { return cmp.Compare(a.Index, b.Index) })
+	row.Cases, row.StartTime, row.HasOtherOwners = wire.Encode(&merged), min(row.StartTime, own.StartTime), true
+	ownRow := s.holds.ExportHold(p, own, &exportpb.Hold{})
+	row.TopicWaits = append(row.TopicWaits, ownRow.TopicWaits...)
+	if own.TimeoutTime > row.TimeoutTime {
+		row.TimeoutTime, row.TimeoutMonotonicTime = ownRow.TimeoutTime, ownRow.TimeoutMonotonicTime
+	}
+	s.detachHold(p, own)
+	return true
+}
+
+// RemoveShards deletes the remaining rows of shards in the owner's roles, after the holds of this group's transactions.
+func (s *State) RemoveShards(shards *keyspace.ShardSet) {
+	list := shards.ListShards()
+	for _, transaction := range s.holds.ListShardReferences(list) {
 		p := s.holds.ModifyParticipation(transaction)
-		s.RemoveShardHolds(p, shard, p.Home, false)
+		s.holds.FlushDeferredAnswers(transaction)
+		s.RemoveShardHolds(p, shards, 0)
 		if len(p.Holds) == 0 {
 			s.holds.DeleteParticipation(p)
 		}
-		s.ReleaseRecords()
+		s.FinishCommand()
 	}
-	s.channel.RemoveShard(shard)
-	s.children.RemoveShard(shard)
-	for _, address := range s.quarantinedByShard.ListAddresses(shard) {
+	s.channel.RemoveShards(list)
+	s.children.RemoveShards(list)
+	for _, address := range s.quarantinedByShard.ListAddresses(list) {
 		s.ReleaseQuarantinedKey(&enginepb.QuarantineRelease{Address: address, KeepsValue: true})
+	}
+}
+
+// DeleteIdleParticipations is called when this group has lost its last shard. No running transaction sends it an outcome then.
+func (s *State) DeleteIdleParticipations() {
+	for _, transaction := range s.holds.ListShardReferences([]int{tables.AllShards}) {
+		if p := s.holds.ModifyParticipation(transaction); p.PrepareTimestamp == 0 {
+			s.holds.FlushDeferredAnswers(transaction)
+			s.holds.DeleteParticipation(p)
+		}
+		s.FinishCommand()
 	}
 }

@@ -10,11 +10,24 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // A KEEP effect passes a reservation to the successor of a transaction: its next stage, or the follow-up of its abort. The
 // owner moves the amount in the command that ends the predecessor, so no other transaction can reserve it in between.
-// The messages of the successor follow in the same stream, so such an outcome is never deferred.
+// If that command is deferred, the successor lacks those reservations meanwhile. A tasks.Successor then follows it, and
+// while that is queued, the PREPARE and the ABORT of the successor become later control tasks. Its requests for reservations
+// return to its home, which repeats them, because the predecessor has not released the amounts that it does not pass on.
+
+// DeferSuccessor is called when the outcome that starts successor has become a task.
+func (s *State) DeferSuccessor(successor core.Reference) {
+	s.tasks.Add(tasks.New(tasks.Successor, successor, 0))
+}
+
+// AwaitsPredecessor reports whether the outcome that starts transaction may still be deferred in this group.
+func (s *State) AwaitsPredecessor(transaction core.Reference) bool {
+	return s.tasks.HasTasks(tasks.Control) && s.tasks.Contains(tasks.New(tasks.Successor, transaction, 0))
+}
 
 // checkKeepEffect returns a failure unless the reservations of p cover kept, and the debit of its counter.
 func checkKeepEffect(p *holds.Participation, kept *progress.Effect, debits map[string]int64) *enginepb.Failure {

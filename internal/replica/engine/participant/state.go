@@ -49,6 +49,8 @@ type State struct {
 	changes  *[]accounts.Change
 
 	prepares tables.Set[prepareRow]
+	// lastWrites maps an address to the timestamp of its value, as a word, and the ID of its writer; see applyWrite.
+	lastWrites memory.Table
 	// quarantinedKeys maps an address to its number and its amount at the import, as two words, and quarantinedAddresses maps
 	// that number to the address. The numbers come from Root.sequence.
 	quarantinedKeys      memory.Table
@@ -80,6 +82,7 @@ func NewState(config Config, registry *tables.Registry) *State {
 		children: config.Children, changes: config.Changes,
 	}
 	registry.AddStored("participant.prepares", &s.prepares)
+	registry.AddStored("participant.lastWrites", &s.lastWrites)
 	registry.AddStored("participant.quarantinedKeys", &s.quarantinedKeys)
 	registry.AddStored("participant.quarantinedAddresses", &s.quarantinedAddresses)
 	registry.AddStored("participant.quarantinedNumbers", &s.quarantinedNumbers)
@@ -110,11 +113,10 @@ func (s *State) AddRequestPrefetch(requested *progress.Request, cases []progress
 }
 
 // CheckInvariants derives the accounts and the tables of the owner's roles from all participations in this
-// group, and compares them with the stored ones.
-func (s *State) CheckInvariants(c *core.Checker, participations []*holds.Participation) {
+// group, and compares them with the stored ones. It adds to expectedAccounts.
+func (s *State) CheckInvariants(c *core.Checker, participations []*holds.Participation, expectedAccounts *accounts.Table) {
 	slices.SortFunc(participations, func(a, b *holds.Participation) int { return cmp.Compare(a.PrepareTimestamp, b.PrepareTimestamp) })
-	expected := &State{accounts: &accounts.Table{}}
-	expected.accounts.AttachData(nil)
+	expected := &State{accounts: expectedAccounts}
 	for _, p := range participations {
 		c.Require(p.PrepareTimestamp <= s.Root.Clock,
 			"reference %#x is prepared at %d, above the clock %d", p.GetReference(), p.PrepareTimestamp, s.Root.Clock)
@@ -123,6 +125,7 @@ func (s *State) CheckInvariants(c *core.Checker, participations []*holds.Partici
 	s.counter.CheckInvariants(c, participations, s.getMarkSequence, expected.accounts)
 	s.lock.CheckInvariants(c, participations, expected.accounts)
 	s.channel.CheckInvariants(c, participations)
+	s.checkLastWrites(c)
 	err := s.accounts.CompareTentative(expected.accounts)
 	c.Require(err == nil, "%v", err)
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 // ExpireWait is called when a timers.Wait has fired.
@@ -19,6 +20,7 @@ func (s *State) ExpireWait(transaction core.Reference, operationID uint32) {
 // scheduleConfirmation lets ConfirmTimeout follow the owners of the topics of h and all control tasks, which may have an
 // earlier publication or release.
 func (s *State) scheduleConfirmation(p *holds.Participation, h *holds.Hold) {
+	s.channel.FollowMovedTopics(p, h)
 	if !h.AwaitsTopicOwner() && !s.tasks.Follow(tasks.New(tasks.Confirmation, p.GetReference(), uint64(h.ID))) {
 		s.ConfirmTimeout(p.GetReference(), h.ID)
 	}
@@ -28,7 +30,7 @@ func (s *State) scheduleConfirmation(p *holds.Participation, h *holds.Hold) {
 // decision ends the wait instead.
 func (s *State) ConfirmTimeout(transaction core.Reference, operationID uint32) {
 	switch p, h := s.holds.ModifyWait(transaction, operationID); {
-	case h == nil:
+	case h == nil, s.holds.PostponeIfListed(p, timers.Confirmation, operationID):
 	case h.Kind == progress.OperationLock:
 		s.lock.ConfirmLockTimeout(p, h)
 	default:
@@ -47,7 +49,8 @@ func (s *State) ConfirmTopicTimeout(owner int, number uint64, operationID uint32
 
 // ExpireWaitDeadline is called when a timers.WaitDeadline has fired.
 func (s *State) ExpireWaitDeadline(transaction core.Reference, operationID uint32) {
-	if p, h := s.holds.ModifyWait(transaction, operationID); h != nil && h.IsPastDeadline(s.GetTimerTime()) {
+	if p, h := s.holds.ModifyWait(transaction, operationID); h != nil && h.IsPastDeadline(s.GetTimerTime()) &&
+		!s.holds.PostponeIfListed(p, timers.WaitDeadline, operationID) {
 		s.holds.AnswerEndedWait(p, h)
 		s.removeHold(p, h)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
@@ -80,7 +81,12 @@ func (s *State) VisitPrepares(lastingSequence uint64) {
 		if !s.hasLastingPrepare(home, lastingSequence) {
 			continue
 		}
+		markedCount := 0
 		for item, exists := s.findFirstPrepare(home); exists; item, exists = s.findFirstPrepare(home) {
+			if markedCount%tables.PrefetchBatchSize == 0 {
+				s.prefetchPrepares(home, item)
+			}
+			markedCount++
 			p := s.holds.FindParticipation(item.transaction)
 			if !s.TakeWork(1 + len(p.Holds) + len(p.Effects)) {
 				s.tasks.Add(tasks.New(tasks.Prepares, lastingSequence, 0))
@@ -97,6 +103,16 @@ func (s *State) VisitPrepares(lastingSequence uint64) {
 	if s.prepares.GetCount() > 0 {
 		s.startPrepareTimer(s.Root.Sequence)
 	}
+}
+
+// prefetchPrepares loads the records and the marks of a batch of the unmarked prepares of home, from first on.
+func (s *State) prefetchPrepares(home int, first prepareRow) {
+	item, exists := first, true
+	for count := 0; exists && item.queueAndNumber < getPrepareKey(home+1, 0) && count < tables.PrefetchBatchSize; count++ {
+		s.holds.AddPrefetch(item.transaction)
+		item, exists = s.prepares.Seek(prepareRow{queueAndNumber: item.queueAndNumber + 1})
+	}
+	s.PrefetchRecords()
 }
 
 // HasPrepares reports whether a transaction of another group is prepared here.

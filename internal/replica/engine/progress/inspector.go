@@ -21,6 +21,9 @@ func NewStepInspector(shardMap *keyspace.ShardMap, group int) *StepInspector {
 	return &StepInspector{shardMap: shardMap, group: group}
 }
 
+// SetShardMap follows a move.
+func (x *StepInspector) SetShardMap(shardMap *keyspace.ShardMap) { x.shardMap = shardMap }
+
 // InspectStep examines an encoded programpb.Step that ran on record. If its only operation is a reservation in the home
 // group, granted is the record with the grant, until the next call. If that is a SELECT, PredictSelects may answer it.
 func (x *StepInspector) InspectStep(record, encodedStep []byte) (granted []byte, isSelect bool) {
@@ -44,7 +47,7 @@ func (x *StepInspector) IsMalformed(encodedStep []byte) bool {
 	for i := range step.Operations {
 		switch step.Operations[i].Kind {
 		case OperationReserve, OperationLock, OperationRead, OperationSelect, OperationFetch, OperationNow,
-			OperationRandom, OperationStartOnAbort, OperationParentAbort:
+			OperationRandom, OperationStartOnAbort, OperationParentAbort, OperationPatch:
 		default:
 			return true
 		}

@@ -254,6 +254,17 @@ func AppendEffect(effects []Effect, encoded []byte) []Effect {
 // ChangesAccount reports whether e changes a counter or a map entry.
 func (e *Effect) ChangesAccount() bool { return e.Kind == EffectAdd || e.Kind == EffectWrite }
 
+// GetWriterID returns the transaction ID in a WRITE that needs no lock, and nil for any other effect.
+func (e *Effect) GetWriterID() []byte {
+	const idTag = 5*wire.TagStride + wire.BytesTag
+	for reader := wire.NewReader(e.Encoded); e.Kind == EffectWrite && reader.Next(); {
+		if reader.Tag == idTag {
+			return reader.Bytes
+		}
+	}
+	return nil
+}
+
 // GetOwner returns the group that checks and applies e.
 func (e *Effect) GetOwner(shardMap *keyspace.ShardMap) int {
 	if e.Kind == EffectStart {

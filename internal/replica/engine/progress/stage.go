@@ -71,3 +71,21 @@ func areValidReservations(reservations [][]byte) bool {
 	}
 	return hasValidKeepEffects(effects)
 }
+
+// DecodeFollowUp returns that of a CONTINUE effect, or nil if it has none that decodes.
+func DecodeFollowUp(continuation *programpb.Effect) *programpb.Operation {
+	if followUp := new(programpb.Operation); len(continuation.FollowUp) > 0 && followUp.UnmarshalVT(continuation.FollowUp) == nil {
+		return followUp
+	}
+	return nil
+}
+
+// hasValidFollowUp checks the reservations of the follow-up in an encoded completion with a CONTINUE effect.
+func hasValidFollowUp(completion []byte) bool {
+	continuation, _ := FindContinuation(completion)
+	var reservations [][]byte
+	for _, kept := range DecodeFollowUp(continuation).GetReservations() {
+		reservations = append(reservations, wire.Encode(kept))
+	}
+	return areValidReservations(reservations)
+}

@@ -173,7 +173,8 @@ func (d *Step) HasValidAddresses() bool {
 		}
 	}
 	slices.SortFunc(counters, bytes.Compare)
-	return len(slices.CompactFunc(counters, bytes.Equal)) == len(counters) && hasValidKeepEffects(d.Effects)
+	return len(slices.CompactFunc(counters, bytes.Equal)) == len(counters) && hasValidKeepEffects(d.Effects) &&
+		(!d.HasContinuation || hasValidFollowUp(d.Completion))
 }
 
 // GetFailure returns the error of the completion if that is a panic or an exhausted limit, and otherwise nil.
@@ -209,18 +210,49 @@ func ListInvolvedGroups(shardMap *keyspace.ShardMap, encoded []byte) (groups []i
 	if decoded.IsMalformed || decoded.IsCompletionMalformed {
 		return nil // Apply aborts the transaction.
 	}
-	for _, operation := range decoded.Operations {
-		if len(operation.Address) > 0 {
-			groups = append(groups, shardMap.GetOwner(operation.Address))
-		}
-		for _, c := range operation.DecodedCases {
-			groups = append(groups, shardMap.GetOwner(c.Address))
-		}
-	}
-	for i := range decoded.Effects {
-		groups = append(groups, decoded.Effects[i].GetOwner(shardMap))
-	}
+	decoded.NamesShard(func(shard int) bool {
+		groups = append(groups, shardMap.GetGroup(shard))
+		return false
+	})
 	return groups
+}
+
+// NamesShard reports whether matches holds for the shard of an operation or an effect of the well-formed step d.
+func (d *Step) NamesShard(matches func(shard int) bool) bool {
+	for i := range d.Operations {
+		operation := &d.Operations[i]
+		if len(operation.Address) > 0 && matches(keyspace.GetShard(operation.Address)) {
+			return true
+		}
+		for j := range operation.DecodedCases {
+			if matches(keyspace.GetShard(operation.DecodedCases[j].Address)) {
+				return true
+			}
+		}
+	}
+	for i := range d.Effects {
+		if matches(d.Effects[i].GetShard()) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsCompletion reports whether an encoded programpb.Step ends the execution.
+func IsCompletion(encoded []byte) bool {
+	for reader := wire.NewReader(encoded); reader.Next(); {
+		if reader.Tag == stepCompletionTag {
+			return true
+		}
+	}
+	return false
+}
+
+// MeasureStep counts the operations and effects of an encoded programpb.Step, and reports whether one is a start.
+func MeasureStep(encoded []byte) (itemCount int, startsChildren bool) {
+	var decoded Step
+	decoded.DecodeFields(encoded)
+	return len(decoded.Operations) + len(decoded.Effects), slices.ContainsFunc(decoded.Effects, func(e Effect) bool { return e.Kind == EffectStart })
 }
 
 // FindResult returns the result in an encoded completion. An outcome takes it from there and not from Ending.Result,

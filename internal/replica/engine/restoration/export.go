@@ -18,7 +18,7 @@ func (s *State) ExportRestorations() (rows []*exportpb.Restoration) {
 	for _, r := range append(slices.Clip(latest.Predecessors), latest) {
 		row := &exportpb.Restoration{
 			BackupId: r.BackupId, BackupTime: r.BackupTime, HistorySequence: r.HistorySequence,
-			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId), IsExact: r.IsExact,
+			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId), IsExact: r.IsExact, SourceStopTime: r.SourceStopTime,
 		}
 		for _, held := range r.HeldEndpoints {
 			row.HeldEndpoints = append(row.HeldEndpoints, &exportpb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime})
@@ -49,7 +49,7 @@ func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
 	for _, row := range rows {
 		s.Root.Restoration = &enginepb.Restoration{
 			BackupId: row.BackupId, BackupTime: row.BackupTime, HistorySequence: row.HistorySequence, Predecessors: s.ListRestorations(),
-			IsExact: row.IsExact,
+			IsExact: row.IsExact, SourceStopTime: row.SourceStopTime,
 		}
 		if restoration := s.Root.Restoration; row.OriginClusterId != nil {
 			restoration.ResumptionTime, restoration.OriginClusterId = row.ResumptionTime, *row.OriginClusterId
@@ -68,4 +68,14 @@ func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
 // ImportRestoreItem adds a row of ExportRestoreItems.
 func (s *State) ImportRestoreItem(row *exportpb.RestoreItem) {
 	s.listRestoreSets()[row.Kind].Insert(hashedText{highHash: row.HighHash, lowHash: row.LowHash, bodyHash: row.BodyHash})
+}
+
+// AdoptRestorations gives a group that was added after a restore the rows of ExportRestorations from another group.
+func (s *State) AdoptRestorations(rows []*exportpb.Restoration) {
+	if s.Root.Restoration == nil {
+		for _, row := range rows {
+			row.HistorySequence = 0
+		}
+		s.ImportRestorations(rows)
+	}
 }

@@ -40,7 +40,7 @@ func (s *State) RecordAnsweredKeys(keys []string) {
 	}
 }
 
-// UpdateSourceRequests records the orphans and held IDs of update.
+// UpdateSourceRequests records the orphans, the held IDs and the source's stop time of update.
 func (s *State) UpdateSourceRequests(update *enginepb.RestoreUpdate) {
 	for _, orphan := range update.Orphans {
 		s.orphans.Insert(newTextItem(orphan.IdempotencyKey, orphan.BodyHash))
@@ -48,6 +48,8 @@ func (s *State) UpdateSourceRequests(update *enginepb.RestoreUpdate) {
 	for _, id := range update.HeldIds {
 		s.heldIDs.Insert(newTextItem(id, 0))
 	}
+	// The source cannot have stopped in the future, and such a time would hold the requests of new transactions.
+	s.Root.Restoration.SourceStopTime = max(s.Root.Restoration.SourceStopTime, min(update.SourceStopTime, s.Root.Time))
 	if update.EndsReconciliation && len(s.Root.Restoration.HeldEndpoints) == 0 {
 		s.sourceRequests.Clear()
 	}
@@ -71,6 +73,11 @@ func (s *State) FindSourceRequests(keys []string) (requests []*enginepb.SourceRe
 // IsIDHeld reports whether the requests of a transaction stay held after the release of their endpoints.
 func (s *State) IsIDHeld(id string) bool {
 	return s.heldIDs.GetCount() > 0 && len(listBodyHashes(&s.heldIDs, id)) > 0
+}
+
+// HasSourceReached reports whether a source cluster has run until expiryTime, which is zero for a transaction without a deadline.
+func (s *State) HasSourceReached(expiryTime int64) bool {
+	return expiryTime != 0 && expiryTime <= s.Root.Restoration.GetSourceStopTime()
 }
 
 // AddSourceRequest records that the operator has accounted for a request.

@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - Restoration.held_endpoints is sorted by name.
-//   - The orphans and held IDs are in every group and for good, so a shard can move without them.
+//   - The orphans, held IDs and the source's stop time are in every group and for good, so a shard can move without them.
 package restoration
 
 import (
@@ -56,7 +56,7 @@ func (s *State) ListRestorations() []*enginepb.Restoration {
 		return nil
 	}
 	restorations := append(latest.Predecessors, latest)
-	latest.Predecessors, latest.HeldEndpoints, latest.OriginClusterId = nil, nil, ""
+	latest.Predecessors, latest.HeldEndpoints, latest.OriginClusterId, latest.SourceStopTime = nil, nil, "", 0
 	return restorations
 }
 

@@ -46,19 +46,19 @@ type Indexer[P any] struct {
 	Add      func(P)
 }
 
-// BuildIndexes must be called once after Load. It builds the table's own indexes, and passes each record to each of
-// indexers. Those run concurrently with each other, and must not use the table.
-func (t *RecordTable[T, P]) BuildIndexes(indexers ...Indexer[P]) {
-	cellIndexers := []func(memory.Cells){func(cells memory.Cells) {
+// BuildIndexes must be called once after Load. It builds the table's own indexes, and passes each record to indexer. Each of
+// cellIndexers gets the cells instead, as from memory.CellTable.BuildIndexes, which saves their decoding. All run concurrently
+// with each other, and must not use the table.
+func (t *RecordTable[T, P]) BuildIndexes(indexer Indexer[P], cellIndexers ...func(memory.Cells)) {
+	cellIndexers = append(cellIndexers, newCellIndexer(indexer, min(PrefetchBatchSize, t.GetCount())), func(cells memory.Cells) {
 		for number, cell := range cells {
 			shards, _ := SplitCell(cell)
 			t.toggleShards(shards, number)
 		}
-	}}
-	for _, indexer := range indexers {
-		cellIndexers = append(cellIndexers, newCellIndexer(indexer, min(PrefetchBatchSize, t.GetCount())))
-	}
+	})
+	t.byShard.isLoading = true
 	t.Cells.BuildIndexes(cellIndexers...)
+	t.byShard.finishLoading()
 }
 
 func newCellIndexer[T any, P decodedRecord[T]](indexer Indexer[P], batchSize int) func(memory.Cells) {

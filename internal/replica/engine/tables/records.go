@@ -24,6 +24,8 @@ const (
 	sweepPeriod = 32
 	// maxSweepCount bounds the records that an entry examines for eviction, beyond twice the number that it has added.
 	maxSweepCount = 256
+	// The links of flushBatchSize records fit into a memory.PrefetchQueue.
+	flushBatchSize = 16
 	// maxFreeRecords bounds the memory that a burst leaves behind.
 	maxFreeRecords = 8192
 	// A record that was decoded from more than MaxColdCellBytes is evicted only when it is idle. Each of many short
@@ -81,6 +83,10 @@ type RecordTable[T any, P decodedRecord[T]] struct {
 	Cached memory.PointerMap[T]
 	// HandleWrite, unless it is nil, is called when a cell is written or deleted.
 	HandleWrite func(P)
+	// BeforeModify, unless it is nil, precedes each ModifyRecord. It may call that itself.
+	BeforeModify func(number uint64)
+	// FlushPrefetches each queue one further link of the memory that AppendCell reads outside the record.
+	FlushPrefetches []func(P, *memory.PrefetchQueue)
 	// touched lists the records that were used since the last EndCommand. Any other modified record is in
 	// unflushed, so a flush takes time in proportion to the changes.
 	touched, unflushed []P
@@ -156,6 +162,9 @@ func (t *RecordTable[T, P]) FindRecord(number uint64) P {
 
 // ModifyRecord returns the record for writing, or nil.
 func (t *RecordTable[T, P]) ModifyRecord(number uint64) P {
+	if t.BeforeModify != nil {
+		t.BeforeModify(number)
+	}
 	record := t.FindRecord(number)
 	if record != nil {
 		castToHeader(record).Modified = true
@@ -264,9 +273,21 @@ func (t *RecordTable[T, P]) ListNumbers(shard int) []uint64 {
 
 // ScanShard is ScanRecords for the results of ListNumbers, in their order.
 func (t *RecordTable[T, P]) ScanShard(shard int, visit func(P)) {
-	storage := P(new(T))
-	for batch := range slices.Chunk(t.ListNumbers(shard), PrefetchBatchSize) {
-		t.Cells.PrefetchCells(batch)
+	t.scanNumbers(t.ListNumbers(shard), visit)
+}
+
+func (t *RecordTable[T, P]) scanNumbers(numbers []uint64, visit func(P)) {
+	storage, encoded := P(new(T)), make([]uint64, 0, PrefetchBatchSize)
+	for batch := range slices.Chunk(numbers, PrefetchBatchSize) {
+		encoded = encoded[:0]
+		for _, number := range batch {
+			if record := t.Cached.Get(number); record == nil {
+				encoded = append(encoded, number)
+			} else {
+				memory.Prefetch(record)
+			}
+		}
+		t.Cells.PrefetchCells(encoded)
 		for _, number := range batch {
 			visit(t.PeekRecord(number, storage))
 		}
@@ -333,9 +354,31 @@ func (t *RecordTable[T, P]) FlushRecords() {
 	for _, record := range t.touched {
 		t.writeRecord(record)
 	}
-	for _, record := range t.unflushed {
-		castToHeader(record).isUnflushed = false
-		t.writeRecord(record)
+	var queue memory.PrefetchQueue
+	for batch := range slices.Chunk(t.unflushed, flushBatchSize) {
+		for _, record := range batch {
+			queue.Add(memory.GetRegion(castToHeader(record)))
+		}
+		queue.Flush()
+		modified := batch[:0]
+		for _, record := range batch {
+			header := castToHeader(record)
+			header.isUnflushed = false
+			if header.Modified && header.isCached {
+				modified = append(modified, record)
+				queue.Add(memory.GetRegion((*T)(record)))
+			}
+		}
+		queue.Flush()
+		for _, addPrefetch := range t.FlushPrefetches {
+			for _, record := range modified {
+				addPrefetch(record, &queue)
+			}
+			queue.Flush()
+		}
+		for _, record := range modified {
+			t.writeRecord(record)
+		}
 	}
 	t.unflushed = TruncateSlice(t.unflushed)
 }

@@ -95,7 +95,7 @@ func TestRecordTableMatchesMapWithEvictionAndReloading(t *testing.T) {
 			testkit.RequireNoError(t, writer.Flush())
 			table = &RecordTable[bytesRecord, *bytesRecord]{}
 			testkit.RequireNoError(t, table.Load(bufio.NewReader(&dump)))
-			table.BuildIndexes()
+			table.BuildIndexes(Indexer[*bytesRecord]{Add: func(*bytesRecord) {}})
 		}
 	}
 }

@@ -54,6 +54,8 @@ const (
 	Confirmation                    // The confirmation of the timeout of a wait, by reference and operation.
 	DeferredLockWaiters             // The timeouts and upgrades that have waited for the grants of a lock, by address hash.
 	Expired                         // The answer to an EXPIRE, by reference and operation.
+	Successor                       // No work. It follows a deferred outcome, by the reference of the next stage or follow-up.
+	Prepare                         // The PREPARE of a transaction that has a Successor task, by reference.
 )
 
 // The kinds of class Backlog.
@@ -137,6 +139,12 @@ func (q *Queue) findPosition(task Task) (position uint64, exists bool) {
 func (q *Queue) Contains(task Task) bool {
 	_, exists := q.findPosition(task)
 	return exists
+}
+
+// ContainsKind reports whether a task of kind is queued.
+func (q *Queue) ContainsKind(kind Kind) bool {
+	row, exists := q.byTask.Seek(taskPosition{kindAndArgument: Task{Kind: kind}.getKindAndArgument()})
+	return exists && Kind(row.kindAndArgument>>fieldShift) == kind
 }
 
 // Remove reports whether task was queued.

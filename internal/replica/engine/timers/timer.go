@@ -17,9 +17,12 @@ type State struct {
 	*core.Shared
 	handleTimer, addPrefetch func(Timer)
 	removeMargin             func(Timer) (ordinaryTime int64)
+	isFrozen                 func(number uint64) bool
 
 	// items has each timer but the deadlines, and the monotonic timers.
 	items tables.Set[Timer]
+	// postponed has the timers that wait for the decision of a move.
+	postponed tables.Set[Timer]
 	// deadlines has that of each transaction that is not aborting. The home role derives it.
 	deadlines memory.Timeline
 }
@@ -31,12 +34,18 @@ type Config struct {
 	RemoveMargin func(Timer) (ordinaryTime int64)
 	// AddPrefetch announces a call of HandleTimer.
 	AddPrefetch func(Timer)
+	// IsFrozen reports whether a move postpones the deadline of a transaction.
+	IsFrozen func(number uint64) bool
 }
 
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
-	s := &State{Shared: config.Shared, handleTimer: config.HandleTimer, removeMargin: config.RemoveMargin, addPrefetch: config.AddPrefetch}
+	s := &State{
+		Shared: config.Shared, handleTimer: config.HandleTimer, removeMargin: config.RemoveMargin, addPrefetch: config.AddPrefetch,
+		isFrozen: config.IsFrozen,
+	}
 	registry.AddStored("timers.items", &s.items)
+	registry.AddStored("timers.postponed", &s.postponed)
 	registry.AddDerived("timers.deadlines", &s.deadlines)
 	return s
 }
@@ -71,6 +80,7 @@ const (
 
 	Confirmation Kind = 95 // The next attempt to confirm the timeout of a waiting hold, by reference.
 
+	Handover Kind = 100 // It has no handler, and only causes an entry in which a move can advance.
 )
 
 // New returns the timer that is due at time, on the clock of the queue of kind.
@@ -117,6 +127,9 @@ func (s *State) GetLastDeadline() uint64 { return s.deadlines.GetLast().Time }
 
 func (s *State) seekDeadlineTimer(minTime int64) (timer Timer, exists bool) {
 	event, exists := s.deadlines.Seek(memory.Event{Time: uint64(minTime)})
+	for exists && int64(event.Time) <= s.GetTimerTime() && s.isFrozen(event.Subject) {
+		event, exists = s.deadlines.Seek(memory.Event{Time: event.Time, Subject: event.Subject + 1})
+	}
 	return New(int64(event.Time), Deadline, 0, event.Subject), exists
 }
 
@@ -147,7 +160,7 @@ type Timer struct {
 
 // RequireTimer is part of the invariants of the role that sets timer.
 func (s *State) RequireTimer(c *core.Checker, timer Timer) {
-	c.Require(s.Contains(timer), "subject %d has no timer of kind %d at time %d", timer.Subject, timer.GetKind(), timer.GetTime())
+	c.Require(s.Contains(timer) || s.postponed.Contains(timer), "subject %d has no timer of kind %d at time %d", timer.Subject, timer.GetKind(), timer.GetTime())
 }
 
 // RequireDeadlines compares the deadlines with those of the transactions.
@@ -165,4 +178,15 @@ func (s *State) ConvertCutoffs(convertSubject func(Timer)) {
 			convertSubject(timer)
 		}
 	}
+}
+
+// Postpone keeps a timer that is due until ResumePostponed.
+func (s *State) Postpone(timer Timer) { s.postponed.Insert(timer) }
+
+// ResumePostponed sets the arguments of Postpone again.
+func (s *State) ResumePostponed() {
+	for timer := range s.postponed.Scan {
+		s.Insert(timer)
+	}
+	s.postponed.Clear()
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -40,6 +39,8 @@ type stepPredictor interface {
 	PredictStep(t *stateview.Transaction, isConfirmed bool) *steps.Run
 	ConfirmRun(*steps.Run)
 	DiscardRun(*steps.Run)
+	DeferIfLarge(source steps.Source, step *enginepb.Step, propose func()) bool
+	HasLargeBacklog(source steps.Source) bool
 	HasSlowBacklog(deployment uint32, program string) bool
 	GetExpectedWait(deployment uint32, program string) time.Duration
 }
@@ -94,6 +95,7 @@ type Controller struct {
 	startChecks, scheduledStarts childQueue
 	loadingChildCount            int
 	aborts                       abortWaiters
+	shards                       shardTracker
 	// transactionLookups and messageLookups wait for the next call of FlushLookups.
 	transactionLookups, messageLookups []*write
 	// batches has one element for each unapplied entry with writes, in the order of the log. lastBatch is the newest.
@@ -111,6 +113,7 @@ type proposedWrites struct {
 // New returns a Controller without writes.
 func New(config Config) *Controller {
 	a := &Controller{Config: config, requests: map[uint64]*Request{}, queues: map[queueKey]*writeQueue{}}
+	a.shards.previous = *a.State
 	for _, queue := range []*childQueue{&a.startChecks, &a.scheduledStarts} {
 		queue.flow = a.Scheduler.NewFlow(scheduler.ClassBacklog, func(limit int) int { return a.grantChildStarts(queue, limit) })
 	}
@@ -123,19 +126,6 @@ func (a *Controller) GetBacklog() Backlog {
 }
 
 // Stage 1: ownership and load check.
-
-// CheckOwnership returns an error unless shardMap assigns the ID or the key of every write to group. The caller of
-// Submit checks this first.
-func (r *Request) CheckOwnership(shardMap *keyspace.ShardMap, group int) (err error) {
-	for i := 0; i < len(r.writes) && err == nil; i++ {
-		if w := &r.writes[i]; w.message != nil {
-			err = shardMap.CheckOwner(w.message.Content.Address, group)
-		} else {
-			err = shardMap.CheckHome(w.getTransactionID(), group)
-		}
-	}
-	return err
-}
 
 // AdmitRequest calls done once each write of r has a result. The caller awaits its confirmation.
 func (a *Controller) AdmitRequest(r *Request, done func([]request.WriteResult)) {
@@ -160,6 +150,7 @@ func (a *Controller) addWrite(w *write) {
 	}
 	a.writeCount++
 	a.addBytes(w, w.byteCount)
+	a.refuseIfMoved(w)
 	if w.refusal != nil {
 		a.finishWrite(w)
 	} else {
@@ -255,6 +246,9 @@ func (a *Controller) predictReceiver(w *write, newest validator.Validator, recei
 // completeCheck is called for each finished look-up or task of w, and continues after the last.
 func (a *Controller) completeCheck(w *write) {
 	w.checkCount--
+	if w.checkCount == 0 {
+		a.refuseIfMoved(w)
+	}
 	switch {
 	case w.checkCount < 0 || w.isFinished:
 		panic(fmt.Sprintf("leader: %v completes a check that it did not wait for", w))
@@ -312,15 +306,16 @@ func (a *Controller) HandleApplied(proposed *enginepb.Entry, applied *stateview.
 			len(cancellations), len(applied.Cancellations)))
 	}
 	for _, w := range batch.starts {
-		a.finishWrite(w)
+		a.finishAppliedWrite(w)
 	}
 	for _, w := range batch.messages {
-		a.finishWrite(w)
+		a.finishAppliedWrite(w)
 	}
 	for i, w := range cancellations {
 		a.handleAppliedCancellation(w, applied.Cancellations[i])
 	}
 	a.queryAborts()
+	a.shards.followState(a.State)
 }
 
 // finishWrite answers a write, and admits the writes with the same ID that waited for it.
@@ -380,6 +375,10 @@ func (a *Controller) completeRequestPart(r *Request) {
 	if r.unfinishedCount == 0 {
 		delete(a.requests, r.number)
 		a.countRefusals(r)
+		// The published refusals may count the writes of r, and the client's next write must not be refused for them.
+		if a.Refusals.Load().isRefusing() {
+			a.updateRefusals()
+		}
 		r.done(r.results)
 	}
 }

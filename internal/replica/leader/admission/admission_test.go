@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
@@ -56,6 +57,10 @@ type fakePredictor struct {
 
 func (*fakePredictor) GetExpectedWait(uint32, string) time.Duration { return 0 }
 
+func (*fakePredictor) DeferIfLarge(steps.Source, *enginepb.Step, func()) bool { return false }
+
+func (*fakePredictor) HasLargeBacklog(steps.Source) bool { return false }
+
 func (*fakePredictor) HasSlowBacklog(uint32, string) bool { return false }
 
 func (p *fakePredictor) PredictStep(*stateview.Transaction, bool) *steps.Run { return &p.run }
@@ -81,6 +86,8 @@ type emptyData struct{ engine.Data }
 
 func (emptyData) GetHash() uint64 { return 0 }
 
+func (emptyData) ListAddresses(*keyspace.ShardSet) [][]byte { return nil }
+
 // submitProofs submits one request with copyCount copies of a message, and starts its look-up and its validation.
 func submitProofs(copyCount int) *admissionFixture {
 	state := engine.New(0, 1)
@@ -104,7 +111,7 @@ func newDirectLink(copier *stateview.Copier) term.StateLink {
 
 // submitWrites is submitProofs for any writes. The first one has a predicted run.
 func submitWrites(state *engine.State, overload OverloadStatus, writes []request.Write) *admissionFixture {
-	loop, copier := &leadertest.ManualLoop{}, stateview.NewCopier(state, 1)
+	loop, copier := &leadertest.ManualLoop{}, stateview.NewCopier(state)
 	f := &admissionFixture{proposals: proposals.NewQueue(loop, time.Millisecond)}
 	tasks := taskqueue.New(taskqueue.Config{
 		Loop: loop, Executor: &f.executor, IsRemoved: func(uint32) bool { return false },

@@ -53,7 +53,7 @@ func (a *Controller) handleAppliedCancellation(w *write, result stateview.Cancel
 }
 
 func (w *write) awaitsOutcome(isOpen bool) bool {
-	return isOpen && w.cancelStatus != engine.CancelDisabled && w.cancelStatus != engine.CancelProtected
+	return isOpen && w.cancelStatus != engine.CancelDisabled && w.cancelStatus != engine.CancelProtected && w.cancelStatus != engine.CancelFrozen
 }
 
 // answerCancellation is called once w is refused, or its transaction is not open.
@@ -70,6 +70,9 @@ func (a *Controller) answerCancellation(w *write) {
 		w.isProposed, w.checkCount = w.cancelStatus == engine.CancelPending, 1
 		a.transactionLookups = append(a.transactionLookups, w)
 		return
+	case engine.CancelFrozen:
+		w.isProposed = false
+		w.refusal = request.NewRedirect(a.State.ShardMap.GetEpoch(), "transaction %q is part of a move of shards", w.cancelledID)
 	case engine.CancelAccepted:
 	}
 	a.finishWrite(w)

@@ -22,7 +22,7 @@ func newContractCopier() *stateview.Copier {
 		DeploymentChanges: []*enginepb.DeploymentChange{{Digest: digest, Manifest: &programpb.Manifest{}}, {Digest: digest}},
 		Starts:            []*enginepb.Start{{Id: "contract", Deployment: 1, Step: &enginepb.Step{}}},
 	})
-	return stateview.NewCopier(state, 1)
+	return stateview.NewCopier(state)
 }
 
 func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
@@ -33,7 +33,7 @@ func TestBulkOfAbortWaitersAddsNoBacklogAndThrottlesQueries(t *testing.T) {
 		query(copier)
 	}
 	a := New(Config{
-		Loop: loop, Link: link, Scheduler: scheduler.New(0, 1), Refusals: new(atomic.Pointer[Refusals]),
+		Loop: loop, Link: link, State: &stateview.Summary{}, Scheduler: scheduler.New(0, 1), Refusals: new(atomic.Pointer[Refusals]),
 		MeasureLoad: func(Backlog) OverloadStatus { return OverloadStatus{} },
 	})
 	for range 100 {

@@ -43,9 +43,22 @@ func (a *Controller) AddChildStarts(checkSequences, scheduledSequences []uint64)
 	a.scheduledStarts.addSequences(scheduledSequences)
 }
 
-// grantChildStarts leaves half of maxUnfinishedBytes to clients, even if every input has the largest size.
+// CountStartChecks returns the number of unchecked starts that wait only for the scheduler. Those that wait for memory do
+// not count: it may belong to starts whose large steps wait for this result to fall.
+func (a *Controller) CountStartChecks() int {
+	if a.countFreeChildStarts() == 0 {
+		return 0
+	}
+	return a.startChecks.sequences.Len()
+}
+
+// countFreeChildStarts leaves half of maxUnfinishedBytes to clients, even if every input has the largest size.
+func (a *Controller) countFreeChildStarts() int {
+	return max(0, (maxUnfinishedBytes/2-a.childByteCount)/limits.MaxPayloadBytes)
+}
+
 func (a *Controller) grantChildStarts(queue *childQueue, limit int) int {
-	count := max(0, min(limit, (maxUnfinishedBytes/2-a.childByteCount)/limits.MaxPayloadBytes-a.loadingChildCount))
+	count := max(0, min(limit, a.countFreeChildStarts()-a.loadingChildCount))
 	for range count {
 		queue.granted = append(queue.granted, queue.sequences.Pop())
 	}
@@ -62,7 +75,9 @@ func (a *Controller) loadChildStarts() {
 	term.QueryState(a.Link, func(copier *stateview.Copier) (writes []*write) {
 		state := copier.GetState()
 		for _, sequence := range scheduledSequences {
-			writes = append(writes, &write{start: state.GetScheduledStart(sequence), scheduledSequence: sequence})
+			if start := state.GetScheduledStart(sequence); start != nil { // It may have moved.
+				writes = append(writes, &write{start: start, scheduledSequence: sequence})
+			}
 		}
 		for _, sequence := range checkSequences {
 			if start := state.GetUncheckedStart(sequence); start != nil {

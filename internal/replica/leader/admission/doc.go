@@ -16,4 +16,21 @@
 // earlier entry was applied before this Leader began, and an ID is always in one of three sets: in starts or messages
 // from its admission until HandleApplied has its entry, then in the open transactions, and then in the history.
 // A write asks for the latter two only once it owns the ID, and the state stage answers for both at one log index.
+//
+// # Limits
+//
+// Each item has a quantity, its limit, and the writes that are refused beyond it.
+//
+//   - Expected wait for the scheduler, beyond one log round: 100 ms; 250 ms; 1 s; The starts of that program; the messages
+//     of that channel or topic; cancellations.
+//   - Wait of this group's messages in another group: 100 ms; Starts whose first step names that group.
+//   - Transactions that wait for a verdict: max_backlog; Starts.
+//   - Replicated state in memory, plus 1 KiB per pending fetch: 1/4 of the memory, at most 8 GiB; Starts.
+//   - Replicated state on disk: 1/6 of the file system, at most 64 GiB; Starts.
+//   - Buffered messages and publications: One per KiB of memory, and 1/32 of the file system up to 12 GiB; at least 1/16
+//     of the memory up to 1 GiB; Those without a matching waiter in the key's group, if their sender has 1/16 of the limit
+//     buffered; for a key with a subscriber, from 1.5 times the limit. At twice the limit, those of every sender.
+//   - Unanswered writes; uncommitted entries; unwritten history and data: 32 MiB; 16 MiB; 64 MiB; Starts, and at twice the
+//     limit all writes.
+//   - Age of the oldest uncommitted entry: 1 s; The same.
 package admission

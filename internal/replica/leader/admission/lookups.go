@@ -273,7 +273,7 @@ func (a *Controller) failLookups(writes []*write, err error) {
 		"group %d cannot read its history: %v", a.Self.Group, err)
 	for _, w := range writes {
 		// A repeated look-up has left open whether the duplicate conflicts.
-		w.refusal, w.isDuplicate = refusal, false
+		w.refusal, w.isDuplicate, w.hasEndedRecipient = refusal, false, false
 		a.completeCheck(w)
 	}
 }

@@ -25,7 +25,7 @@ func measureMemoryLoad(limits MemoryLimits, usage engine.Usage, fetchCount int) 
 	getZero := func() int { return 0 }
 	return NewLoadMeter(LoadConfig{
 		MaxBacklog: 100, Memory: limits, State: state,
-		Proposals: proposals.NewQueue(loop, time.Millisecond), Congestion: streams.NewCongestionControl(state, nil, 0, 1),
+		Proposals: proposals.NewQueue(loop, time.Millisecond), Congestion: streams.NewCongestionControl(state, 0, 1),
 		GetUndecidedCount: getZero, GetStoreBacklog: getZero,
 		GetFetchCount: func() int { return fetchCount },
 	}).MeasureLoad(Backlog{})

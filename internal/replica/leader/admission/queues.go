@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
+	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
@@ -80,6 +81,10 @@ func (a *Controller) ensureQueue(key queueKey) *writeQueue {
 func (a *Controller) beginWrites(queue *writeQueue, limit int) int {
 	if queue.name != "" {
 		deployment := a.findRoute(queue.queueKey)
+		source := steps.Source{Deployment: deployment, Program: queue.name, IsStart: true}
+		if queue.kind == programpb.TaskKind_TASK_KIND_STEP && a.Steps.HasLargeBacklog(source) {
+			return 0
+		}
 		freeCount, _ := a.Tasks.CountFreeTasks(deployment, queue.kind, queue.name, taskqueue.ClassDefault, a.Scheduler.GetWindow())
 		limit = max(0, min(limit, freeCount-queue.lookupCount))
 	}
@@ -128,6 +133,11 @@ func (r *Refusals) checkWrite(source *request.Write) *request.Error {
 		return r.queues[getQueueKey(source)]
 	}
 	return nil
+}
+
+// isRefusing reports whether checkWrite refuses any write.
+func (r *Refusals) isRefusing() bool {
+	return r != nil && (r.limits.start != nil || r.limits.resumption != nil || r.queues != nil)
 }
 
 func (a *Controller) updateRefusals() *Refusals {

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 )
 
@@ -42,5 +43,37 @@ func TestStartsOfTheHeaviestProgramAreRefusedFirstAndBeforeHashing(t *testing.T)
 	f.admission.AdmitRequest(NewRequest(probes[:1], f.admission.Refusals.Load()), func([]request.WriteResult) {})
 	if count := f.admission.GetRefusalCount(scheduler.ClassStart); count != 1 {
 		t.Errorf("%d refused starts are counted, expected 1", count)
+	}
+}
+
+func TestAnsweredWriteCausesNoRefusal(t *testing.T) {
+	f := submitProofs(1)
+	f.admission.MeasureLoad = func(backlog Backlog) OverloadStatus {
+		return OverloadStatus{start: (&LoadMeter{}).checkGauges(1, gauge{"writes", backlog.WriteCount, 1})}
+	}
+	checkStart := func() *request.Error {
+		return f.admission.Refusals.Load().checkWrite(&request.Write{Kind: request.Start})
+	}
+	f.admission.HandleTick()
+	if checkStart() == nil {
+		t.Fatal("a start is admitted at the limit")
+	}
+	f.completeChecks(history.Receipt{}, nil, "malformed")
+	if err := checkStart(); f.results == nil || err != nil {
+		t.Errorf("the results are %v and the refusal is %v, expected an answer and no refusal", f.results, err)
+	}
+}
+
+func TestStartChecksThatWaitForMemoryHoldBackNoParent(t *testing.T) {
+	state := engine.New(0, 1)
+	state.AttachData(emptyData{})
+	a := submitWrites(state, OverloadStatus{}, []request.Write{{Kind: request.Cancellation, ID: "unknown"}}).admission
+	a.AddChildStarts([]uint64{1, 2, 3}, nil)
+	if count := a.CountStartChecks(); count != 3 {
+		t.Errorf("with free memory, %d checks count, expected 3", count)
+	}
+	a.childByteCount = maxUnfinishedBytes / 2
+	if count := a.CountStartChecks(); count != 0 {
+		t.Errorf("without free memory, %d checks count, expected 0", count)
 	}
 }

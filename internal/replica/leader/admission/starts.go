@@ -191,12 +191,34 @@ func (a *Controller) proposeStart(w *write) {
 			failure := &enginepb.Failure{Code: abortcode.InvalidArgument, Message: w.rejection.Message}
 			w.start.Step = &enginepb.Step{Failure: failure}
 		}
-		if w.isVeryExpensive {
+		switch {
+		case w.hasStepSlots:
+			a.queueStart(w)
+		case a.deferLargeStart(w):
+		case w.isVeryExpensive:
 			a.Proposals.AddSeparately(func() { a.queueStart(w) })
-		} else {
+		default:
 			a.queueStart(w)
 		}
 	}
+}
+
+// deferLargeStart reports whether the last step of w is large, and then adds a check that awaits its slots. The earlier
+// steps have one operation each.
+func (a *Controller) deferLargeStart(w *write) (isLarge bool) {
+	step := w.start.Step
+	if count := len(w.predictedSteps); count > 0 {
+		step = w.predictedSteps[count-1]
+	}
+	source := steps.Source{Deployment: w.start.Deployment, Program: w.start.Program, IsStart: true}
+	isLarge = len(step.Progress) >= steps.MinLargeStepBytes && a.Steps.DeferIfLarge(source, step, func() {
+		w.hasStepSlots = true
+		a.completeCheck(w)
+	})
+	if isLarge {
+		w.checkCount++
+	}
+	return isLarge
 }
 
 func (a *Controller) queueStart(w *write) {

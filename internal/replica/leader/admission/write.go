@@ -52,6 +52,8 @@ type write struct {
 
 	// idHash is the hash of the transaction ID or of digest, for the maps of admission.
 	idHash uint64
+	// firstEpoch is that of the shard map at admission.
+	firstEpoch uint64
 
 	// predictedSteps follow the first step of a start.
 	predictedSteps []*enginepb.Step
@@ -70,6 +72,8 @@ type write struct {
 	isActive bool
 	// isVeryExpensive is set if that holds for one of the write's tasks.
 	isVeryExpensive bool
+	// hasStepSlots is set once the scheduler has granted the slots of a start's large step.
+	hasStepSlots bool
 	// checkCount is the number of look-ups and tasks that the write still waits for.
 	checkCount int
 	// needsAudit is set while a conflict would rest on a copy of the original that no peer has confirmed, unless

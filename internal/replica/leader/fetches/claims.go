@@ -41,7 +41,7 @@ func (f *Scheduler) startClaimedFetches(claims []*enginepb.FetchClaim, claimed [
 }
 
 func (f *Scheduler) startClaimedJobs(queue *endpointQueue, endpoint *platform.Endpoint) {
-	maxConcurrency := newGroupLimits(endpoint, f.Self.Group, len(f.State.Streams)).maxConcurrency
+	maxConcurrency := newGroupLimits(endpoint, f.State.OwnerIndex, max(1, f.State.OwnerCount)).maxConcurrency
 	for queue.claimed.Len() > 0 && (queue.usedSlotCount < maxConcurrency || endpoint.Problem != "") {
 		f.startFetch(queue.claimed.Pop(), endpoint)
 	}

@@ -29,4 +29,18 @@
 // that may remain. A new leader serves at once, but inherited fetches, and with them the timers, wait until those have
 // ended or their holders have responded. So do all outputs once an entry ends such a fetch or changes the endpoints
 // (leader/fetches/earlier_leases.go).
+//
+// # Connections and replies
+//
+// Requests share HTTP/2 connections if an https service offers them. With HTTP/1.1 each has its own, so that no surplus
+// reply reaches another request. Only a read_only endpoint with public_keys reuses HTTP/1.1 connections, and it needs
+// http2 for HTTP/2. A connection is replaced after a failure, after a minute, or after 2 to 4 idle seconds; give the
+// service a longer keep-alive timeout.
+//
+// A signed blank reply for struct{} that no key verifies is kept like any invalid signature, because it may be complete.
+//
+// Each leader has a circuit breaker per endpoint. It opens after 20 consecutive fetches have failed in the ways of the
+// first two rows, or when 429s outnumber the other replies. Fetches then wait unclaimed and delay no Cancel. One is sent
+// as a probe every 0.1 to 1 s, or after a Retry-After of up to 5 s. After a success, the concurrency doubles per round
+// trip.
 package fetches

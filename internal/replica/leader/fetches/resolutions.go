@@ -98,7 +98,7 @@ func (f *Scheduler) proposeResolutions(call *resolutionCall) {
 		}
 		for index, resolution := range call.resolutions {
 			if call.refusals[index] == nil {
-				call.refusals[index] = convertResolutionStatus(f.resolutionStatuses[position], resolution)
+				call.refusals[index] = f.convertResolutionStatus(f.resolutionStatuses[position], resolution)
 				position++
 			}
 		}
@@ -112,11 +112,13 @@ func (f *Scheduler) proposeResolutions(call *resolutionCall) {
 	}
 }
 
-func convertResolutionStatus(status engine.ResolutionStatus, resolution *enginepb.FetchResolution) *request.Error {
+func (f *Scheduler) convertResolutionStatus(status engine.ResolutionStatus, resolution *enginepb.FetchResolution) *request.Error {
 	refusal := status.DescribeRefusal()
 	switch {
 	case refusal == "":
 		return nil
+	case status == engine.ResolutionFrozen:
+		return request.NewRedirect(f.State.ShardMap.GetEpoch(), "transaction %q %s", resolution.TransactionId, refusal)
 	case status == engine.ResolutionNotOpen:
 		return request.NewError(request.NotFound, "transaction %q %s", resolution.TransactionId, refusal)
 	}

@@ -391,7 +391,7 @@ func (f *Scheduler) startJobs(queue *endpointQueue) {
 		return
 	}
 	// A request is claimed only for a free slot, because a claim delays a cancellation, and a crash makes its outcome unknown.
-	limits := newGroupLimits(&endpoint, f.Self.Group, len(f.State.Streams))
+	limits := newGroupLimits(&endpoint, f.State.OwnerIndex, max(1, f.State.OwnerCount))
 	if f.isClaimingPaused && !endpoint.ReadOnly {
 		limits.maxConcurrency = 0
 	}

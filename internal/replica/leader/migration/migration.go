@@ -1,6 +1,11 @@
 // Package migration moves open transactions to another deployment. It runs on the state stage.
 //
 // Invariant: a migration is proposed only for a record that the target has replayed, and that has not changed since.
+//
+// Each group works through chunks of at most 1,024 transactions, one at a time, and waits while starts wait for over 25 ms.
+// A transaction that advances during its replay is replayed again, up to eight times. Once three replays of a chunk have
+// exhausted their workers, those that still wait after 10 s are reported as not replayed. A change of leader can drop one
+// chunk from the count of migrated transactions; the list of deployments is exact.
 package migration
 
 import (

@@ -105,7 +105,7 @@ func (p *Proposer) ProposeEntries() {
 
 // appendToLog proposes entry, which may be nil, behind the latest confirmation that the log lacks.
 func (p *Proposer) appendToLog(entry *enginepb.Entry) error {
-	confirmation := p.Outputs.GetUnloggedConfirmation()
+	confirmation, proposeTime := p.Outputs.GetUnloggedConfirmation(), p.Loop.Now()
 	p.encoded = confirmation.AppendTo(p.encoded[:0])
 	if entry != nil {
 		p.encoded = wire.Append(p.encoded, entry)
@@ -113,6 +113,7 @@ func (p *Proposer) appendToLog(entry *enginepb.Entry) error {
 	err := p.Propose(p.encoded, func(index uint64) {
 		if entry != nil {
 			p.Proposals.committedCount++
+			p.Proposals.replicationDelay = p.Loop.Now() - proposeTime
 		}
 		p.Outputs.HandleCommitted(confirmation, index)
 	})
@@ -125,7 +126,7 @@ func (p *Proposer) appendToLog(entry *enginepb.Entry) error {
 // tryProposeEntry fails while leadership is being handed over.
 func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now time.Duration) bool {
 	entry.FormatVersion, entry.SchemaFingerprint = formatversion.Latest, formatversion.GetFingerprint()
-	entry.Time = p.Clock.GetTime()
+	entry.Time, entry.FollowsMove = p.Clock.GetTime(), p.State.HasSeenMove
 	entry.LatestTime, entry.ElapsedTime = p.Clock.GetLatestTime(entry.Time), p.getElapsedTime(now)
 	p.Allowances.fillEntry(entry, commandCount)
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval

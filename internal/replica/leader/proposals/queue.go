@@ -19,6 +19,9 @@ const (
 	MaxUnappliedEntries  = 12
 	// pipelineDepth entries do not count as overlapping, because one is replicated while the other is applied.
 	pipelineDepth = 2
+	// With maxCommittedEntries ahead of Apply, the group is saturated. A merely busy group often has two or three, and
+	// holding the open entry then delays the followers, and the confirmation that it carries.
+	maxCommittedEntries = MaxUnappliedEntries / 2
 	// entryBurstCount lets the whole path of a few transactions pass without pacing on an idle group.
 	entryBurstCount = 16
 )
@@ -33,6 +36,8 @@ type Queue struct {
 	sealed, unapplied fifo.Queue[*proposal]
 	// committedCount is the number of unapplied entries that have committed. It can be negative for a moment.
 	committedCount int
+	// replicationDelay is the time from the proposal of the last committed entry to its commit.
+	replicationDelay time.Duration
 	// queuedBytes covers open, sealed and unapplied.
 	queuedBytes int
 	// separate waits for flushSeparateCommands.
@@ -68,8 +73,16 @@ func (q *Queue) ReserveEntry(byteCount int) *enginepb.Entry {
 // ReserveEntryWithCallback is ReserveEntry. done gets true once the entry is applied, or false if the term ends first.
 func (q *Queue) ReserveEntryWithCallback(byteCount int, done func(isApplied bool)) *enginepb.Entry {
 	entry := q.ReserveEntry(byteCount)
-	q.open.callbacks = append(q.open.callbacks, done)
+	q.AddCallback(done)
 	return entry
+}
+
+// AddCallback is ReserveEntryWithCallback for the last command. Unlike that, it uses the open entry even if it is full.
+func (q *Queue) AddCallback(done func(isApplied bool)) {
+	if q.open == nil {
+		q.requestEntry()
+	}
+	q.open.callbacks = append(q.open.callbacks, done)
 }
 
 // AddSeparately defers addCommand, so that its command shares an entry only with others of this kind. It is for the steps
@@ -109,11 +122,11 @@ func (q *Queue) SealEntry() {
 }
 
 // FlushEntries passes the entries that are due to tryPropose, in order. An entry for which tryPropose returns false
-// is passed again by the next call.
+// is passed again by the next call. While maxCommittedEntries wait for Apply, the open entry collects further commands.
 func (q *Queue) FlushEntries(tryPropose func(entry *enginepb.Entry, commandCount int, now time.Duration) bool) {
 	for q.unapplied.Len() < MaxUnappliedEntries {
 		if q.sealed.Len() == 0 {
-			if q.open == nil || !q.pacer.TryAcquire(q.open.commandCount, q.isBacklogged()) {
+			if q.open == nil || q.committedCount >= maxCommittedEntries || !q.pacer.TryAcquire(q.open.commandCount, q.isBacklogged()) {
 				return
 			}
 			q.SealEntry()
@@ -193,6 +206,9 @@ func (q *Queue) hasUnappliedEntries() bool { return q.unapplied.Len() > 0 }
 
 // GetQueuedBytes returns the size of the entries that are not yet applied.
 func (q *Queue) GetQueuedBytes() int { return q.queuedBytes }
+
+// GetReplicationDelay returns the time that the last committed entry took to commit. It omits the wait for Apply.
+func (q *Queue) GetReplicationDelay() time.Duration { return q.replicationDelay }
 
 // GetCommitDelay returns for how long the oldest proposed entry has been unapplied.
 func (q *Queue) GetCommitDelay() time.Duration {

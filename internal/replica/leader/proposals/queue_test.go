@@ -40,6 +40,24 @@ func TestQueueLimitsUnappliedEntriesAndReportsEachResult(t *testing.T) {
 	}
 }
 
+func TestOpenEntryGrowsWhileCommittedEntriesAwaitApply(t *testing.T) {
+	loop := &leadertest.ManualLoop{}
+	q := NewQueue(loop, time.Millisecond)
+	var entries []*enginepb.Entry
+	for range MaxUnappliedEntries {
+		q.ReserveEntry(0)
+		entries = append(entries, takeEntries(q)...)
+		q.committedCount, loop.Time = len(entries), loop.Time+time.Second
+	}
+	if len(entries) != maxCommittedEntries {
+		t.Fatalf("%d entries are proposed, expected %d", len(entries), maxCommittedEntries)
+	}
+	q.handleApplied(entries[0].RandomSeed)
+	if count := len(takeEntries(q)); count != 1 || q.GetOpenEntry() != nil {
+		t.Errorf("%d entries follow an applied one, expected 1 with all commands", count)
+	}
+}
+
 func TestQueueRepeatsRefusedEntry(t *testing.T) {
 	q := NewQueue(&leadertest.ManualLoop{}, time.Millisecond)
 	refused := q.ReserveEntry(0)

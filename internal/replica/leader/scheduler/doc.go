@@ -16,17 +16,19 @@
 // # Parameters
 //
 // A write or a transaction is active while it waits for its own group's workers, log or attestations. The leader limits
-// these to a window: 4,096, or more if its rate and round trip need that. Replies, decisions and chunks never wait for it,
-// nor do steps while they fill less than half. Free slots go by deficit round robin to the classes, and within each to the
+// these to a window: 4,096, or more if its rate and round trip need that. Replies and decisions never wait for it,
+// nor do steps while they fill less than half, or chunks an eighth. Free slots go by deficit round robin to the classes, and within each to the
 // programs. Beyond a third of the window, the backlog and due timers get two windows per second.
 //
+//   - chunk: Messages of other groups; weight 16 for each group.
 //   - step: Further steps, and checks of child starts; weight 8.
-//   - message: Messages and publications of clients; weight 4.
+//   - message: Messages and publications of clients; weight 2.
 //   - control: Cancellations and due timers; weight 2.
 //   - start: Starts of clients; weight 2.
-//   - backlog: Wake-ups, child starts, queued fetches, inherited work, and steps after a backlog of chunks; weight 1.
+//   - backlog: Wake-ups, child starts, queued fetches, inherited work, unblocked steps, those after a backlog of chunks,
+//     and the operations and effects of large steps; weight 1.
 //
 // Admission refuses a write by the expected wait in its queue, before hashing it. A start also expects the wait of its
 // program's steps. A program whose tasks take over 0.1 ms of CPU gets its own batches, and from 2 ms its own workers and
-// entries.
+// entries. The number of those workers then follows GetLoad.
 package scheduler

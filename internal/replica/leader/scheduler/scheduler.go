@@ -30,7 +30,7 @@ var classes = [ClassCount]struct {
 	ClassMessage: {"message", 2, 250 * time.Millisecond},
 	ClassBacklog: {"backlog", 1, 0},
 	ClassStart:   {"start", 2, 100 * time.Millisecond},
-	ClassChunk:   {"chunk", 4, 0},
+	ClassChunk:   {"chunk", 16, 0},
 }
 
 // String returns the label of the class in metrics.
@@ -59,6 +59,8 @@ type Scheduler struct {
 	turn Class
 	// now is the time of the last Dispatch, and openTime that of the last one with a free slot.
 	now, openTime time.Duration
+	// activeCount is the argument of the last Dispatch.
+	activeCount int
 	// backgroundLimit is how many more background items this Dispatch may begin.
 	backgroundLimit  int
 	backgroundCredit float64
@@ -84,7 +86,7 @@ func New(now time.Duration, maxWindow int) *Scheduler {
 func (s *Scheduler) Dispatch(now time.Duration, activeCount int) {
 	s.addBackgroundCredit(now - s.now)
 	s.backgroundLimit = max(s.window.size/backgroundDivisor-activeCount, int(s.backgroundCredit))
-	s.now = now
+	s.now, s.activeCount = now, activeCount
 	s.round++
 	freeCount := s.window.size - activeCount
 	if now-s.openTime >= stallTimeout {
@@ -96,7 +98,8 @@ func (s *Scheduler) Dispatch(now time.Duration, activeCount int) {
 	for idleCount := Class(0); freeCount > 0 && idleCount < ClassCount; {
 		class := &s.classes[s.turn]
 		deficit := max(1, s.getWeight(s.turn)*quantum-class.usedCount)
-		limit := min(freeCount, deficit)
+		// The weight of ClassChunk falls as soon as one of its flows is empty.
+		limit := min(freeCount, deficit, quantum*max(1, len(class.flows)))
 		begunCount := s.serveClass(class, limit)
 		freeCount -= begunCount
 		class.usedCount += begunCount
@@ -118,6 +121,11 @@ func (s *Scheduler) addBackgroundCredit(elapsed time.Duration) {
 	}
 	windowCount := max(1, float64(s.backgroundAge)/float64(agingPeriod)) * float64(elapsed) / float64(backgroundPeriod)
 	s.backgroundCredit = min(maxBackgroundCredit, s.backgroundCredit+windowCount*float64(s.window.size))
+}
+
+// GetLoad returns the active items at the last Dispatch, relative to the number from which background work yields.
+func (s *Scheduler) GetLoad() float64 {
+	return float64(s.activeCount*backgroundDivisor) / float64(s.window.size)
 }
 
 // getWeight lets the share of chunks grow with the number of sending groups, as the messages per transaction do.

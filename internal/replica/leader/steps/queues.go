@@ -132,6 +132,9 @@ func (s *Runner) GetActiveCount() int { return s.runs.Len() + s.loadingCount }
 func (s *Runner) GetWaitingCount() int { return s.waitingCount }
 
 func (s *Runner) countFreeTasks(deployment uint32, program string) (freeCount, maxCount int) {
+	if s.HasLargeBacklog(Source{Deployment: deployment, Program: program}) {
+		return 0, 0
+	}
 	return s.Tasks.CountFreeTasks(deployment, programpb.TaskKind_TASK_KIND_STEP, program, taskqueue.ClassStep, s.Scheduler.GetWindow())
 }
 

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// blockedChecksPerTick is the number of blocked transactions that one tick checks.
-	blockedChecksPerTick = 256
 	// The steps of up to maxPredictedWakeUps waiters of a new wake-up are executed ahead. Each adds one to the backlog allowance
 	// of its entry, and turnAllowance pays for the turns themselves.
 	maxPredictedWakeUps = 512
@@ -37,6 +35,8 @@ type Config struct {
 	Lookahead  *Lookahead
 	MaxBacklog int
 	Scheduler  *scheduler.Scheduler
+	// CountStartChecks is admission.Controller.CountStartChecks.
+	CountStartChecks func() int
 }
 
 // Runner holds the runnable transactions of a term.
@@ -57,19 +57,15 @@ type Runner struct {
 	isLoadingSlowSteps bool
 	// slowRuns waits for the next call of FlushQueries.
 	slowRuns []*Run
-	// blockedSteps has an element for each transaction in blocked.
-	blocked      fifo.Queue[uint64]
+	// blocked is indexed by the blocking group. blockedSteps has an element for each of its transactions.
+	blocked      []fifo.Queue[uint64]
 	blockedSteps map[uint64]blockedStep
+	largeSteps   map[Source]*largeStepQueue
+	// These are the results of GetDeferredCount, GetLargeSlotCount and TakeEndedSlotCount.
+	deferredCount, largeSlotCount, endedSlotCount int
 	// chunkContents waits for the next call of FlushQueries.
 	chunkContents [][]byte
 	newRuns       allocator.Values[Run]
-}
-
-// blockedStep is a step that names a congested group. It may have run on a record that was wrongly predicted.
-type blockedStep struct {
-	group      int
-	deployment uint32
-	recordHash uint64
 }
 
 // Run is one execution of a step, until that step is applied or replaced.
@@ -103,7 +99,10 @@ type Run struct {
 
 // New returns a Runner without runs.
 func New(config Config) *Runner {
-	return &Runner{Config: config, queues: map[queueKey]*stepQueue{}, blockedSteps: map[uint64]blockedStep{}, slowNumbers: map[uint64]bool{}}
+	return &Runner{
+		Config: config, queues: map[queueKey]*stepQueue{}, largeSteps: map[Source]*largeStepQueue{},
+		blockedSteps: map[uint64]blockedStep{}, slowNumbers: map[uint64]bool{},
+	}
 }
 
 func (s *Runner) findRun(transaction uint64) *Run {
@@ -240,9 +239,12 @@ func (s *Runner) executeStep(t *stateview.Transaction, class taskqueue.Class, is
 		}
 		FillStep(&run.step, result)
 		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
-		if s.Tasks.IsVeryExpensive(run.deployment, program, result) {
+		switch {
+		case len(run.step.Progress) >= MinLargeStepBytes &&
+			s.DeferIfLarge(Source{Deployment: run.deployment, Program: program}, &run.step, func() { s.endRun(run) }):
+		case s.Tasks.IsVeryExpensive(run.deployment, program, result):
 			s.Proposals.AddSeparately(func() { s.endRun(run) })
-		} else {
+		default:
 			s.endRun(run)
 		}
 	})
@@ -300,7 +302,7 @@ func (s *Runner) proposeIfReady(run *Run) {
 	if !run.isConfirmed || !run.hasEnded || !run.isLatest {
 		return
 	}
-	if group, exists := s.Congestion.FindCongestedGroup(&run.step); exists {
+	if group, exists := s.Congestion.FindBlockingGroup(&run.step); exists {
 		s.blockTransaction(run, group)
 		s.removeRun(run)
 		return
@@ -324,41 +326,4 @@ func (s *Runner) HandleApplied(entry *enginepb.Entry) {
 			run.predecessorHash = 0
 		}
 	}
-}
-
-func (s *Runner) blockTransaction(run *Run, congestedGroup int) {
-	if _, exists := s.blockedSteps[run.transaction]; !exists {
-		s.blocked.Push(run.transaction)
-	}
-	s.blockedSteps[run.transaction] = blockedStep{congestedGroup, run.deployment, run.recordHash}
-}
-
-// isBlocked reports whether the step on the record of t is known to name a congested group.
-func (s *Runner) isBlocked(t *stateview.Transaction) bool {
-	step, exists := s.blockedSteps[t.Number]
-	return exists && !t.IsPartial && step.deployment == t.Deployment && step.recordHash == t.HashRecord()
-}
-
-// HandleTick rotates blocked, so that it drops ended transactions and resumes the others at a bounded rate.
-func (s *Runner) HandleTick() {
-	numbers := popNumbers(&s.blocked, blockedChecksPerTick)
-	if len(numbers) == 0 {
-		return
-	}
-	term.QueryState(s.Link, func(copier *stateview.Copier) []bool {
-		isOpen := make([]bool, len(numbers))
-		for i, number := range numbers {
-			_, isOpen[i] = copier.GetReader().FindTransaction(number)
-		}
-		return isOpen
-	}, func(isOpen []bool) {
-		for i, number := range numbers {
-			if isOpen[i] && s.Congestion.IsCongested(s.blockedSteps[number].group) {
-				s.blocked.Push(number)
-			} else {
-				delete(s.blockedSteps, number)
-				s.DeferStep(number)
-			}
-		}
-	})
 }

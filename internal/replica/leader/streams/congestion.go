@@ -1,34 +1,39 @@
 package streams
 
 import (
+	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
+// minLagBytes is an outbox that its receiver applies without delaying other work.
+const minLagBytes = 256 << 10
+
 // CongestionControl bounds the outbox to a group that acknowledges nothing, without affecting the transactions
 // that do not involve it. A group is congested while its outbox has Settings.MaxOutboxBytes. A start whose first
 // step names a key of such a group is refused. A later step that does is not proposed: steps.Runner blocks
 // its transaction, and executes it again once the congestion has ended, unless its deadline comes first.
+//
+// A stream is ordered, so a backlog in it delays every new transaction across groups. The records of those then leave
+// the caches, which lowers the capacity and prolongs the backlog. Completions cause most messages, and have no timeout
+// of their own to start. They are therefore blocked as soon as a group lags, and resume as background work.
 type CongestionControl struct {
 	state                 *stateview.Summary
-	shardMap              *keyspace.ShardMap
 	group, maxOutboxBytes int
 	// largestGroup has the largest outbox.
 	largestGroup int
 	// startRefusals is nil, or has for each group the refusal that its queue delay causes.
 	startRefusals []*request.Error
+	laggingGroups []int
 }
 
 // NewCongestionControl measures the outboxes of group.
-func NewCongestionControl(
-	state *stateview.Summary, shardMap *keyspace.ShardMap, group, maxOutboxBytes int,
-) *CongestionControl {
-	c := &CongestionControl{state: state, group: group, shardMap: shardMap, maxOutboxBytes: maxOutboxBytes}
+func NewCongestionControl(state *stateview.Summary, group, maxOutboxBytes int) *CongestionControl {
+	c := &CongestionControl{state: state, group: group, maxOutboxBytes: maxOutboxBytes}
 	c.HandleApplied()
 	return c
 }
@@ -71,12 +76,39 @@ func (c *CongestionControl) FindCongestedGroup(step *enginepb.Step) (group int, 
 	if !c.IsCongested(c.largestGroup) {
 		return 0, false
 	}
-	for _, group := range engine.ListInvolvedGroups(c.shardMap, step.Progress) {
+	for _, group := range engine.ListInvolvedGroups(c.state.ShardMap, step.Progress) {
 		if c.IsCongested(group) {
 			return group, true
 		}
 	}
 	return 0, false
+}
+
+// UpdateLags takes Manager.GetLag, and the value from which a group lags.
+func (c *CongestionControl) UpdateLags(getLag func(group int) time.Duration, maxLag time.Duration) {
+	c.laggingGroups = c.laggingGroups[:0]
+	for group := range c.state.Streams {
+		if c.getOutboxBytes(group) >= minLagBytes && getLag(group) >= maxLag {
+			c.laggingGroups = append(c.laggingGroups, group)
+		}
+	}
+}
+
+// IsBlocking reports whether group may block a step.
+func (c *CongestionControl) IsBlocking(group int) bool {
+	return c.IsCongested(group) || slices.Contains(c.laggingGroups, group)
+}
+
+// FindBlockingGroup returns a group for which step has to wait.
+func (c *CongestionControl) FindBlockingGroup(step *enginepb.Step) (group int, exists bool) {
+	if len(c.laggingGroups) > 0 && engine.IsCompletion(step.Progress) {
+		for _, group := range engine.ListInvolvedGroups(c.state.ShardMap, step.Progress) {
+			if slices.Contains(c.laggingGroups, group) {
+				return group, true
+			}
+		}
+	}
+	return c.FindCongestedGroup(step)
 }
 
 func newDestinationError(group int, retryAfter time.Duration, format string, arguments ...any) *request.Error {
@@ -106,9 +138,9 @@ func (c *CongestionControl) CheckStart(step *enginepb.Step) *request.Error {
 		return c.CheckOutbox(group, 1)
 	}
 	if c.startRefusals != nil {
-		for _, group := range engine.ListInvolvedGroups(c.shardMap, step.Progress) {
-			if refusal := c.startRefusals[group]; refusal != nil {
-				return refusal
+		for _, group := range engine.ListInvolvedGroups(c.state.ShardMap, step.Progress) {
+			if group < len(c.startRefusals) && c.startRefusals[group] != nil { // A group may have been added since.
+				return c.startRefusals[group]
 			}
 		}
 	}

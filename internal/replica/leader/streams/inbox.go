@@ -19,14 +19,14 @@ const (
 	// A chunk does not wait for the scheduler while the unapplied ones occupy less than 1/directDivisor of the window.
 	directDivisor = 8
 	// An entry with chunks of a backlog occupies at least 1/backlogEntryDivisor of the window.
-	backlogEntryDivisor = 32
+	backlogEntryDivisor = 8
 
 	chunkMessagesTag = 2*wire.TagStride + wire.BytesTag
 )
 
 // Inbox proposes the chunks of other groups. Most of their messages finish transactions, so some are always in flight.
-// Beyond those, each group has a share of the window, and so cannot displace this group's clients when it returns with
-// a backlog. A queued chunk is unacknowledged, so the sender's window bounds each queue.
+// Beyond those, each group has a share of the window. It is large, because a lasting queue lowers the capacity; see
+// CongestionControl. A queued chunk is unacknowledged, so the sender's window bounds each queue.
 type Inbox struct {
 	proposals *proposals.Queue
 	scheduler *scheduler.Scheduler

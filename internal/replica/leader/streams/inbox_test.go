@@ -10,7 +10,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader/leadertest"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
 	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
@@ -53,8 +52,8 @@ func TestQueueDelayRefusesOnlyStartsThatNameItsGroup(t *testing.T) {
 	step := &enginepb.Step{Progress: wire.Encode(&programpb.Step{
 		Operations: []*programpb.Operation{{Kind: programpb.OperationKind_OPERATION_KIND_RESERVE, Address: address}},
 	})}
-	state := &stateview.Summary{Streams: make([]stateview.StreamPosition, 2)}
-	c := NewCongestionControl(state, engine.New(0, 2).GetShardMap(), 1-owner, 1)
+	state := &stateview.Summary{Streams: make([]stateview.StreamPosition, 2), ShardMap: keyspace.NewInitialShardMap(2)}
+	c := NewCongestionControl(state, 1-owner, 1)
 	for _, slowGroup := range []int{owner, 1 - owner} {
 		var delays [2]time.Duration
 		delays[slowGroup] = time.Second

@@ -22,20 +22,19 @@ const (
 
 // Config holds the dependencies of a Manager.
 type Config struct {
-	GroupCount int
-	Loop       platform.Loop
-	State      *stateview.Summary
-	Link       term.StateLink
-	Peers      *peers.Directory
-	Outputs    *attestation.OutputGate
-	Chunks     *Inbox
+	Loop    platform.Loop
+	State   *stateview.Summary
+	Link    term.StateLink
+	Peers   *peers.Directory
+	Outputs *attestation.OutputGate
+	Chunks  *Inbox
 }
 
 // Manager holds the streams to and from all other groups.
 type Manager struct {
 	Config
 	// streams is indexed by group.
-	streams []stream
+	streams []*stream
 	// hasWork is set when a chunk may be ready to send.
 	hasWork bool
 }
@@ -54,6 +53,9 @@ type stream struct {
 	sentSizes     fifo.Queue[int]
 	bytesInFlight int
 	progressTime  time.Duration
+	// markSequence was the last chunk of the outbox at markTime, and is replaced once it is acknowledged.
+	markSequence uint64
+	markTime     time.Duration
 	// queueDelay is the last peerpb.Frame.QueueDelay of the other group, which arrived at queueDelayTime.
 	queueDelay, queueDelayTime time.Duration
 	// transmission is peerpb.Frame.Transmission.
@@ -67,29 +69,41 @@ type stream struct {
 
 // New probes the leader of each group, which then repeats its unacknowledged chunks.
 func New(config Config) *Manager {
-	m := &Manager{Config: config, streams: make([]stream, config.GroupCount), hasWork: true}
-	for group := range m.streams {
+	m := &Manager{Config: config, hasWork: true}
+	m.addStreams()
+	return m
+}
+
+// addStreams follows the groups of the state.
+func (m *Manager) addStreams() {
+	for group := len(m.streams); group < len(m.State.Streams); group++ {
 		position, now := m.State.Streams[group], m.Loop.Now()
 		acknowledged := position.LastAcknowledged
-		m.streams[group] = stream{
+		m.streams = append(m.streams, &stream{
 			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged, transmission: 1,
 			lastProposed: position.LastReceived, progressTime: now,
+		})
+		if !m.State.ShardMap.IsRemoved(group) {
+			m.Peers.ProbeGroup(group)
 		}
-		m.Peers.ProbeGroup(group)
 	}
-	return m
 }
 
 // GetQueueDelay returns for how long the chunks for group wait in its Inbox, or zero if that group is silent.
 func (m *Manager) GetQueueDelay(group int) time.Duration {
-	if s := &m.streams[group]; s.queueDelay > 0 && m.Loop.Now()-s.queueDelayTime < retransmitTimeout {
+	if s := m.streams[group]; s.queueDelay > 0 && m.Loop.Now()-s.queueDelayTime < retransmitTimeout {
 		return s.queueDelay
 	}
 	return 0
 }
 
+// GetLag returns a lower bound of the time for which the oldest chunk for group has been unacknowledged. It restarts
+// at zero whenever the outbox of an earlier moment is acknowledged, so a stream that advances blocks no step forever.
+func (m *Manager) GetLag(group int) time.Duration { return m.Loop.Now() - m.streams[group].markTime }
+
 // HandleApplied queues the chunks of applied, and releases them once that entry is confirmed.
 func (m *Manager) HandleApplied(applied *stateview.AppliedEntry) {
+	m.addStreams()
 	m.queueChunks(applied.Chunks)
 	positions := applied.Summary.Streams
 	m.Outputs.RunIfConfirmed(func() {
@@ -103,7 +117,7 @@ func (m *Manager) HandleApplied(applied *stateview.AppliedEntry) {
 // queueChunks drops the chunks that do not continue their stream's unsent ones.
 func (m *Manager) queueChunks(chunks []*enginepb.Chunk) {
 	for _, chunk := range chunks {
-		s := &m.streams[chunk.Group]
+		s := m.streams[chunk.Group]
 		if chunk.Sequence == s.lastSent+uint64(s.unsent.Len())+1 && s.unsentBytes < streamWindowBytes {
 			s.unsent.Push(chunk)
 			s.unsentBytes += len(chunk.Content)
@@ -119,7 +133,7 @@ func (s *stream) setLastSent(sequence uint64) {
 }
 
 func (m *Manager) loadChunks(group int) {
-	s := &m.streams[group]
+	s := m.streams[group]
 	if s.isLoading {
 		return
 	}
@@ -140,8 +154,8 @@ func (m *Manager) FlushStreams() {
 	}
 	m.hasWork = false
 	for group := range m.streams {
-		s := &m.streams[group]
-		for s.lastSent < s.confirmed.LastSent && s.bytesInFlight < streamWindowBytes {
+		s := m.streams[group]
+		for s.lastSent < s.confirmed.LastSent && !m.State.ShardMap.IsRemoved(group) && s.bytesInFlight < streamWindowBytes {
 			if s.unsent.Len() == 0 {
 				m.loadChunks(group)
 				break
@@ -162,7 +176,7 @@ func (m *Manager) FlushStreams() {
 }
 
 func (m *Manager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
-	s, lastReceived := &m.streams[group], m.streams[group].confirmed.LastReceived
+	s, lastReceived := m.streams[group], m.streams[group].confirmed.LastReceived
 	s.lastReported, s.reportTime = lastReceived, m.Loop.Now()
 	frame := &peerpb.Frame{
 		Chunks: chunks, AcknowledgedSequence: lastReceived,
@@ -173,7 +187,7 @@ func (m *Manager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 }
 
 func (m *Manager) requestGapReport(group int) {
-	s := &m.streams[group]
+	s := m.streams[group]
 	m.Peers.SendToLeader(group, &peerpb.Frame{Transmission: s.transmission, SentSequence: s.lastSent})
 	m.Peers.Flush() // A later part of this frame could replace Transmission.
 }
@@ -188,11 +202,14 @@ func (m *Manager) rewindStream(s *stream) {
 // HandleTick sends delayed acknowledgments, and runs the timeouts.
 func (m *Manager) HandleTick(now time.Duration) {
 	for group := range m.streams {
-		s, position := &m.streams[group], m.State.Streams[group]
+		s, position := m.streams[group], m.State.Streams[group]
+		if s.lastAcknowledged >= s.markSequence {
+			s.markSequence, s.markTime = position.LastSent, now
+		}
 		if s.lastReported < s.confirmed.LastReceived && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
-		if s.lastAcknowledged >= position.LastSent {
+		if s.lastAcknowledged >= position.LastSent || m.State.ShardMap.IsRemoved(group) {
 			s.progressTime = now
 		} else if now-s.progressTime >= retransmitTimeout {
 			m.Peers.ProbeGroup(group)
@@ -204,7 +221,10 @@ func (m *Manager) HandleTick(now time.Duration) {
 
 // ReceiveFrame handles a frame of another group. leaderChanged tells whether it has named a new leader.
 func (m *Manager) ReceiveFrame(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
-	s, position := &m.streams[from.Group], m.State.Streams[from.Group]
+	if from.Group >= len(m.streams) {
+		return // It repeats its chunks after the probe of addStreams.
+	}
+	s, position := m.streams[from.Group], m.State.Streams[from.Group]
 	// The previous leader may have sent chunks that this one has only just applied.
 	if acknowledged := min(frame.AcknowledgedSequence, position.LastSent); acknowledged > s.lastAcknowledged {
 		for ; s.lastAcknowledged < acknowledged && s.sentSizes.Len() > 0; s.lastAcknowledged++ {
@@ -243,7 +263,7 @@ func (m *Manager) ReceiveFrame(from platform.NodeID, frame *peerpb.Frame, leader
 // AppendAcknowledgments lets the next entry trim the outbox.
 func (m *Manager) AppendAcknowledgments(acknowledgments []*enginepb.Acknowledgment) []*enginepb.Acknowledgment {
 	for group := range m.streams {
-		if s := &m.streams[group]; s.lastTrimmed < s.lastAcknowledged {
+		if s := m.streams[group]; s.lastTrimmed < s.lastAcknowledged {
 			s.lastTrimmed = s.lastAcknowledged
 			acknowledgment := &enginepb.Acknowledgment{Group: uint32(group), Sequence: s.lastTrimmed}
 			acknowledgments = append(acknowledgments, acknowledgment)

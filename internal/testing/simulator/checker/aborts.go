@@ -143,9 +143,7 @@ func (c *Checker) addFollowUp(g *groupLog, stored *engine.Transaction, timerStar
 
 // checkFollowUp requires a follow-up if and only if t has aborted after StartOnAbort.
 func (t *transaction) checkFollowUp() {
-	isExpected := t.outcome.ErrorCode != "" && slices.ContainsFunc(t.choices, func(choice *programpb.Choice) bool {
-		return choice.Kind == programpb.OperationKind_OPERATION_KIND_START_ON_ABORT
-	})
+	isExpected := t.outcome.ErrorCode != "" && t.hasCalledStartOnAbort()
 	if isExpected != (t.followUp != nil) || isExpected && t.decodeSideEffects().FollowUpId != t.followUp.id {
 		Fail(CheckAbort, "transaction %q ends with %q, and has a follow-up: %t, expected %t",
 			t.id, t.outcome.ErrorCode, t.followUp != nil, isExpected)

@@ -17,11 +17,27 @@ type arrival struct {
 
 // getArrival returns false until the request of the operation has reached owner.
 func (o *issuedOperation) getArrival(owner int) (arrival, bool) {
-	if owner == o.transaction.home {
-		return arrival{o.timerStart, o.Timeout, o.latestStartTime + o.Timeout}, true
-	}
 	found, exists := o.arrivals[owner]
-	return found, exists
+	if owner == o.transaction.home {
+		found, exists = arrival{o.timerStart, o.Timeout, o.latestStartTime + o.Timeout}, true
+	}
+	moved, hasMoved := o.movedArrivals[owner]
+	switch {
+	case !hasMoved:
+		return found, exists
+	case !exists:
+		return moved, true
+	}
+	return found.mergeWith(moved), true
+}
+
+// mergeWith returns a range that contains both.
+func (a arrival) mergeWith(other arrival) arrival {
+	if other.start.logTime+other.timeout < a.start.logTime+a.timeout {
+		a, other = other, a
+	}
+	a.latestTimeoutTime = max(a.latestTimeoutTime, other.latestTimeoutTime)
+	return a
 }
 
 // getFirstArrival is getArrival for the request that preceded all rejections of the wait, and has set its timeout.
@@ -67,7 +83,7 @@ func (c *Checker) noteArrival(home *groupLog, owner int, request *enginepb.Group
 	t := c.transactions[stored.Id]
 	wait := t.operations[operationKey{engine.GetOperationID(pending.Id), pending.Digest}]
 	_, isRepeated := wait.arrivals[owner]
-	isRepeated = isRepeated || pending.Id != wait.Id || wait.continuedOperation != 0
+	isRepeated = isRepeated || wait.movedArrivals != nil || pending.Id != wait.Id || wait.continuedOperation != 0
 	maxTimeout := wait.Timeout
 	if rejected := wait.findRejected(); rejected != nil && wait.Timeout != 0 {
 		maxTimeout = max(1, rejected.latestStartTime+wait.Timeout-wait.issueTime)
@@ -79,7 +95,7 @@ func (c *Checker) noteArrival(home *groupLog, owner int, request *enginepb.Group
 	if wait.arrivals == nil {
 		wait.arrivals, wait.firstArrivals = map[int]arrival{}, map[int]arrival{}
 	}
-	wait.arrivals[owner] = arrival{start, request.Timeout, start.logTime + request.Timeout}
+	wait.arrivals[owner] = arrival{start, request.Timeout, max(start.logTime, c.raisedTime) + request.Timeout}
 	if _, hasArrived := wait.firstArrivals[owner]; !hasArrived {
 		wait.firstArrivals[owner] = wait.arrivals[owner]
 	}

@@ -21,43 +21,38 @@ type attemptLog struct {
 }
 
 type attemptKey struct {
-	transactionID string
-	operation     uint32
+	transaction *transaction
+	operation   uint32
 }
 
 // attemptLogs finds an attemptLog by the fields of a command.
 type attemptLogs struct {
 	byIdempotencyKey map[string]*attemptLog
 	byOperation      map[attemptKey]*attemptLog
-	// ids has the ID of each transaction with a fetch, by number.
-	ids map[uint64]string
 }
 
-func (l *attemptLogs) endClaim(number uint64, operation uint32) {
-	if attempts := l.byOperation[attemptKey{l.ids[number], operation}]; attempts != nil {
+func (l *attemptLogs) endClaim(t *transaction, operation uint32) {
+	if attempts := l.byOperation[attemptKey{t, operation}]; attempts != nil {
 		attempts.isClaimed = false
 	}
 }
 
 // applyFetchCommands follows the order of Apply.
 func (c *Checker) applyFetchCommands(g *groupLog, entry *enginepb.Entry, result *engine.Result) {
-	logs := &g.attempts
-	if logs.ids == nil {
-		*logs = attemptLogs{map[string]*attemptLog{}, map[attemptKey]*attemptLog{}, map[uint64]string{}}
-	}
+	logs := &c.attempts
 	for index, status := range result.Resolutions {
 		if resolution := entry.FetchResolutions[index]; status == engine.ResolutionAccepted {
 			c.applyResolution(logs.byIdempotencyKey[resolution.IdempotencyKey], resolution)
 		}
 	}
 	for _, reply := range entry.FetchReplies {
-		logs.endClaim(reply.Transaction, reply.Choice.Operation)
+		logs.endClaim(g.claimants[reply.Transaction], reply.Choice.Operation)
 	}
 	for _, issued := range result.Fetches {
 		t, request := c.transactions[issued.Transaction.Id], issued.Operation
-		if key := (attemptKey{t.id, request.Id}); logs.byOperation[key] == nil { // Otherwise an operator has resent it.
+		if key := (attemptKey{t, request.Id}); logs.byOperation[key] == nil { // Otherwise an operator has resent it.
 			attempts := &attemptLog{transaction: t, fetch: c.getFetch(request.Body)}
-			logs.byOperation[key], logs.ids[issued.Transaction.Number] = attempts, t.id
+			logs.byOperation[key] = attempts
 			logs.byIdempotencyKey[g.state.GetIdempotencyKey(issued.Transaction, request)] = attempts
 			c.addFetchIntent(t, request.Body)
 			c.classifyRequest(g, issued)
@@ -65,14 +60,14 @@ func (c *Checker) applyFetchCommands(g *groupLog, entry *enginepb.Entry, result 
 		}
 	}
 	for _, update := range entry.FetchUpdates {
-		logs.endClaim(update.Transaction, update.Operation)
+		logs.endClaim(g.claimants[update.Transaction], update.Operation)
 	}
 	for _, claimed := range result.Claimed {
-		attempts := logs.byOperation[attemptKey{claimed.Transaction.Id, claimed.Operation.Id}]
+		attempts := logs.byOperation[attemptKey{c.transactions[claimed.Transaction.Id], claimed.Operation.Id}]
 		if attempts.isClaimed || attempts.resolution != nil {
 			Fail(CheckFetch, "the request %s is claimed although it has a claim or an operator's answer", claimed.Operation.Body)
 		}
-		attempts.isClaimed, attempts.isWritten = true, false
+		attempts.isClaimed, attempts.isWritten, g.claimants[claimed.Transaction.Number] = true, false, attempts.transaction
 	}
 }
 
@@ -97,19 +92,17 @@ func (c *Checker) applyResolution(attempts *attemptLog, resolution *enginepb.Fet
 
 // checkClaimedWrite requires that each attempt with effects leaves its node within a claim of its own.
 func (c *Checker) checkClaimedWrite(endpoint, idempotencyKey string) {
-	for _, g := range c.groups {
-		if attempts := g.attempts.byIdempotencyKey[idempotencyKey]; attempts != nil && script.HasEffects(endpoint) {
-			if !attempts.isClaimed || attempts.isWritten {
-				Fail(CheckFetch, "an attempt of transaction %q leaves for the endpoint %q without an unused claim", attempts.transaction.id, endpoint)
-			}
-			attempts.isWritten = true
+	if attempts := c.attempts.byIdempotencyKey[idempotencyKey]; attempts != nil && script.HasEffects(endpoint) {
+		if !attempts.isClaimed || attempts.isWritten {
+			Fail(CheckFetch, "an attempt of transaction %q leaves for the endpoint %q without an unused claim", attempts.transaction.id, endpoint)
 		}
+		attempts.isWritten = true
 	}
 }
 
 // checkOperatorChoice requires that choice has the content of the resolution that the log has accepted for it.
 func (c *Checker) checkOperatorChoice(t *transaction, choice *programpb.Choice) {
-	resolution := c.groups[t.home].attempts.byOperation[attemptKey{t.id, choice.Operation}].resolution
+	resolution := c.attempts.byOperation[attemptKey{t, choice.Operation}].resolution
 	expectedStatus := map[enginepb.ResolutionAction]programpb.ChoiceStatus{
 		enginepb.ResolutionAction_RESOLUTION_ACTION_FAIL:    programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED,
 		enginepb.ResolutionAction_RESOLUTION_ACTION_UNKNOWN: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,

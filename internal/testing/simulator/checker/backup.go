@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -56,13 +57,14 @@ func (c *Checker) ObserveCheckpoint(group int, epoch, stateHash uint64) {
 // their histories, so no transaction is partly applied.
 func (c *Checker) BeginBackup() func(epoch uint64) {
 	var startIndexes []uint64
-	for _, g := range c.groups {
+	groups := c.groups[:c.GetShardMap().GetGroupCount()]
+	for _, g := range groups {
 		startIndexes = append(startIndexes, g.lastIndex)
 	}
 	return func(epoch uint64) {
 		c.countEvent("backup")
 		restored := restoredCluster{counters: map[string]int64{}}
-		for group, g := range c.groups {
+		for group, g := range groups {
 			cut := g.findCut(epoch)
 			if cut.index < startIndexes[group] {
 				Fail(CheckBackup, "the backup of epoch %d ends at index %d in group %d, but index %d was applied before it began", epoch, cut.index, group, startIndexes[group])
@@ -70,6 +72,15 @@ func (c *Checker) BeginBackup() func(epoch uint64) {
 			restored.addGroup(cut, c.newState(group))
 			for _, t := range g.outcomes[:cut.outcomeCount] {
 				restored.addOutcome(t.outcome, t.audit)
+			}
+		}
+		for _, state := range restored.states {
+			// The client repeats a backup whose groups differ in their maps, or that lacks a group.
+			if shardMap := state.GetShardMap(); shardMap.GetEpoch() != restored.states[0].GetShardMap().GetEpoch() || shardMap.GetGroupCount() != len(groups) {
+				return
+			}
+			if state.GetHandover().GetProgress() != nil {
+				c.countEvent("backup during a move")
 			}
 		}
 		for restored.deliverChunks() {
@@ -87,6 +98,9 @@ type restoredCluster struct {
 	// counters holds the sum of the committed changes by address.
 	counters map[string]int64
 }
+
+// getShardMap returns that of the backup. Later moves may have changed the present one.
+func (r *restoredCluster) getShardMap() *keyspace.ShardMap { return r.states[0].GetShardMap() }
 
 func (r *restoredCluster) addGroup(cut *backupCut, state *engine.State) {
 	data := cut.data.Clone()
@@ -115,6 +129,9 @@ func (r *restoredCluster) addOutcome(outcome *historypb.Outcome, audit *historyp
 func (r *restoredCluster) deliverChunks() (hasDelivered bool) {
 	for from, sender := range r.states {
 		for to, receiver := range r.states {
+			if sender.GetShardMap().IsRemoved(to) {
+				continue // Its last chunks are dropped.
+			}
 			sent, received := sender.GetStream(to), receiver.GetStream(from).LastReceived
 			if received < sent.LastAcknowledged || received > sent.LastSent {
 				Fail(CheckBackup, "in a backup, group %d has received %d chunks from group %d, whose outbox has those after %d up to %d",

@@ -19,7 +19,7 @@ import (
 // Check names a property.
 type Check string
 
-// The properties. docs/simulator.md describes each.
+// The properties. The comment of package simulator describes each.
 const (
 	CheckDurability   Check = "durability"
 	CheckLogAgreement Check = "log-agreement"
@@ -43,6 +43,7 @@ const (
 	CheckOrder        Check = "order"
 	CheckConflict     Check = "conflict"
 	CheckInvariant    Check = "invariant"
+	CheckMove         Check = "move"
 	CheckEntryBound   Check = "entry-bound"
 	// CheckPanic means that production code has panicked.
 	CheckPanic Check = "panic"
@@ -67,7 +68,8 @@ type Coverage map[string]int
 
 // Config holds the dependencies of a Checker.
 type Config struct {
-	GroupCount int
+	// GroupCount is that of the initial shard map. A resize may add AddedGroupCount groups.
+	GroupCount, AddedGroupCount int
 	// AddressHashBits is that of the replicas.
 	AddressHashBits int
 	// SetWorkBudget gives a new state the work budget of the replicas. HasExhaustedWorkBudget reports whether a reduced
@@ -89,6 +91,8 @@ type Checker struct {
 
 	config       Config
 	groups       []*groupLog
+	moves        moveModel
+	attempts     attemptLogs
 	transactions map[string]*transaction
 	// transactionIDs is in order of start.
 	transactionIDs []string
@@ -104,6 +108,8 @@ type Checker struct {
 	entryCount int
 	// proposalTime is the true time at which the entry that is being applied was proposed.
 	proposalTime int64
+	// entryTime is the log time at the beginning of that entry, and raisedTime the result of findRaisedTime.
+	entryTime, raisedTime int64
 }
 
 // New returns a checker for a cluster that has applied nothing.
@@ -112,9 +118,10 @@ func New(config Config) *Checker {
 		config: config, transactions: map[string]*transaction{}, writes: map[writeKey]*writeState{}, fetches: map[string]*fetch{},
 		ledger:   ledger{keys: map[string]*keyHistory{}},
 		messages: messageModel{byKey: map[writeKey]*message{}, byAddress: map[string][]*message{}},
-		requests: map[string][]*issuedOperation{},
+		requests: map[string][]*issuedOperation{}, moves: newMoveModel(config.GroupCount),
+		attempts: attemptLogs{map[string]*attemptLog{}, map[attemptKey]*attemptLog{}},
 	}
-	for group := range config.GroupCount {
+	for group := range config.GroupCount + config.AddedGroupCount {
 		c.groups = append(c.groups, newGroupLog(group, c.newState(group)))
 	}
 	return c
@@ -135,6 +142,9 @@ func (c *Checker) listGroupTimes() (times []logTime) {
 	}
 	return times
 }
+
+// GetEventCount returns how often the event with the given name has occurred.
+func (c *Checker) GetEventCount(name string) int { return c.config.Coverage[name] }
 
 func (c *Checker) countEvent(name string) { c.config.Coverage[name]++ }
 

@@ -23,8 +23,8 @@ type writeState struct {
 	// effectiveCount counts the attempts that were not refused or reported as duplicates. Each accounts
 	// for at most one of appliedCount, and each of acceptedCount needs one.
 	effectiveCount, appliedCount, acceptedCount int
-	// minimumActivation was acknowledged before the first attempt of a start.
-	minimumActivation uint64
+	// minimumActivations has, by group, what was acknowledged before the first attempt of a start.
+	minimumActivations []uint64
 }
 
 func (c *Checker) getWrite(key writeKey) *writeState {
@@ -50,14 +50,14 @@ func (w *writeState) checkCounts() {
 	}
 }
 
-// BeginSubmit returns the function that checks the reply to a request that reaches a replica of group now.
-func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(*reprisev1.SubmitResponse, *reprisev1.Error) {
+// BeginSubmit returns the function that checks the reply to a request that reaches a replica now.
+func (c *Checker) BeginSubmit(request *reprisev1.SubmitRequest) func(*reprisev1.SubmitResponse, *reprisev1.Error) {
 	var writes []*writeState
 	addAttempt := func(key writeKey) {
 		w := c.getWrite(key)
 		w.effectiveCount++
-		if w.minimumActivation == 0 {
-			w.minimumActivation = c.groups[group].activation
+		for _, g := range c.groups[len(w.minimumActivations):] {
+			w.minimumActivations = append(w.minimumActivations, g.activation)
 		}
 		writes = append(writes, w)
 	}
@@ -96,7 +96,7 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 			default:
 				w.acceptedCount++
 				w.checkCounts()
-				if i < len(request.Starts) && !payload.Equal(c.transactions[w.key.id].start.Input, apipayload.GetBytes(request.Starts[i].Input)) {
+				if i < len(request.Starts) && !payload.Equal(c.transactions[w.key.id].content.input, apipayload.GetBytes(request.Starts[i].Input)) {
 					Fail(CheckReply, "the start of transaction %q is acknowledged, but the transaction has another input", w.key.id)
 				}
 			}

@@ -86,6 +86,15 @@ func (c *Checker) checkRepeatedStart(request *reprisev1.StartRequest, result *re
 }
 
 func (c *Checker) checkRepeatedMessage(key writeKey, request *reprisev1.MessageRequest, result *reprisev1.WriteResult) {
+	if result.Error.GetCode() == reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION && request.Recipient != "" {
+		c.countEvent("message to an ended recipient")
+		if !c.mayHaveEnded(c.getTransaction(request.Recipient)) {
+			Fail(CheckReply, "message %q is refused, although its recipient %q has not ended", request.Id, request.Recipient)
+		}
+		if c.messages.byKey[key] != nil {
+			Fail(CheckReply, "message %q is refused because its recipient has ended, expected a duplicate", request.Id)
+		}
+	}
 	logged := c.messages.byKey[key]
 	differs := logged != nil && (!payload.Equal(logged.content.Payload, apipayload.GetBytes(request.Payload)) ||
 		getAttribute(logged.content, script.LabelAttribute) != request.Attributes[script.LabelAttribute])

@@ -18,7 +18,7 @@ type failedTask struct {
 
 // ObserveFailure follows ObserveExecution for a failed step. Any replica may then execute the same task.
 func (c *Checker) ObserveFailure(node platform.NodeID, task *programpb.Task) {
-	t := c.getTransaction(task.TransactionId)
+	t := c.findStage(task)
 	t.failures = append(t.failures, failedTask{node.Slot, xxh3.Hash(wire.Encode(task))})
 }
 

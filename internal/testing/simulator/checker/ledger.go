@@ -65,10 +65,12 @@ func (l *ledger) applyCommit(t *transaction, effects []*programpb.Effect) {
 			l.readKeys = append(l.readKeys, &reprisev1.ReadKey{Map: name, Key: keyParts[0]})
 		} else if len(key.versions) == 0 {
 			l.readKeys = append(l.readKeys, &reprisev1.ReadKey{Counter: name, Key: keyParts[0]})
+		} else if effect.Id != "" {
+			key.checkUnlockedWrite(t, effect)
 		} else if previous := key.versions[len(key.versions)-1]; isWrite && timestamp <= previous.timestamp {
 			Fail(CheckLock, "transaction %q writes %s%q at timestamp %d, after %q wrote it at %d", t.id, name, keyParts, timestamp, previous.transactionID, previous.timestamp)
 		}
-		key.versions = append(key.versions, version{t.id, l.commitCount, timestamp, effect.Delta, effect.Value})
+		key.versions = append(key.versions, version{t.getProgramID(), l.commitCount, timestamp, effect.Delta, effect.Value})
 		// An overflow also gives a negative sum.
 		key.balance += effect.Delta
 		if key.balance < 0 {
@@ -83,6 +85,20 @@ func (l *ledger) applyCommit(t *transaction, effects []*programpb.Effect) {
 	} else if createdMoney != 0 {
 		Fail(CheckMoney, "transaction %q changes the sum of the accounts by %d", t.id, createdMoney)
 	}
+}
+
+// checkUnlockedWrite requires that t is ordered after every write that had committed before its start.
+func (key *keyHistory) checkUnlockedWrite(t *transaction, effect *programpb.Effect) {
+	for _, v := range key.versions {
+		if v.commitNumber <= t.commitCount && v.timestamp >= t.outcome.Timestamp {
+			Fail(CheckRead, "transaction %q writes %q at timestamp %d, although %q had written it at %d before its start",
+				t.id, effect.Address, t.outcome.Timestamp, v.transactionID, v.timestamp)
+		}
+	}
+}
+
+func (v version) follows(other version) bool {
+	return v.timestamp > other.timestamp || v.timestamp == other.timestamp && v.transactionID > other.transactionID
 }
 
 // listWriters returns the values that a map entry has had since commitCount commits, the latest last.
@@ -145,18 +161,21 @@ func (c *Checker) BeginRead(keys []*reprisev1.ReadKey) func(*reprisev1.ReadRespo
 			key := c.ledger.getKey(address)
 			key.readTimestamp = max(key.readTimestamp, response.Timestamp)
 			var amount int64
-			var value []byte
+			var last version
 			for _, v := range key.versions {
 				if v.timestamp <= response.Timestamp {
-					amount, value = amount+v.delta, v.value
+					amount += v.delta
+					if v.follows(last) {
+						last = v
+					}
 				} else if v.commitNumber <= commitCount {
 					Fail(CheckRead, "a read of {%v} at timestamp %d misses transaction %q, which had committed at %d before the read began",
 						readKey, response.Timestamp, v.transactionID, v.timestamp)
 				}
 			}
-			if actual := response.Values[i]; actual.Amount != amount || !bytes.Equal(apipayload.GetBytes(actual.Value), value) {
+			if actual := response.Values[i]; actual.Amount != amount || !bytes.Equal(apipayload.GetBytes(actual.Value), last.value) {
 				actualJSON, _ := payload.ToJSON(apipayload.GetBytes(actual.Value))
-				expectedJSON, _ := payload.ToJSON(value)
+				expectedJSON, _ := payload.ToJSON(last.value)
 				Fail(CheckRead, "a read of {%v} at timestamp %d returns %d, %s, expected %d, %s", readKey, response.Timestamp, actual.Amount, actualJSON, amount, expectedJSON)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -28,10 +29,11 @@ const (
 
 // groupLog is the committed log of one group, and the state that results from it.
 type groupLog struct {
-	attempts attemptLogs
-	group    int
-	state    *engine.State
-	data     *MemoryData
+	// claimants has each transaction that has claimed a fetch, by number.
+	claimants map[uint64]*transaction
+	group     int
+	state     *engine.State
+	data      *MemoryData
 	// cuts is in order of epoch.
 	cuts []*backupCut
 	// entries holds every index that a replica has applied, up to lastIndex.
@@ -77,7 +79,7 @@ type TimeAllowance struct {
 
 func newGroupLog(group int, state *engine.State) *groupLog {
 	g := &groupLog{
-		group: group, state: state, blockEnds: []int{0},
+		group: group, state: state, blockEnds: []int{0}, claimants: map[uint64]*transaction{},
 		entries: map[uint64]committedEntry{}, proposals: map[uint64]proposal{}, minimumLead: maxTimeLead,
 	}
 	g.data = NewMemoryData()
@@ -104,6 +106,11 @@ func (d *MemoryData) Get(address []byte) []byte { return d.values[string(address
 
 // GetHash implements engine.Data.
 func (d *MemoryData) GetHash() uint64 { return d.hash }
+
+// ListAddresses implements engine.Data.
+func (d *MemoryData) ListAddresses(shards *keyspace.ShardSet) [][]byte {
+	return shards.SelectAddresses(d.values)
+}
 
 // Put implements engine.Data.
 func (d *MemoryData) Put(address, value []byte) {
@@ -257,16 +264,23 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	c.markOverdueLockWaits(g)
 	c.markOverdueTransactions(g)
 	timerStart := c.newTimerStart(entry, g.time)
+	c.raisedTime = findRaisedTime(g, entry.Chunks)
 	c.noteArrivals(g, entry.Chunks, timerStart)
 	for _, start := range entry.Starts {
-		c.applyStart(g, start, timerStart)
+		if c.isServed(g, keyspace.GetTransactionShard(start.Id)) {
+			c.applyStart(g, start, timerStart)
+		}
 	}
 	for _, accepted := range entry.Messages {
-		c.applyClientMessage(accepted, now, timerStart)
+		if c.isServed(g, keyspace.GetShard(accepted.Content.Address)) {
+			c.applyClientMessage(accepted, now, timerStart)
+		}
 	}
 	for _, step := range entry.Steps {
 		if step.StartPosition != 0 {
-			c.addOperations(c.transactions[entry.Starts[step.StartPosition-1].Id], step, timerStart)
+			if id := entry.Starts[step.StartPosition-1].Id; c.isServed(g, keyspace.GetTransactionShard(id)) {
+				c.addOperations(c.transactions[id], step, timerStart)
+			}
 		} else if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.Ending == nil {
 			t := c.transactions[stored.Id]
 			c.addOperations(t, step, timerStart)
@@ -290,6 +304,9 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	result := g.state.Apply(entry)
 	c.checkEntryBound(g, entryBytes, outboxBytes, result)
 
+	// The commit of a move raises the time of its target to that of its source.
+	c.entryTime, now, g.time.wall = now, g.state.GetTime(), g.state.GetTime()
+	c.followMoves(g, result.PreviousShardMap)
 	g.resolveMigrations(migrating)
 	if g.state.HasBacklog() {
 		c.countEvent("wake-up spans entries")

@@ -200,12 +200,12 @@ func GetSourceAddress(source script.Source) []byte {
 }
 
 // ListAvailableMessages returns, for each key of the script program in order of first use, how many
-// transactions must still be able to receive each message within its default TTL.
+// transactions must still be able to receive each message within its default TTL. It omits the keys of recipients.
 func (c *Checker) ListAvailableMessages() (sources []script.Source, remainingCounts map[script.Source][]int) {
 	remainingCounts = map[script.Source][]int{}
 	for _, m := range c.messages.all {
 		name, keyParts := keyspace.SplitAddress(m.content.Address)
-		if name != script.JobsChannel && name != script.NewsTopic {
+		if name != script.JobsChannel && name != script.NewsTopic || c.transactions[keyParts[0]] != nil {
 			continue
 		}
 		source := script.Source{IsTopic: name == script.NewsTopic, Key: keyParts[0]}

@@ -33,6 +33,8 @@ type issuedOperation struct {
 	arrivals  map[int]arrival
 	// firstArrivals omits the requests that follow a rejection.
 	firstArrivals map[int]arrival
+	// movedArrivals has those that preceded a move of the transaction or of a key, by the new owner of the key.
+	movedArrivals map[int]arrival
 	lockWait
 }
 
@@ -47,7 +49,7 @@ func (c *Checker) addOperations(t *transaction, step *enginepb.Step, start timer
 		}
 		issued.continuedOperation = max(issued.continuedOperation, operation.ContinuedOperation)
 		issued.timerStart = issued.timerStart.mergeWith(start)
-		issued.latestStartTime, issued.lockWait = max(issued.latestStartTime, start.logTime), lockWait{}
+		issued.latestStartTime, issued.lockWait = max(issued.latestStartTime, start.logTime, c.raisedTime), lockWait{}
 	}
 	for _, issued := range t.operations {
 		if slices.Contains(progress.CancelledOperations, issued.Id) {
@@ -90,6 +92,10 @@ func (c *Checker) checkChoice(t *transaction, choice *programpb.Choice, now int6
 		return
 	}
 	t.markerBytes = 0
+	if choice.StageStart != nil {
+		t.checkStageStart(choice.StageStart)
+		return
+	}
 	operation := t.operations[operationKey{choice.Operation, choice.Digest}]
 	if operation == nil || t.findAnswered(choice.Operation) != nil {
 		Fail(CheckReplay, "transaction %q has a choice for operation %d, which is unknown or already answered",
@@ -107,8 +113,10 @@ func (c *Checker) checkChoice(t *transaction, choice *programpb.Choice, now int6
 		c.checkTimeout(operation)
 	case choice.Kind == programpb.OperationKind_OPERATION_KIND_LOCK:
 		checkLockGrant(operation)
-	case choice.Kind == programpb.OperationKind_OPERATION_KIND_NOW && choice.Number != now:
+	case choice.Kind == programpb.OperationKind_OPERATION_KIND_NOW && choice.Number != now && choice.Number != c.entryTime:
 		Fail(CheckTime, "transaction %q reads the time %d in an entry with the time %d", t.id, choice.Number, now)
+	case choice.Kind == programpb.OperationKind_OPERATION_KIND_PATCH:
+		c.countEvent("patch")
 	case choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH:
 		c.checkFetchChoice(t, operation.Operation, choice)
 	case choice.Kind == programpb.OperationKind_OPERATION_KIND_SELECT:

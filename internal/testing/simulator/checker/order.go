@@ -8,7 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
-func (c *Checker) getOwner(address []byte) int { return keyspace.GetOwner(address, len(c.groups)) }
+func (c *Checker) getOwner(address []byte) int { return c.moves.owners[keyspace.GetShard(address)] }
 
 // findReceived returns the message that has answered an operation, or nil.
 func (c *Checker) findReceived(operation *issuedOperation) *message {
@@ -60,14 +60,19 @@ func (c *Checker) checkSelectTimeout(operation *issuedOperation) {
 // It considers only messages from clients with the default TTL, and transactions with one operation at a time.
 func (c *Checker) findAvailableMessage(operation *issuedOperation, selectCase *programpb.SelectCase) *message {
 	t, candidates := operation.transaction, c.messages.byAddress[string(selectCase.Address)]
-	if len(candidates) == 0 || t.hasAlteredLeaderExecution || t.hasBranches() {
+	if len(candidates) == 0 {
 		return nil
 	}
 	var received []*message
-	for _, other := range t.operations {
-		m := c.findReceived(other)
-		if other != operation && slices.Contains(candidates, m) {
-			received = append(received, m)
+	for stage := t; stage != nil; stage = stage.previousStage { // A stage inherits the position in each topic.
+		if stage.hasAlteredLeaderExecution || stage.hasBranches() {
+			return nil
+		}
+		for _, other := range stage.operations {
+			m := c.findReceived(other)
+			if other != operation && slices.Contains(candidates, m) {
+				received = append(received, m)
+			}
 		}
 	}
 	isTopic := keyspace.GetKind(selectCase.Address) == keyspace.Topic

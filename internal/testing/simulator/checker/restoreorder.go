@@ -29,7 +29,7 @@ func (c *Checker) checkOrderAfterRestore(r *restoredCluster) {
 		}
 		// Other receivers of the key must not use the message up.
 		consumerCount := uint32(len(c.requests[string(selectCase.Address)]))
-		r.applyEntry(r.states[c.getOwner(selectCase.Address)], &enginepb.Entry{
+		r.applyEntry(r.states[r.getShardMap().GetOwner(selectCase.Address)], &enginepb.Entry{
 			Time: now, Messages: []*enginepb.Message{{Content: content, Consumers: consumerCount}},
 		})
 	}
@@ -45,7 +45,7 @@ func (c *Checker) checkOrderAfterRestore(r *restoredCluster) {
 		}
 	}
 	for _, wait := range waits {
-		c.checkRestoredAnswer(wait.transaction.findOpen(r.states[wait.transaction.home]), wait)
+		c.checkRestoredAnswer(wait.transaction.findOpen(r.states[r.getShardMap().GetHome(wait.transaction.id)]), wait)
 	}
 }
 
@@ -53,7 +53,8 @@ func (c *Checker) checkOrderAfterRestore(r *restoredCluster) {
 func (c *Checker) listTimedReceives(r *restoredCluster) (waits []*issuedOperation) {
 	for _, id := range c.transactionIDs {
 		t := c.transactions[id]
-		stored := t.findOpen(r.states[t.home])
+		home := r.getShardMap().GetHome(id)
+		stored := t.findOpen(r.states[home])
 		if stored == nil {
 			continue
 		}
@@ -62,12 +63,21 @@ func (c *Checker) listTimedReceives(r *restoredCluster) (waits []*issuedOperatio
 			if len(wait.Cases) == 0 || wait.Timeout == 0 {
 				continue
 			}
-			owner, hasRejection := c.getOwner(wait.Cases[0].Address), wait.continuedOperation != 0 || pending.Id != wait.Id
-			if hasRejection {
-				owner = t.home // A repeated request has what remains of the timeout by the clock of its home.
+			owner, hasRejection := r.getShardMap().GetOwner(wait.Cases[0].Address), wait.continuedOperation != 0 || pending.Id != wait.Id
+			if home != t.home || owner != c.getOwner(wait.Cases[0].Address) {
+				continue // A move since the backup has converted the times of the wait to another group's.
 			}
-			arrival, hasArrived := wait.getFirstArrival(owner)
-			if !hasArrived || arrival.start.getOverdueTime(arrival.timeout, logTime{r.states[owner].GetTime(), c.groups[owner].time.monotonic}) < 0 {
+			isDue := func(group int) bool {
+				arrival, hasArrived := wait.getFirstArrival(group)
+				return hasArrived && arrival.start.getOverdueTime(arrival.timeout, logTime{r.states[group].GetTime(), c.groups[group].time.monotonic}) >= 0
+			}
+			// A repeated request has what remains of the timeout by the clock of its home. The owner's cut may be later than
+			// the home's, and follow its answer.
+			hasFired := isDue(owner)
+			if hasRejection {
+				hasFired = isDue(home) || hasFired && len(pending.Groups) == 0
+			}
+			if !hasFired {
 				waits = append(waits, wait)
 				if hasRejection {
 					c.countEvent("restored wait with a rejection")

@@ -41,3 +41,10 @@ func (c *Checker) hasElapsed(start timerStart, duration, now int64) bool {
 func (s timerStart) getOverdueTime(duration int64, now logTime) int64 {
 	return max(now.wall-s.logTime, now.monotonic-s.monotonicTime) - duration
 }
+
+// addMonotonicOffset converts s to the monotonic time of another group.
+func (s *timerStart) addMonotonicOffset(offset int64) {
+	if s.monotonicTime != math.MaxInt64 {
+		s.monotonicTime += offset
+	}
+}

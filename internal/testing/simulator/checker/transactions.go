@@ -31,6 +31,9 @@ type transaction struct {
 
 	id   string
 	home int
+	// previousStage is nil in the first stage.
+	previousStage       *transaction
+	committedStageCount uint32
 	// start is nil until it is committed.
 	start      *enginepb.Start
 	duration   int64
@@ -107,7 +110,7 @@ func (c *Checker) getTransaction(id string) *transaction {
 	t := c.transactions[id]
 	if t == nil {
 		t = &transaction{id: strings.Clone(id), operations: map[operationKey]*issuedOperation{}}
-		t.home = keyspace.GetHome(id, len(c.groups))
+		t.home = c.moves.owners[keyspace.GetTransactionShard(id)]
 		c.transactions[t.id] = t
 	}
 	return t
@@ -115,18 +118,19 @@ func (c *Checker) getTransaction(id string) *transaction {
 
 // findOpen returns nil unless t is open in state, which is that of its home group.
 func (t *transaction) findOpen(state *engine.State) *engine.Transaction {
-	number, isOpen := state.FindTransactionNumber(t.id)
-	if !isOpen {
-		return nil
+	if number, isOpen := state.FindTransactionNumber(t.getProgramID()); isOpen {
+		if stored := state.FindTransaction(number); stored.GetCommittedStageCount() == t.committedStageCount {
+			return stored
+		}
 	}
-	return state.FindTransaction(number)
+	return nil
 }
 
 // ObserveExecution checks a step that a replica passes to its executor. It must run on the committed record of
 // a finished transaction or replay a committed fetch, unless mayDiffer is set:
 // for a leader, and for a replica whose state was altered.
 func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, fault ExecutionFault, mayDiffer bool) {
-	t := c.getTransaction(task.TransactionId)
+	t := c.findStage(task)
 	isFinalReplay := t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)
 	if !isFinalReplay && !mayDiffer && !c.isFetchReplay(t, task) && !t.hasFailed(task) {
 		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes, expected its committed, final "+
@@ -154,8 +158,9 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart time
 	} else {
 		write := c.getWrite(writeKey{id: t.id})
 		write.countApplication()
-		if g.state.GetDeployment(start.Deployment).GetActivation() < write.minimumActivation {
-			Fail(CheckOutcome, "transaction %q starts on deployment %d, but was submitted after the later activation %d", t.id, start.Deployment, write.minimumActivation)
+		if g.state.GetDeployment(start.Deployment).GetActivation() < write.minimumActivations[g.group] {
+			Fail(CheckOutcome, "transaction %q starts on deployment %d, but was submitted after the later activation %d", t.id, start.Deployment,
+				write.minimumActivations[g.group])
 		}
 	}
 	c.openTransaction(g, t, start, timerStart)
@@ -235,7 +240,7 @@ func (c *Checker) checkDeadlines(g *groupLog, entry *enginepb.Entry) {
 		if overdueTime < 0 {
 			continue
 		}
-		if stored := t.findOpen(g.state); stored.Phase == enginepb.Phase_PHASE_ABORTING || t.mayExceedDeadline(stored) {
+		if stored := t.findOpen(g.state); stored.Phase == enginepb.Phase_PHASE_ABORTING || t.mayExceedDeadline(stored) || g.state.IsIDFrozen(t.id) {
 			continue
 		}
 		t.overdueEntryCount++
@@ -249,7 +254,7 @@ func (c *Checker) recordOutcomes(g *groupLog, encodedBlock []byte) {
 	var block historypb.Block
 	decodeMessage(encodedBlock, &block)
 	for i, outcome := range block.Outcomes {
-		t := c.transactions[outcome.Id]
+		t := c.transactions[keyspace.TrimStage(outcome.Id)]
 		if t.outcome != nil {
 			Fail(CheckExactlyOnce, "transaction %q has a second outcome", t.id)
 		}
@@ -259,6 +264,7 @@ func (c *Checker) recordOutcomes(g *groupLog, encodedBlock []byte) {
 		if outcome.ErrorCode == "" {
 			c.addEmittedMessages(t)
 		}
+		c.openNextStage(g, t, outcome.Id)
 	}
 	g.blockEnds = append(g.blockEnds, len(g.outcomes))
 }
@@ -311,7 +317,7 @@ func (c *Checker) checkCommit(t *transaction, now logTime) {
 }
 
 func (t *transaction) newTask() *programpb.Task {
-	return &programpb.Task{TransactionId: t.id, Name: t.start.Program, Input: t.start.Input, Record: t.record}
+	return &programpb.Task{TransactionId: t.getProgramID(), Name: t.start.Program, Input: t.start.Input, Record: t.record}
 }
 
 // checkCompletion requires that correct code gives the logged completion, and that a majority has run it.

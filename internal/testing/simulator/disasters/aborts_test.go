@@ -1,7 +1,6 @@
 package disasters
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,20 +9,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/program/execution"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 func (c *cluster) terminateTransaction(id string) {
 	c.groups[keyspace.GetHome(id, groupCount)].next.Terminations = []string{id}
 	c.runUntilIdle()
 	c.requireOutcome(id, abortcode.Terminated)
-}
-
-func (c *cluster) checkProcessedCount(expected int) error {
-	if count := len(c.bank.processed); count != expected {
-		return fmt.Errorf("%d requests are processed, expected %d", count, expected)
-	}
-	return nil
 }
 
 func TestTerminationAfterBookingSendsNoFurtherPayment(t *testing.T) {
@@ -44,7 +36,7 @@ func TestTerminationAfterBookingSendsNoFurtherPayment(t *testing.T) {
 	o.requirePaidOnce("d", "e")
 }
 
-func TestKnownIssueRestorePaysForATransactionThatTheSourceAborted(t *testing.T) {
+func TestReleaseHoldsATransactionWhoseDeadlineTheSourceHasReached(t *testing.T) {
 	source := newWaitCluster(t)
 	source.startWait("holder", 0, waitInput{LockKey: "key", ReceiveKey: "end", Timeout: time.Hour}, 0)
 	original := source.startWait("original", 0, waitInput{LockKey: "key", Jobs: []string{"a"}}, 10*time.Second)
@@ -59,8 +51,46 @@ func TestKnownIssueRestorePaysForATransactionThatTheSourceAborted(t *testing.T) 
 	source.requirePaidOnce("a")
 	o := newOperator(backup.startAfter(source))
 	replaceOriginal(o.cluster)
-	o.completeRestore()
-	testkit.ExpectFailure(t, o.checkProcessedCount(1))
+	o.completeRestore() // It repeats the release after the hold has moved the deadline.
+	o.requireRequestCounts(1, 1)
+	o.terminateTransaction(original)
+	o.requireRequestCounts(1, 0)
+	o.requirePaidOnce("a")
+}
+
+func TestRequestAfterTheReleaseIsHeldIfTheSourceHasReachedItsDeadline(t *testing.T) {
+	for _, restoreCount := range []int{1, 2} {
+		source := newWaitCluster(t)
+		source.startWait("holder", 0, waitInput{LockKey: "key", ReceiveKey: "end", Timeout: 3 * downtime}, 0)
+		original := source.startWait("original", 1, waitInput{LockKey: "key", Jobs: []string{"a"}}, 10*time.Second)
+		unexpired := source.startWait("unexpired", 2, waitInput{LockKey: "key", Jobs: []string{"c"}}, 4*downtime)
+		backup := source.createBackup()
+		source.advanceTime(20 * time.Second)
+		source.requireOutcome(original, abortcode.Deadline)
+		source.startWait("replacement", 0, waitInput{Jobs: []string{"a"}}, 0)
+		o := newOperator(backup.startAfter(source))
+		o.startWait("replacement", 0, waitInput{Jobs: []string{"a"}}, 0)
+		_, _ = o.releaseBank()
+		if restoreCount == 2 {
+			o.cluster = o.restoreExactly()
+		}
+		o.sendMessage("end", "value", time.Hour)
+		o.logResumption()
+		o.startWait("later", 1, waitInput{Jobs: []string{"b"}}, 10*time.Second)
+		o.advanceTime(5 * time.Second)
+		o.requireRequestCounts(2, 1)
+		o.terminateTransaction(original)
+		o.requireOutcome(unexpired, committed)
+		o.requirePaidOnce("a", "b", "c")
+	}
+}
+
+func (c *cluster) restoreExactly() *cluster {
+	restored := c.copyCluster()
+	for _, g := range restored.groups {
+		g.MarkRestored(engine.RestoreOptions{BackupID: "exact", OriginClusterID: clusterID, BackupTime: c.time, IsExact: true})
+	}
+	return restored.startAfter(c)
 }
 
 // The restored cluster has equal inputs whether or not its source has paid, so it can report the request only as unconfirmed.

@@ -41,6 +41,8 @@ type cluster struct {
 	// random is nil for a cluster without delays.
 	random *rand.Rand
 	time   int64
+	// source is the cluster that has run last before this one, or nil.
+	source *cluster
 	groups []*group
 	// outcomes, knownIDs and answeredKeys stand for the history.
 	outcomes     map[string]string
@@ -48,6 +50,9 @@ type cluster struct {
 	answeredKeys []string
 	// replies holds the replies that are on their way, by idempotency key.
 	replies map[string]*programpb.Choice
+	// store is nil without an archive.
+	store      *store
+	timelineID string
 }
 
 type group struct {
@@ -55,7 +60,11 @@ type group struct {
 	data     *checker.MemoryData
 	next     *enginepb.Entry
 	isCutOff bool
+	// host is nil without an archive.
+	host *archiveHost
 }
+
+func (g *group) isReachable() bool { return !g.isCutOff && g.host.IsLeading() }
 
 func newCluster(t *testing.T, runtime *execution.Runtime, b *bank) *cluster {
 	c := &cluster{
@@ -88,6 +97,14 @@ func (c *cluster) configureGroups() {
 
 // createBackup returns a restored cluster, which starts with startAfter.
 func (c *cluster) createBackup() *cluster {
+	restored := c.copyCluster()
+	for _, g := range restored.groups {
+		g.MarkRestored(engine.RestoreOptions{BackupID: "backup", OriginClusterID: clusterID, BackupTime: c.time, AnsweredKeys: slices.Clone(c.answeredKeys)})
+	}
+	return restored
+}
+
+func (c *cluster) copyCluster() *cluster {
 	restored := *c
 	restored.outcomes, restored.knownIDs, restored.answeredKeys = maps.Clone(c.outcomes), maps.Clone(c.knownIDs), slices.Clone(c.answeredKeys)
 	restored.groups, restored.replies = nil, map[string]*programpb.Choice{}
@@ -97,16 +114,17 @@ func (c *cluster) createBackup() *cluster {
 		testkit.RequireNoError(c, frozen.Dump(&dump))
 		frozen.Release()
 		testkit.RequireNoError(c, g.Load(&dump))
-		g.MarkRestored(engine.RestoreOptions{BackupID: "backup", OriginClusterID: clusterID, BackupTime: c.time, AnsweredKeys: slices.Clone(c.answeredKeys)})
 	}
 	return &restored
 }
 
 func (c *cluster) startAfter(source *cluster) *cluster {
-	c.time = source.time + downtime.Microseconds()
+	c.source, c.time = source, source.time+downtime.Microseconds()
 	c.configureGroups()
 	return c
 }
+
+func (c *cluster) getSourceStopTime() time.Time { return time.UnixMicro(c.source.time) }
 
 func (c *cluster) restoreCluster() *cluster { return c.createBackup().startAfter(c) }
 
@@ -128,9 +146,14 @@ func (c *cluster) addStart(start *enginepb.Start) {
 	}
 }
 
+func getMessageID(address []byte, value string) string {
+	return "message/" + string(address) + "/" + value
+}
+
 // sendMessage uses value as the message's ID too.
 func (c *cluster) sendMessage(key, value string, ttl time.Duration) {
-	address, id := keyspace.NewAddress(keyspace.Channel, messages.GetName(), key), "message/"+key+"/"+value
+	address := keyspace.NewAddress(keyspace.Channel, messages.GetName(), key)
+	id := getMessageID(address, value)
 	if entry, digest := c.groups[keyspace.GetOwner(address, groupCount)].next, sha256.Sum256([]byte(id)); !c.knownIDs[id] {
 		c.knownIDs[id], entry.Messages = true, append(entry.Messages, &enginepb.Message{
 			Content: &enginepb.MessageContent{Address: address, Id: value, Payload: c.encodeValue(value)}, Ttl: ttl.Microseconds(), Digest: digest[:16],
@@ -154,6 +177,12 @@ func (c *cluster) runRound() (hasWork bool) {
 	c.time += roundDuration.Microseconds()
 	c.proposeDeadlockVictims()
 	for index, g := range c.groups {
+		if g.host != nil {
+			g.host.runRound()
+		}
+		if !g.host.IsLeading() {
+			continue
+		}
 		hasChunks, hasTransactions := c.proposeChunks(index), c.proposeLeaderWork(g)
 		hasWork = hasWork || hasChunks || hasTransactions || g.next.SizeVT() > 0 || g.HasBacklog() || g.HasDueTimer(c.time)
 		c.applyNext(g)
@@ -187,7 +216,7 @@ func (c *cluster) advanceTime(duration time.Duration) {
 func (c *cluster) proposeDeadlockVictims() {
 	reachable := make([]deadlock.Group, groupCount)
 	for index, g := range c.groups {
-		if !g.isCutOff {
+		if g.isReachable() {
 			reachable[index] = g.State
 		}
 	}
@@ -200,7 +229,7 @@ func (c *cluster) proposeChunks(destination int) (hasChunks bool) {
 	receiver := c.groups[destination]
 	for source, sender := range c.groups {
 		sequence := receiver.GetStream(source).LastReceived + 1
-		if sender.isCutOff || receiver.isCutOff || sequence > sender.GetStream(destination).LastSent {
+		if !sender.isReachable() || !receiver.isReachable() || sequence > sender.GetStream(destination).LastSent {
 			continue
 		}
 		for hasChunks = true; sequence <= sender.GetStream(destination).LastSent && !c.isDelayed(); sequence++ {
@@ -233,7 +262,10 @@ func (c *cluster) proposeLeaderWork(g *group) (hasWork bool) {
 			g.next.Decisions = append(g.next.Decisions, &enginepb.Decision{Transaction: number, Attesters: 0b111})
 		}
 		for _, pending := range t.Pending {
-			if engine.IsFetch(pending) && pending.Fetch.Hold == nil && isDue() {
+			if !engine.IsFetch(pending) || g.AwaitsResumption() && !pending.Fetch.IsReadOnly && !pending.Claimed && !pending.Fetch.MayBeProcessed {
+				continue
+			}
+			if pending.Fetch.Hold == nil && isDue() {
 				c.advanceFetch(g, t, pending)
 			}
 		}
@@ -246,6 +278,7 @@ func (c *cluster) advanceFetch(g *group, t *engine.Transaction, pending *enginep
 	switch key := g.GetIdempotencyKey(t, pending); {
 	case !pending.Claimed && !pending.Fetch.IsReadOnly:
 		g.next.FetchClaims = append(g.next.FetchClaims, &enginepb.FetchClaim{Transaction: t.Number, Operation: pending.Id})
+	case c.replies[key] == nil && !pending.Fetch.IsReadOnly && !g.host.maySend(key):
 	case c.replies[key] == nil:
 		c.replies[key] = c.bank.processRequest(c.T, pending.Endpoint, t.Id, key, pending.Body)
 		c.replies[key].Operation = pending.Id
@@ -258,9 +291,19 @@ func (c *cluster) advanceFetch(g *group, t *engine.Transaction, pending *enginep
 func (c *cluster) applyNext(g *group) *engine.Result {
 	const budget = 100
 	g.next.FormatVersion, g.next.Time, g.next.ControlAllowance, g.next.BacklogAllowance = formatversion.Latest, c.time, budget, budget
-	entry := &enginepb.Entry{}
-	testkit.RequireNoError(c, entry.UnmarshalVT(wire.Encode(g.next)))
+	g.next.ArchiveEpoch = uint64(c.time / epochDuration.Microseconds())
+	encoded := wire.Encode(g.next)
 	g.next = &enginepb.Entry{}
+	entry, result := c.applyEncoded(g, encoded)
+	if g.host != nil {
+		g.host.handleCommit(g, entry, encoded, result)
+	}
+	return result
+}
+
+func (c *cluster) applyEncoded(g *group, encoded []byte) (*enginepb.Entry, *engine.Result) {
+	entry := &enginepb.Entry{}
+	testkit.RequireNoError(c, entry.UnmarshalVT(encoded))
 	result := g.Apply(entry)
 	var block historypb.Block
 	testkit.RequireNoError(c, block.UnmarshalVT(result.EncodedBlock))
@@ -270,7 +313,7 @@ func (c *cluster) applyNext(g *group) *engine.Result {
 		c.outcomes[outcome.Id] = cmp.Or(outcome.ErrorCode, committed)
 		c.answeredKeys = append(c.answeredKeys, engine.ListAnsweredKeys(clusterID, outcome.Id, audit.Record)...)
 	}
-	return result
+	return entry, result
 }
 
 func (c *cluster) requireOutcome(id, expected string) {

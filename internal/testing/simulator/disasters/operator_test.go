@@ -107,7 +107,7 @@ func (o *operator) WaitForProgress(context.Context) error {
 
 func (o *operator) releaseBank() (result reconcile.Result, err error) {
 	for err = errInterrupted; errors.Is(err, errInterrupted); {
-		result, err = reconcile.Release(o.Context(), o, bankName, o.list)
+		result, err = reconcile.Release(o.Context(), o, bankName, o.list, o.getSourceStopTime())
 	}
 	if len(result.Orphans) == 0 {
 		testkit.RequireNoError(o, err)
@@ -137,7 +137,8 @@ func (o *operator) decideRequests() (orphans []reconcile.ProcessedRequest, hasPr
 	for _, held := range result.Held {
 		if listed := o.findUnbookedRequest(getJob(o.T, held.Body), result.Orphans); listed != nil {
 			listed.AssignTo, listed.Dismiss, hasProgress = held.Key, false, true
-		} else if held.IsInDoubt || held.HasHeldId {
+		} else if hasExpired := held.ExpiryTimeMicros != 0 && held.ExpiryTimeMicros <= o.source.time; held.IsInDoubt || held.HasHeldId ||
+			hasExpired && o.source.outcomes[held.TransactionId] == open {
 			o.resolveRequest(&reprisev1.Resolution{TransactionId: held.TransactionId, Key: held.Key, Action: "send"})
 			hasProgress = true
 		}

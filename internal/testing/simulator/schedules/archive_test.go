@@ -1,6 +1,11 @@
 package schedules
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,6 +41,87 @@ func (s *scenario) requireExactRestore() {
 	s.t.Helper()
 	cause := s.selectArchiveCut().LossCause
 	s.require(cause == "", "a restore is lossy: %s", cause)
+}
+
+// deleteLastObjects returns the function that stores the objects again.
+func (s *scenario) deleteLastObjects(prefix string, count int) (undo func()) {
+	store, contents := &s.Archive.Store, map[string][]byte{}
+	names := store.ListRecursively(prefix)
+	for _, name := range names[max(0, len(names)-count):] {
+		object, err := store.Open(name)
+		s.require(err == nil, "%s cannot be opened: %v", name, err)
+		contents[name], err = io.ReadAll(object)
+		s.require(errors.Join(err, store.Delete(name)) == nil, "%s cannot be deleted", name)
+	}
+	return func() {
+		for name, content := range contents {
+			err := store.Create(name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
+			s.require(err == nil, "%s cannot be created: %v", name, err)
+		}
+	}
+}
+
+func (s *scenario) requireRestoreError(expectedText string) {
+	s.t.Helper()
+	cut, err := s.Archive.SelectCut()
+	s.require(err != nil && strings.Contains(err.Error(), expectedText), "a restore selects %+v with the error %v, expected an error that names %s", cut, err, expectedText)
+}
+
+func TestLostEndOfTheArchivedLogIsNamed(t *testing.T) {
+	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
+		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
+			for _, lostCount := range []int{2, 5, math.MaxInt} {
+				undo := s.deleteLastObjects("cluster-simulated/group-0/log/", lostCount)
+				s.requireRestoreError("cluster-simulated/group-0/log/")
+				undo()
+			}
+		}
+		s.requireOutcome(s.startArchivedPayment(), committed)
+		s.Hooks.OnFetch = nil
+		for _, prefix := range []string{"cluster-simulated/group-0/log/", "cluster-simulated/group-1/log/"} {
+			names := s.Archive.Store.ListRecursively(prefix)
+			undo := s.deleteLastObjects(prefix, 1)
+			s.requireRestoreError(names[len(names)-1] + " is missing")
+			undo()
+		}
+		undo := s.deleteLastObjects("cluster-simulated/group-1/", math.MaxInt)
+		s.requireRestoreError("cluster-simulated/group-1/log/")
+		undo()
+		defer s.deleteLastObjects("cluster-simulated/receipts/", math.MaxInt)()
+		cut := s.selectArchiveCut()
+		s.require(!cut.HasAllRequests && strings.Contains(cut.LossCause, "/receipts/"), "a restore without receipts selects %+v, expected a lossy one", cut)
+	})
+}
+
+func TestGroupThatLosesSegmentsWithTheirReceiptsIsNamed(t *testing.T) {
+	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
+		const logPrefix, receiptPrefix = "cluster-simulated/group-1/log/", "cluster-simulated/receipts/group-1/"
+		earlierCount := len(s.Archive.Store.ListRecursively(logPrefix))
+		s.requireOutcome(s.startScript(0, s.newRemoteUpdate()), committed)
+		s.requireOutcome(s.startArchivedPayment(), committed)
+		s.World.RunFor(3 * time.Second)
+		for _, lostCount := range []int{len(s.Archive.Store.ListRecursively(logPrefix)) - earlierCount, math.MaxInt} {
+			undoSegments, undoReceipts := s.deleteLastObjects(logPrefix, lostCount), s.deleteLastObjects(receiptPrefix, lostCount)
+			s.requireRestoreError("cluster-simulated/group-1/log lacks its latest segments")
+			undoSegments()
+			undoReceipts()
+		}
+		s.requireExactRestore()
+	})
+}
+
+func TestGroupThatLosesOnlyLocalPaymentsWithTheirReceiptsIsNamed(t *testing.T) {
+	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
+		const logPrefix, receiptPrefix = "cluster-simulated/group-0/log/", "cluster-simulated/receipts/group-0/"
+		s.World.RunFor(3 * time.Second)
+		earlierCount := len(s.Archive.Store.ListRecursively(logPrefix))
+		s.requireOutcome(s.startArchivedPayment(), committed)
+		s.World.RunFor(1500 * time.Millisecond)
+		lostCount := len(s.Archive.Store.ListRecursively(logPrefix)) - earlierCount
+		defer s.deleteLastObjects(logPrefix, lostCount)()
+		defer s.deleteLastObjects(receiptPrefix, lostCount)()
+		s.requireRestoreError("cluster-simulated/group-0/log lacks its latest segments")
+	})
 }
 
 func TestPaymentsWaitForAnArchiveOutageThatOverflowsTheLog(t *testing.T) {
@@ -75,7 +161,7 @@ func TestUnarchivedGroupMakesARestoreLossyButStopsNoPayment(t *testing.T) {
 func TestSealedSourceStops(t *testing.T) {
 	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
 		requestCount := s.countRequests()
-		s.require(archive.Seal(&s.Archive.Store, "simulated.restored-plan", 2) == nil, "the seal has failed")
+		s.require(archive.Seal(&s.Archive.Store, "simulated.restored-plan") == nil, "the seal has failed")
 		s.startArchivedPayment()
 		s.World.RunFor(archive.LeaseDuration)
 		s.require(*requestCount == 0 && s.FindLeader(0) == nil && s.FindLeader(1) == nil,
@@ -83,8 +169,8 @@ func TestSealedSourceStops(t *testing.T) {
 
 		// The final checks need a cluster that serves.
 		for _, group := range []string{"0", "1"} {
-			names := s.Archive.Store.ListRecursively("cluster-simulated/group-" + group + "/log/")
-			s.require(s.Archive.Store.Delete(names[len(names)-1]) == nil, "the seal cannot be deleted")
+			s.deleteLastObjects("cluster-simulated/group-"+group+"/log/", 1)
+			s.deleteLastObjects("cluster-simulated/receipts/group-"+group+"/log/", 1)
 		}
 		for _, node := range s.ListNodes() {
 			node.Crash()
@@ -111,23 +197,34 @@ func TestReleasedRequestNeedsTheArchiveLease(t *testing.T) {
 	})
 }
 
-func TestKnownIssueShortenedArchiveRetentionDeletesNoSegment(t *testing.T) {
+func TestArchiveRetentionDeletesOnlyWhatNoRestoreNeeds(t *testing.T) {
 	runArchiveSchedule(t, topology.Settings{SnapshotLogBytes: 2 << 10}, func(s *scenario) {
 		const prefix = "cluster-simulated/group-0/"
 		s.Archive.Declaration.Retention = topology.Duration(3 * time.Second)
 		for _, node := range s.ListNodes() {
 			node.Crash()
 		}
-		firstName := s.Archive.Store.ListRecursively(prefix + "log/")[0]
-		for range 40 {
+		initialNames := map[string][]string{}
+		for _, directory := range []string{prefix + "log/", prefix + "snapshots/", prefix + "files/", "cluster-simulated/receipts/group-0/"} {
+			initialNames[directory] = s.Archive.Store.ListRecursively(directory)
+		}
+		var cutTimes []int64
+		for second := range 40 {
 			s.World.RunFor(time.Second)
 			s.requireExactRestore()
+			_, latestTime := s.selectArchiveCut().GetTimes()
+			cutTimes = append(cutTimes, latestTime)
+			target := archive.Target{ClusterID: "simulated.restored-plan", Time: cutTimes[max(0, second-3)]}
+			_, err := archive.SelectCut(&s.Archive.Store, target)
+			s.require(err == nil, "after %d s, the start of the retention cannot be restored: %v", second, err)
 		}
-		s.require(s.Archive.Store.ListRecursively(prefix + "log/")[0] == firstName, "%s is deleted, so the known issue is fixed: require the deletion", firstName)
-		for _, name := range s.Archive.Store.ListRecursively(prefix + "files/") {
-			s.require(s.Archive.Store.Delete(name) == nil, "%s cannot be deleted", name)
+		for directory, names := range initialNames {
+			remaining := s.Archive.Store.ListRecursively(directory)
+			// Later snapshots share the unchanged files.
+			keptNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(remaining, name) })
+			s.require(len(keptNames) == 0 || directory == prefix+"files/" && len(keptNames) < len(names), "%q exist, expected their deletion", keptNames)
 		}
-		_, err := s.Archive.SelectCut()
-		s.require(err != nil && strings.Contains(err.Error(), prefix+"files/"), "the error is %v, expected the name of a file", err)
+		defer s.deleteLastObjects(prefix+"files/", math.MaxInt)()
+		s.requireRestoreError(prefix + "files/")
 	})
 }

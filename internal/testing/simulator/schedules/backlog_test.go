@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -82,6 +83,36 @@ func TestReturningGroupDelaysNoLocalContract(t *testing.T) {
 	})
 }
 
+func TestCompletionsWaitOutsideTheStreamOfALaggingGroup(t *testing.T) {
+	const waitingCount = 400
+	options := simulator.Options{GroupCount: 2, Settings: topology.Settings{MaxBacklog: 256}}
+	runSchedule(t, "", options, func(s *scenario) {
+		payer, payee, key := s.createAccount(0, 1_000_000), s.newName("payee", 1), s.newName("key", 0)
+		subscriber := s.startSuspended(1, newSubscription(key))
+		s.World.RunFor(settleTime)
+		s.World.Isolate(listIDs(s.GetGroup(1)...)...)
+		for i := range 6 {
+			publication := newMessage(script.NewsTopic, key, fmt.Sprint(i))
+			publication.Payload = simulator.NewPayload(strings.Repeat("x", 60_000))
+			s.WaitForResult(s.Publish(publication))
+		}
+		s.World.RunFor(time.Second)
+		outboxBytes := s.Checker.GetState(0).GetUsage().OutboxBytes
+		var ids []string
+		for range waitingCount / 20 {
+			ids = append(ids, s.startBurst(20, script.Instruction{Kind: script.KindNow}, newTransfer(payer, payee, 1))...)
+		}
+		s.requireOutcome(s.startScript(0, newTransfer(payer, s.newName("payee", 0), 1)), committed)
+		growth := s.Checker.GetState(0).GetUsage().OutboxBytes - outboxBytes
+		s.require(growth == 0, "the outbox of %d bytes has grown by %d", outboxBytes, growth)
+		s.World.Heal()
+		for _, id := range append(ids, subscriber) {
+			s.requireOutcome(id, committed)
+		}
+		s.requireBalances([]string{payee}, waitingCount)
+	})
+}
+
 func TestChildStartsLeaveCapacityForMessages(t *testing.T) {
 	runSchedule(t, "", simulator.Options{Settings: topology.Settings{MaxBacklog: 128}}, func(s *scenario) {
 		local := s.startSuspended(0, newReceive("key"))
@@ -97,6 +128,40 @@ func TestChildStartsLeaveCapacityForMessages(t *testing.T) {
 		s.requireOutcome(parent, committed)
 		s.runUntil("all children have ended", func() bool { return s.Checker.GetOutcomeCount(0) >= len(starts)+2 })
 	})
+}
+
+func TestLargeStepsWaitOutsideTheLog(t *testing.T) {
+	const parentCount, childCount = 6, 128
+	for _, isFirstStep := range []bool{false, true} {
+		runSchedule(t, fmt.Sprint("first step ", isFirstStep), simulator.Options{Settings: topology.Settings{MaxBacklog: 64}}, func(s *scenario) {
+			var parents []string
+			maxWaitingCount := 0
+			s.Hooks.OnProposal = func(*simulator.Node, *enginepb.Entry) {
+				maxWaitingCount = max(maxWaitingCount, len(s.Checker.GetState(0).ListStartChecks()))
+			}
+			for parent := range parentCount {
+				var instructions []script.Instruction
+				if !isFirstStep {
+					instructions = append(instructions, burstSubscription)
+				}
+				for i := range childCount {
+					instructions = append(instructions, script.Instruction{Kind: script.KindStart, Key: fmt.Sprint(parent, "-", i), Child: &script.Script{}})
+				}
+				parents = append(parents, s.newName("parent", 0))
+				s.Start(parents[parent], script.ProgramName, newScript(instructions...), time.Minute)
+			}
+			if !isFirstStep {
+				s.World.RunFor(settleTime)
+				s.Publish(newMessage(script.NewsTopic, burstKey, "publication"))
+			}
+			s.runUntil("all children have ended", func() bool { return s.Checker.GetOutcomeCount(0) >= parentCount*(1+childCount) })
+			for _, id := range parents {
+				s.requireOutcome(id, committed)
+			}
+			s.require(maxWaitingCount >= childCount && maxWaitingCount <= 3*childCount,
+				"the state had up to %d unchecked starts, expected %d to %d", maxWaitingCount, childCount, 3*childCount)
+		})
+	}
 }
 
 func TestConflictingStartsShareOneAudit(t *testing.T) {

@@ -5,8 +5,67 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
+
+func setStealPercent(percent uint32, nodes ...*simulator.Node) {
+	for _, node := range nodes {
+		node.Post(0, func() { node.GetReplica().SetStealPercent(percent) })
+	}
+}
+
+func TestLeaderWithStealTimeHandsOver(t *testing.T) {
+	runSchedule(t, "handover", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term, followers := leader.GetStatus().Term, s.listPeers(leader)
+
+		// Replicas that share a machine report the same value, but sample it up to a second apart.
+		setStealPercent(0, followers...)
+		s.World.RunFor(10 * time.Second)
+		setStealPercent(40, leader)
+		s.World.RunFor(time.Second)
+		setStealPercent(40, followers...)
+		s.World.RunFor(10 * time.Second)
+		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer with the same steal time")
+
+		setStealPercent(12, followers[0])
+		setStealPercent(2, followers[2])
+		successor := s.waitForSuccessor(leader)
+		s.require(successor == followers[2], "node %v leads, expected %v, which has the least steal time", successor.ID, followers[2].ID)
+		s.commitTransactions(0, 3)
+	})
+}
+
+func TestLeaderIgnoresPeerWithoutStealMeasurement(t *testing.T) {
+	runSchedule(t, "unmeasured", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term := leader.GetStatus().Term
+		setStealPercent(100, leader)
+		s.World.RunFor(10 * time.Second)
+		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer that has not measured its steal time")
+	})
+}
+
+func TestLeaderWithStealTimeFinishesClaimedFetchesFirst(t *testing.T) {
+	runSchedule(t, "claims", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term := leader.GetStatus().Term
+		setStealPercent(0, s.listPeers(leader)...)
+		s.World.RunFor(10 * time.Second)
+		s.Hooks.OnFetch = func(*simulator.Node, simulator.FetchStage, platform.FetchRequest) { setStealPercent(40, leader) }
+		for range 200 {
+			id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+			code := s.requireReport(id).Values[1]
+			s.require(code == "", "the fetch of %s has the code %q", id, code)
+		}
+		s.require(s.WaitForLeader(0) != leader && leader.GetStatus().Term == term+1, "expected exactly one handover during the requests")
+	})
+}
 
 func TestLeaderWithSlowDiskHandsOver(t *testing.T) {
 	const delay = 300 * time.Millisecond
@@ -14,6 +73,7 @@ func TestLeaderWithSlowDiskHandsOver(t *testing.T) {
 		s.commitTransactions(0, 3)
 		leader := s.WaitForLeader(0)
 		term, followers := leader.GetStatus().Term, s.listPeers(leader)
+		setStealPercent(0, followers...)
 		s.World.RunFor(10 * time.Second)
 
 		for _, node := range s.GetGroup(0) {
@@ -40,6 +100,7 @@ func TestLeaderStaysIfAllDisksVaryAlike(t *testing.T) {
 		s.commitTransactions(0, 3)
 		leader := s.WaitForLeader(0)
 		term := leader.GetStatus().Term
+		setStealPercent(0, s.GetGroup(0)...)
 		for range 1000 {
 			for _, node := range s.GetGroup(0) {
 				node.SetDiskDelay(min(maxDelay, time.Duration(float64(medianDelay)*math.Exp(s.World.Random().NormFloat64()))))
@@ -56,6 +117,7 @@ func TestLeaderWithSlowDiskSkipsPeerWithStalledDisk(t *testing.T) {
 		s.commitTransactions(0, 3)
 		leader := s.WaitForLeader(0)
 		followers := s.listPeers(leader)
+		setStealPercent(0, followers...)
 		s.World.RunFor(10 * time.Second)
 
 		followers[0].SetDiskStalled(true)

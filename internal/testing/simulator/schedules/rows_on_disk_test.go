@@ -3,6 +3,7 @@ package schedules
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -96,4 +97,56 @@ func TestRowsOnDiskSurviveAPowerLossAndReachAnEmptyReplica(t *testing.T) {
 		receipts := s.requireReport(s.startScript(0, newReceive("later"))).Receipts
 		s.require(len(receipts) == 1 && receipts[0].ID == buffered.Id, "the receipts are %v, expected only %q", receipts, buffered.Id)
 	})
+}
+
+func TestSnapshotLinksRowsBelowTheCacheSize(t *testing.T) {
+	options := rowsOnDisk
+	options.Settings.StateCacheBytes = 4 * len(document)
+	runSchedule(t, "", options, func(s *scenario) {
+		id, node := s.startSuspended(0, script.Instruction{Kind: script.KindNow, Destination: document}, newReceive("resume")), s.ListNodes()[0]
+		_, offset := findDocument(node, "/data/rows/")
+		s.require(offset < 0, "the document is in a segment before the snapshot")
+		s.writeSnapshots(node)
+		_, offset = findDocument(node, "/snapshots/")
+		s.require(offset >= 0, "the snapshot has no segment with the document")
+		node.LosePower()
+		s.requireResumption(id)
+	})
+}
+
+// Each replica has another state_cache_bytes, so one operationCount interrupts spills, compactions, removals and snapshots.
+func TestPowerLossAtAnyDiskOperationLosesNoRow(t *testing.T) {
+	const transactionCount = 12
+	for operationCount := 0; operationCount < 200; operationCount += 1 + operationCount/4 {
+		runSchedule(t, fmt.Sprint("operationCount=", operationCount), frequentSnapshots, func(s *scenario) {
+			var ids []string
+			startTransaction := func() {
+				padding := script.Instruction{Kind: script.KindNow, Destination: newIncompressibleText(700)}
+				ids = append(ids, s.startScript(0, padding, newReceive(fmt.Sprint("key", len(ids)))))
+			}
+			resumeTransaction := func(index int) {
+				s.Send(newMessage(script.JobsChannel, fmt.Sprint("key", index), fmt.Sprint("message", index)))
+				s.requireOutcome(ids[index], committed)
+			}
+			for range transactionCount {
+				startTransaction()
+			}
+			s.writeSnapshots(s.ListNodes()...)
+			for _, node := range s.ListNodes() {
+				node.LosePowerAfter(operationCount)
+			}
+			resumedCount := 0
+			for ; slices.ContainsFunc(s.ListNodes(), func(node *simulator.Node) bool { return node.GetStartCount() == 1 }); resumedCount++ {
+				startTransaction()
+				resumeTransaction(resumedCount)
+			}
+			// The second power loss is simultaneous, and shows what the recovery from the first has left unsynced.
+			for _, node := range s.ListNodes() {
+				node.LosePower()
+			}
+			for index := resumedCount; index < len(ids); index++ {
+				resumeTransaction(index)
+			}
+		})
+	}
 }

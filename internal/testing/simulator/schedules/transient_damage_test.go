@@ -75,7 +75,7 @@ func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
 		// Commands in one event share an entry. The cut follows the cancellation through its query of the state.
 		leader.Post(0, func() {
 			cancellation := &reprisev1.SubmitRequest{Cancellations: []*reprisev1.CancelRequest{{Id: id}}}
-			s.Checker.BeginSubmit(0, cancellation)
+			s.Checker.BeginSubmit(cancellation)
 			submit := replicaapi.PrepareWrites(rpc.FromSubmitRequest(cancellation), nil)
 			submit(leader.GetReplica(), func([]request.WriteResult, *reprisev1.Error) {})
 			leader.GetStages()[platform.StageScheduling].PostTo(platform.StageState, func() {

@@ -68,6 +68,7 @@ func TestLeaderWithSlowDiskHandsOverBetweenClaimedRequests(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		s.commitTransactions(0, 3)
 		leader := s.WaitForLeader(0)
+		setStealPercent(0, s.listPeers(leader)...)
 		s.World.RunFor(10 * time.Second)
 		leader.SetDiskDelay(100 * time.Millisecond)
 		var ids []string
@@ -85,6 +86,7 @@ func TestLeaderWithSlowDiskHandsOverBetweenClaimedRequests(t *testing.T) {
 func TestLeaderWithSlowDiskHandsOverDuringLongClaimedRequests(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		leader := s.WaitForLeader(0)
+		setStealPercent(0, s.listPeers(leader)...)
 		s.FetchFaults.ReplyDelay = 12 * time.Second
 		var ids []string
 		for index := range 7 {

@@ -15,6 +15,7 @@ import (
 var (
 	tally          = reprise.NewCounter(TallyCounter)
 	writers        = reprise.NewMap[string, string](WritersMap)
+	latest         = reprise.NewUnlockedMap[string, string](LatestMap)
 	typedSources   = declareSources[string]()
 	untypedSources = declareSources[any]()
 	endpoints      = map[string]reprise.Endpoint[FetchRequest, settlement.Quote]{
@@ -90,6 +91,12 @@ func (i *interpreter) runInstruction(instruction Instruction) error {
 		writer, _, err := writers.GetUnlocked(tx, key)
 		i.report.UnlockedReads = append(i.report.UnlockedReads, EntryRead{key, strings.TrimRight(writer, " ")})
 		return err
+	case KindSetLatest:
+		if instruction.Amount == 0 {
+			latest.Delete(tx, key)
+		} else {
+			latest.Set(tx, key, tx.ID())
+		}
 	case KindSelect:
 		if instruction.IsUntyped {
 			untypedSources.selectMessage(i, instruction)
@@ -116,6 +123,8 @@ func (i *interpreter) runInstruction(instruction Instruction) error {
 		i.reportValue(reprise.GetErrorCode(err))
 	case KindNow:
 		i.reportValue(tx.Now().UnixMicro())
+	case KindIsPatched:
+		i.reportValue(tx.IsPatched(key))
 	case KindRandom:
 		i.reportValue(tx.Random().Int64())
 	case KindParallel:

@@ -16,7 +16,9 @@ const (
 	// TallyCounter only grows.
 	TallyCounter = "tally"
 	// WritersMap holds the ID of the transaction that last wrote each key, followed by spaces.
-	WritersMap         = "writers"
+	WritersMap = "writers"
+	// LatestMap is like WritersMap, but has no locks.
+	LatestMap          = "latest"
 	JobsChannel        = "jobs"
 	NewsTopic          = "news"
 	IdempotentEndpoint = "idempotent"
@@ -51,6 +53,8 @@ const (
 	KindPanic                           // Panics.
 	KindHold                            // Panics after asking to be held.
 	KindDisableCancellation             // Calls DisableCancellation. Only scripted schedules use it.
+	KindSetLatest                       // Writes the entry Key of LatestMap, or deletes it if Amount is zero.
+	KindIsPatched                       // Calls IsPatched with the name Key.
 )
 
 // Script is the input of the program.
@@ -62,7 +66,12 @@ type Script struct {
 	FollowUp     *Script `json:"o,omitempty"`
 	// IsFollowUp reports the parent's ID, its abort code and its keys as the first values.
 	IsFollowUp bool `json:"p,omitempty"`
+	// Next is the input of the next stage.
+	Next *Script `json:"n,omitempty"`
 }
+
+// maxStageFetchCount exceeds the number of fetches in any stage that continues.
+const maxStageFetchCount = 1000
 
 // FollowUpTimeout is the time until the deadline of a follow-up.
 const FollowUpTimeout = time.Hour
@@ -142,9 +151,12 @@ func ListPrograms(prologue func(*reprise.Tx)) []reprise.Program {
 				tx.DisableCancellation()
 			}
 			prologue(tx)
-			i := &interpreter{tx: tx}
+			i := &interpreter{tx: tx, fetchCount: (tx.GetStage() - 1) * maxStageFetchCount}
 			i.configureAbort(script)
 			err := i.runAll(script.Instructions)
+			if err == nil && script.Next != nil {
+				err = tx.Continue(ProgramName, script.Next)
+			}
 			return i.report, err
 		}),
 		reprise.NewProgram(settlement.SettleProgram, func(tx *reprise.Tx, contract settlement.Contract) (settlement.Receipt, error) {

@@ -1,0 +1,13 @@
+package formatversion
+
+import "testing"
+
+// releasedFingerprints is indexed by format version. Add entries, but change none.
+var releasedFingerprints = map[uint32]uint32{5: 0x0fc4b4c3}
+
+func TestReleasedSchemaIsUnchanged(t *testing.T) {
+	if actual, expected := GetFingerprint(), releasedFingerprints[Latest]; actual != expected {
+		t.Fatalf("proto/reprise/engine has the schema fingerprint %#08x, expected %#08x of format version %d. Nodes refuse stored data "+
+			"with another fingerprint, so a change needs a new format version: see the package comment", actual, expected, Latest)
+	}
+}

@@ -1,0 +1,72 @@
+package steps
+
+import (
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/leader/term"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// This file holds the transactions whose step waits for another group; see streams.CongestionControl.
+
+const (
+	// maxUnblockedPerTick transactions of each group enter the backlog in one tick.
+	maxUnblockedPerTick = 512
+	// While a group blocks, a tick checks whether minChecksPerTick and 1/checkDivisor of its transactions have ended.
+	minChecksPerTick = 16
+	checkDivisor     = 8192
+)
+
+// blockedStep is a step that names a blocking group. It may have run on a record that was wrongly predicted.
+type blockedStep struct {
+	deployment uint32
+	recordHash uint64
+}
+
+func (s *Runner) blockTransaction(run *Run, group int) {
+	for len(s.blocked) <= group {
+		s.blocked = append(s.blocked, fifo.Queue[uint64]{})
+	}
+	s.blocked[group].Push(run.transaction)
+	s.blockedSteps[run.transaction] = blockedStep{run.deployment, run.recordHash}
+}
+
+// isBlocked reports whether the step on the record of t is known to name a blocking group.
+func (s *Runner) isBlocked(t *stateview.Transaction) bool {
+	step, exists := s.blockedSteps[t.Number]
+	return exists && !t.IsPartial && step.deployment == t.Deployment && step.recordHash == t.HashRecord()
+}
+
+// HandleTick passes the transactions of the groups that no longer block to the backlog.
+func (s *Runner) HandleTick() {
+	for group := range s.blocked {
+		switch queue := &s.blocked[group]; {
+		case queue.Len() == 0:
+		case s.Congestion.IsBlocking(group):
+			s.dropEndedTransactions(group, popNumbers(queue, minChecksPerTick+queue.Len()/checkDivisor))
+		default:
+			for _, number := range popNumbers(queue, maxUnblockedPerTick) {
+				delete(s.blockedSteps, number)
+				s.DeferStep(number)
+			}
+		}
+	}
+}
+
+// dropEndedTransactions returns the open ones of numbers to the queue of group.
+func (s *Runner) dropEndedTransactions(group int, numbers []uint64) {
+	term.QueryState(s.Link, func(copier *stateview.Copier) []bool {
+		isOpen := make([]bool, len(numbers))
+		for i, number := range numbers {
+			_, isOpen[i] = copier.GetReader().FindTransaction(number)
+		}
+		return isOpen
+	}, func(isOpen []bool) {
+		for i, number := range numbers {
+			if isOpen[i] {
+				s.blocked[group].Push(number)
+			} else {
+				delete(s.blockedSteps, number)
+			}
+		}
+	})
+}
