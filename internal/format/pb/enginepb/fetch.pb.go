@@ -109,9 +109,10 @@ type FetchState struct {
 	// Operation.decodes_reply.
 	DecodesReply *bool `protobuf:"varint,13,opt,name=decodes_reply,json=decodesReply,proto3,oneof" json:"decodes_reply,omitempty"`
 	// As in reprise.program.v1.Choice.
-	KeyHasDigest  bool `protobuf:"varint,15,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyHasDigest        bool   `protobuf:"varint,15,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
+	KeyReplacementCount uint32 `protobuf:"varint,20,opt,name=key_replacement_count,json=keyReplacementCount,proto3" json:"key_replacement_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FetchState) Reset() {
@@ -233,6 +234,13 @@ func (x *FetchState) GetKeyHasDigest() bool {
 		return x.KeyHasDigest
 	}
 	return false
+}
+
+func (x *FetchState) GetKeyReplacementCount() uint32 {
+	if x != nil {
+		return x.KeyReplacementCount
+	}
+	return 0
 }
 
 // UnverifiedReply is a 2xx reply whose signature matched none of the endpoint's keys.
@@ -573,7 +581,7 @@ var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xa9\x04\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xdd\x04\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
@@ -594,7 +602,8 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\fsend_call_id\x18\v \x01(\x06R\n" +
 	"sendCallId\x12(\n" +
 	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12$\n" +
-	"\x0ekey_has_digest\x18\x0f \x01(\bR\fkeyHasDigestB\x10\n" +
+	"\x0ekey_has_digest\x18\x0f \x01(\bR\fkeyHasDigest\x122\n" +
+	"\x15key_replacement_count\x18\x14 \x01(\rR\x13keyReplacementCountB\x10\n" +
 	"\x0e_decodes_reply\"\x9f\x01\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +

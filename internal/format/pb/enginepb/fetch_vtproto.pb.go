@@ -50,6 +50,13 @@ func (m *FetchState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyReplacementCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyReplacementCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.KeyHasDigest {
 		i--
 		if m.KeyHasDigest {
@@ -489,6 +496,9 @@ func (m *FetchState) SizeVT() (n int) {
 	if m.KeyHasDigest {
 		n += 2
 	}
+	if m.KeyReplacementCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyReplacementCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -913,6 +923,25 @@ func (m *FetchState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeyHasDigest = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyReplacementCount", wireType)
+			}
+			m.KeyReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyReplacementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2004,6 +2033,25 @@ func (m *FetchState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeyHasDigest = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyReplacementCount", wireType)
+			}
+			m.KeyReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyReplacementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

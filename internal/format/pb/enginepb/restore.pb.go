@@ -26,8 +26,10 @@ const (
 type Restoration struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	// The time at which the timer clock was stopped. It is equal in all groups.
+	// The time at which the timer clock was stopped, which is that of this group's own part of the cut.
 	BackupTime int64 `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	// The lowest log time of any group in the cut. The source may have sent unknown requests from then on.
+	CutTime int64 `protobuf:"varint,25,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
 	// The log time at which the timer clock starts, or zero before the resumption.
 	ResumptionTime int64 `protobuf:"varint,10,opt,name=resumption_time,json=resumptionTime,proto3" json:"resumption_time,omitempty"`
 	// Root.history_sequence in the backup.
@@ -90,6 +92,13 @@ func (x *Restoration) GetBackupTime() int64 {
 	return 0
 }
 
+func (x *Restoration) GetCutTime() int64 {
+	if x != nil {
+		return x.CutTime
+	}
+	return 0
+}
+
 func (x *Restoration) GetResumptionTime() int64 {
 	if x != nil {
 		return x.ResumptionTime
@@ -143,7 +152,7 @@ func (x *Restoration) GetSourceStopTime() int64 {
 type HeldEndpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The Restoration.backup_time of the restore that began the hold.
+	// The Restoration.cut_time of the restore that began the hold.
 	BackupTime    int64 `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -335,11 +344,12 @@ var File_reprise_engine_v1_restore_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\x9c\x03\n" +
+	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\xb7\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
-	"backupTime\x12'\n" +
+	"backupTime\x12\x19\n" +
+	"\bcut_time\x18\x19 \x01(\x03R\acutTime\x12'\n" +
 	"\x0fresumption_time\x18\n" +
 	" \x01(\x03R\x0eresumptionTime\x12)\n" +
 	"\x10history_sequence\x18\a \x01(\x04R\x0fhistorySequence\x12B\n" +

@@ -50,6 +50,13 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CutTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.SourceStopTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceStopTime))
 		i--
@@ -346,6 +353,9 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.SourceStopTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceStopTime))
+	}
+	if m.CutTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -673,6 +683,25 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceStopTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutTime", wireType)
+			}
+			m.CutTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1363,6 +1392,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceStopTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutTime", wireType)
+			}
+			m.CutTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

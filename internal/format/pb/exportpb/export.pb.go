@@ -940,8 +940,10 @@ type Restoration struct {
 	HeldEndpoints   []*HeldEndpoint `protobuf:"bytes,101,rep,name=held_endpoints,json=heldEndpoints,proto3" json:"held_endpoints,omitempty"`
 	IsExact         bool            `protobuf:"varint,40,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
 	SourceStopTime  int64           `protobuf:"varint,102,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Zero stands for backup_time.
+	CutTime       int64 `protobuf:"varint,103,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -1054,6 +1056,13 @@ func (x *Restoration) GetIsExact() bool {
 func (x *Restoration) GetSourceStopTime() int64 {
 	if x != nil {
 		return x.SourceStopTime
+	}
+	return 0
+}
+
+func (x *Restoration) GetCutTime() int64 {
+	if x != nil {
+		return x.CutTime
 	}
 	return 0
 }
@@ -2047,15 +2056,16 @@ type FetchState struct {
 	// A 2xx reply whose signature matched none of the endpoint's keys.
 	UnverifiedReply *UnverifiedReply `protobuf:"bytes,4,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
 	// As in reprise.engine.v1.FetchState. Without may_be_processed, an import derives them from the endpoint.
-	MayBeProcessed *bool        `protobuf:"varint,100,opt,name=may_be_processed,json=mayBeProcessed,proto3,oneof" json:"may_be_processed,omitempty"`
-	IsReadOnly     bool         `protobuf:"varint,101,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
-	HasFailed      bool         `protobuf:"varint,102,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
-	WasIdempotent  bool         `protobuf:"varint,103,opt,name=was_idempotent,json=wasIdempotent,proto3" json:"was_idempotent,omitempty"`
-	SendCallId     uint64       `protobuf:"fixed64,104,opt,name=send_call_id,json=sendCallId,proto3" json:"send_call_id,omitempty"`
-	Hold           *RequestHold `protobuf:"bytes,105,opt,name=hold,proto3" json:"hold,omitempty"`
-	KeyHasDigest   bool         `protobuf:"varint,106,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	MayBeProcessed      *bool        `protobuf:"varint,100,opt,name=may_be_processed,json=mayBeProcessed,proto3,oneof" json:"may_be_processed,omitempty"`
+	IsReadOnly          bool         `protobuf:"varint,101,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	HasFailed           bool         `protobuf:"varint,102,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	WasIdempotent       bool         `protobuf:"varint,103,opt,name=was_idempotent,json=wasIdempotent,proto3" json:"was_idempotent,omitempty"`
+	SendCallId          uint64       `protobuf:"fixed64,104,opt,name=send_call_id,json=sendCallId,proto3" json:"send_call_id,omitempty"`
+	Hold                *RequestHold `protobuf:"bytes,105,opt,name=hold,proto3" json:"hold,omitempty"`
+	KeyHasDigest        bool         `protobuf:"varint,106,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
+	KeyReplacementCount uint32       `protobuf:"varint,120,opt,name=key_replacement_count,json=keyReplacementCount,proto3" json:"key_replacement_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FetchState) Reset() {
@@ -2163,6 +2173,13 @@ func (x *FetchState) GetKeyHasDigest() bool {
 		return x.KeyHasDigest
 	}
 	return false
+}
+
+func (x *FetchState) GetKeyReplacementCount() uint32 {
+	if x != nil {
+		return x.KeyReplacementCount
+	}
+	return 0
 }
 
 type UnverifiedReply struct {
@@ -3335,7 +3352,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0epublic_headers\x18d \x03(\tR\rpublicHeaders\x12/\n" +
 	"\x13secret_fingerprints\x18e \x03(\aR\x12secretFingerprints\x125\n" +
 	"\x17max_requests_per_second\x18f \x01(\x01R\x14maxRequestsPerSecond\x12\x14\n" +
-	"\x05http2\x18g \x01(\bR\x05http2\"\x90\x04\n" +
+	"\x05http2\x18g \x01(\bR\x05http2\"\xab\x04\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -3349,7 +3366,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x11origin_cluster_id\x18d \x01(\tH\x00R\x0foriginClusterId\x88\x01\x01\x12F\n" +
 	"\x0eheld_endpoints\x18e \x03(\v2\x1f.reprise.export.v1.HeldEndpointR\rheldEndpoints\x12\x19\n" +
 	"\bis_exact\x18( \x01(\bR\aisExact\x12(\n" +
-	"\x10source_stop_time\x18f \x01(\x03R\x0esourceStopTimeB\x14\n" +
+	"\x10source_stop_time\x18f \x01(\x03R\x0esourceStopTime\x12\x19\n" +
+	"\bcut_time\x18g \x01(\x03R\acutTimeB\x14\n" +
 	"\x12_origin_cluster_id\"S\n" +
 	"\x05Value\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +
@@ -3462,7 +3480,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x05fetch\x18\r \x01(\v2\x1d.reprise.export.v1.FetchStateR\x05fetch\x12+\n" +
 	"\x12is_held_by_restore\x18\x0e \x01(\bR\x0fisHeldByRestore\x12*\n" +
 	"\x11has_fixed_timeout\x18d \x01(\bR\x0fhasFixedTimeout\x12\"\n" +
-	"\ris_sole_sleep\x18e \x01(\bR\visSoleSleep\"\x86\x04\n" +
+	"\ris_sole_sleep\x18e \x01(\bR\visSoleSleep\"\xba\x04\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12\x1d\n" +
@@ -3479,7 +3497,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\fsend_call_id\x18h \x01(\x06R\n" +
 	"sendCallId\x122\n" +
 	"\x04hold\x18i \x01(\v2\x1e.reprise.export.v1.RequestHoldR\x04hold\x12$\n" +
-	"\x0ekey_has_digest\x18j \x01(\bR\fkeyHasDigestB\x10\n" +
+	"\x0ekey_has_digest\x18j \x01(\bR\fkeyHasDigest\x122\n" +
+	"\x15key_replacement_count\x18x \x01(\rR\x13keyReplacementCountB\x10\n" +
 	"\x0e_decodes_replyB\x13\n" +
 	"\x11_may_be_processed\"\x9f\x01\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +

@@ -937,6 +937,13 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CutTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutTime))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.SourceStopTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceStopTime))
 		i--
@@ -2125,6 +2132,13 @@ func (m *FetchState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyReplacementCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyReplacementCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.KeyHasDigest {
 		i--
@@ -3571,6 +3585,9 @@ func (m *Restoration) SizeVT() (n int) {
 	if m.SourceStopTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceStopTime))
 	}
+	if m.CutTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4038,6 +4055,9 @@ func (m *FetchState) SizeVT() (n int) {
 	}
 	if m.KeyHasDigest {
 		n += 3
+	}
+	if m.KeyReplacementCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyReplacementCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7074,6 +7094,25 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceStopTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutTime", wireType)
+			}
+			m.CutTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10156,6 +10195,25 @@ func (m *FetchState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeyHasDigest = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyReplacementCount", wireType)
+			}
+			m.KeyReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyReplacementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15123,6 +15181,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutTime", wireType)
+			}
+			m.CutTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18210,6 +18287,25 @@ func (m *FetchState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeyHasDigest = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyReplacementCount", wireType)
+			}
+			m.KeyReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyReplacementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

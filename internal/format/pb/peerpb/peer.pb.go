@@ -534,6 +534,10 @@ type Status struct {
 	// The last entry that the sender knows to be in the archive of archive_url.
 	ArchivedIndex uint64 `protobuf:"varint,140,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
 	ArchiveUrl    string `protobuf:"bytes,141,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
+	// The sender's disk has an archived_index for archive_url.
+	HasArchiveRecord bool `protobuf:"varint,142,opt,name=has_archive_record,json=hasArchiveRecord,proto3" json:"has_archive_record,omitempty"`
+	// The ID of the cluster whose restore has sealed the group's archive, or empty.
+	ArchiveSuccessor string `protobuf:"bytes,143,opt,name=archive_successor,json=archiveSuccessor,proto3" json:"archive_successor,omitempty"`
 	// The node is in the zone that should have the leader.
 	IsPreferredLeader bool `protobuf:"varint,100,opt,name=is_preferred_leader,json=isPreferredLeader,proto3" json:"is_preferred_leader,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -734,6 +738,20 @@ func (x *Status) GetArchivedIndex() uint64 {
 func (x *Status) GetArchiveUrl() string {
 	if x != nil {
 		return x.ArchiveUrl
+	}
+	return ""
+}
+
+func (x *Status) GetHasArchiveRecord() bool {
+	if x != nil {
+		return x.HasArchiveRecord
+	}
+	return false
+}
+
+func (x *Status) GetArchiveSuccessor() string {
+	if x != nil {
+		return x.ArchiveSuccessor
 	}
 	return ""
 }
@@ -1602,7 +1620,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
 	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
-	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\x80\t\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xdd\t\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1629,7 +1647,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTrip\x12&\n" +
 	"\x0earchived_index\x18\x8c\x01 \x01(\x04R\rarchivedIndex\x12 \n" +
 	"\varchive_url\x18\x8d\x01 \x01(\tR\n" +
-	"archiveUrl\x12.\n" +
+	"archiveUrl\x12-\n" +
+	"\x12has_archive_record\x18\x8e\x01 \x01(\bR\x10hasArchiveRecord\x12,\n" +
+	"\x11archive_successor\x18\x8f\x01 \x01(\tR\x10archiveSuccessor\x12.\n" +
 	"\x13is_preferred_leader\x18d \x01(\bR\x11isPreferredLeaderB\x10\n" +
 	"\x0e_applied_indexJ\x04\b4\x105J\x04\b5\x106\"I\n" +
 	"\tStateHash\x12\x14\n" +

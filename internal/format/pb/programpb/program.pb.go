@@ -638,6 +638,9 @@ type Choice struct {
 	FetchId uint64 `protobuf:"fixed64,14,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// FETCH: the idempotency key also derives from digest, and so from the body.
 	KeyHasDigest bool `protobuf:"varint,43,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
+	// FETCH: how often a request with effects has got another key, because a service had processed the previous one for the source
+	// of a restore. Zero and one give the same key, but a request with key_has_digest and zero is read-only or precedes format 6.
+	KeyReplacementCount uint32 `protobuf:"varint,46,opt,name=key_replacement_count,json=keyReplacementCount,proto3" json:"key_replacement_count,omitempty"`
 	// FETCH: the FetchResolution.call_id with which an operator has given this answer, or has last sent the request.
 	ResolutionId uint64 `protobuf:"fixed64,44,opt,name=resolution_id,json=resolutionId,proto3" json:"resolution_id,omitempty"`
 	// If set, this is the only field, and the element is a marker at the beginning of the record.
@@ -809,6 +812,13 @@ func (x *Choice) GetKeyHasDigest() bool {
 		return x.KeyHasDigest
 	}
 	return false
+}
+
+func (x *Choice) GetKeyReplacementCount() uint32 {
+	if x != nil {
+		return x.KeyReplacementCount
+	}
+	return 0
 }
 
 func (x *Choice) GetResolutionId() uint64 {
@@ -1019,7 +1029,7 @@ type SentRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
 	Endpoint  string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	// As in Choice, plus its digest if it has key_has_digest.
+	// As in Choice, with the additions for its key_has_digest and key_replacement_count.
 	FetchId uint64 `protobuf:"fixed64,3,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// Empty in the state of an open transaction.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -2359,7 +2369,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xcf\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x83\a\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2386,7 +2396,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"strictBody\x12;\n" +
 	"\trejection\x18\x0f \x01(\v2\x1d.reprise.program.v1.RejectionR\trejection\x12\x19\n" +
 	"\bfetch_id\x18\x0e \x01(\x06R\afetchId\x12$\n" +
-	"\x0ekey_has_digest\x18+ \x01(\bR\fkeyHasDigest\x12#\n" +
+	"\x0ekey_has_digest\x18+ \x01(\bR\fkeyHasDigest\x122\n" +
+	"\x15key_replacement_count\x18. \x01(\rR\x13keyReplacementCount\x12#\n" +
 	"\rresolution_id\x18, \x01(\x06R\fresolutionId\x12?\n" +
 	"\vstage_start\x182 \x01(\v2\x1e.reprise.program.v1.StageStartR\n" +
 	"stageStart\x12#\n" +

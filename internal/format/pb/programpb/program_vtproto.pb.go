@@ -331,6 +331,13 @@ func (m *Choice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.KeyReplacementCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyReplacementCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ResolutionId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ResolutionId))
@@ -2079,6 +2086,9 @@ func (m *Choice) SizeVT() (n int) {
 	}
 	if m.ResolutionId != 0 {
 		n += 10
+	}
+	if m.KeyReplacementCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyReplacementCount))
 	}
 	if m.StageStart != nil {
 		l = m.StageStart.SizeVT()
@@ -3884,6 +3894,25 @@ func (m *Choice) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ResolutionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyReplacementCount", wireType)
+			}
+			m.KeyReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyReplacementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StageStart", wireType)
@@ -8947,6 +8976,25 @@ func (m *Choice) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ResolutionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyReplacementCount", wireType)
+			}
+			m.KeyReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyReplacementCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StageStart", wireType)
